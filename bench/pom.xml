@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.currant</groupId>
+    <artifactId>currant</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>currant-bench</artifactId>
+  <description>Scenarios, the load generator, the history checker and the demo.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>

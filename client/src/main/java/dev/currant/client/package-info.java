@@ -1,0 +1,2 @@
+/** The Java client library. */
+package dev.currant.client;

@@ -1,0 +1,2 @@
+/** A local cluster of node processes, and the link emulator. */
+package dev.currant.cluster;

@@ -1,0 +1,13 @@
+package dev.currant.core.api;
+
+import dev.currant.core.spi.Row;
+import dev.currant.protocol.ReadPath;
+
+/** The answer to one read. Reusable. */
+public final class ReadResult {
+  public Row row = new Row();
+  public ReadPath path = ReadPath.WATERMARK;
+
+  /** The confidence reached; never below the requested one. */
+  public double confidence;
+}

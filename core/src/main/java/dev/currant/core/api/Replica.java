@@ -1,0 +1,55 @@
+package dev.currant.core.api;
+
+import dev.currant.core.spi.Entry;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of one replica of a shard: a deterministic state machine, created by {@code
+ * dev.currant.core.ReplicaNode}. One thread, the replica thread, owns it. Methods say when other
+ * threads may call them.
+ */
+public interface Replica {
+  /** Handles one datagram from a peer. Does not retain {@code packet}. */
+  void receivePacket(byte[] packet, int length);
+
+  /**
+   * Submits the group commit, sends packets and runs timers. Call it after each group of packets or
+   * executor tasks, and again no later than the returned monotonic time.
+   */
+  long poll();
+
+  /** Fails all requests in progress and moves to {@link ReplicaState#STOPPED}. */
+  void stopReplica();
+
+  /** The operator's override: treats the local disk as complete and needs no further peer. */
+  void forceRecovery();
+
+  /** Returns the state, counters and per-peer figures, named as {@code INFO} shows them. */
+  SequencedMap<String, String> describeStatus();
+
+  /** Logs and installs rows that a peer holds as saved, then runs {@code onAccepted}. */
+  void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted);
+
+  /** Thread-safe. */
+  ReplicaState getState();
+
+  /**
+   * Returns this region's entry for a reply's session token. Thread-safe. Call it after the
+   * request's rows were read or its write was acknowledged.
+   */
+  long getSessionClock();
+
+  /** Creates the reader of the thread behind {@code readerExecutor}. Thread-safe. */
+  ReplicaReader createReader(Executor readerExecutor);
+
+  /**
+   * Coordinates a write, or a delete if {@code value} is null. Thread-safe. Writes submitted by one
+   * thread with equal options get increasing versions. The callback gets the version on the replica
+   * thread, or a failure on any thread: {@code BUSY}, {@code UNAVAILABLE} or {@code UNKNOWN}.
+   */
+  void submitWrite(
+      byte[] key, byte @Nullable [] value, RequestOptions options, RequestCallback<Long> callback);
+}

@@ -1,0 +1,59 @@
+package dev.currant.core.api;
+
+import dev.currant.protocol.Limits;
+
+/**
+ * The settings of one replica.
+ *
+ * @param replicaIndex the index of this replica's region, from 0 to N-1
+ * @param replicaCount N
+ * @param writeQuorum W
+ * @param shardCount shards in the cluster, which share one stale-read budget
+ * @param shardFingerprint a hash of the cluster id, slot map, shard, N and W; packets with another
+ *     fingerprint are dropped
+ * @param clockErrorNanos the bound of the timing assumption
+ * @param heartbeatNanos the interval between watermarks
+ * @param holdMarginNanos added to the usual propagation delay to give the hold
+ * @param maxHoldNanos the upper limit of the hold
+ * @param maxEstimateGapNanos no read is estimated behind a longer gap; 0 disables the estimator
+ * @param streamBufferBytes unacknowledged stream bytes per peer; past it the peer must catch up
+ */
+public record ReplicaConfig(
+    int replicaIndex,
+    int replicaCount,
+    int writeQuorum,
+    int shardCount,
+    long shardFingerprint,
+    AckHold ackHold,
+    long clockErrorNanos,
+    long heartbeatNanos,
+    long holdMarginNanos,
+    long maxHoldNanos,
+    long maxEstimateGapNanos,
+    int streamBufferBytes) {
+
+  public static final long DEFAULT_CLOCK_ERROR_NANOS = 2_000_000;
+  public static final long DEFAULT_HEARTBEAT_NANOS = 2_000_000;
+  public static final long DEFAULT_HOLD_MARGIN_NANOS = 2_000_000;
+  public static final long DEFAULT_MAX_HOLD_NANOS = 400_000_000;
+  public static final long DEFAULT_MAX_ESTIMATE_GAP_NANOS = 128_000_000;
+  public static final int DEFAULT_STREAM_BUFFER_BYTES = 64 << 20;
+
+  public ReplicaConfig {
+    if (replicaCount < 1 || replicaCount > Limits.MAX_REPLICA_COUNT) {
+      throw new IllegalArgumentException(
+          "replica_count is %d; it must be from 1 to %d"
+              .formatted(replicaCount, Limits.MAX_REPLICA_COUNT));
+    }
+    if (2 * writeQuorum <= replicaCount || writeQuorum > replicaCount) {
+      throw new IllegalArgumentException(
+          "write_quorum is %d; with replica_count %d it must be from %d to %d"
+              .formatted(writeQuorum, replicaCount, replicaCount / 2 + 1, replicaCount));
+    }
+  }
+
+  /** Returns N-W: how many peers, together with this replica, intersect every write quorum. */
+  public int getRequiredPeerCount() {
+    return replicaCount - writeQuorum;
+  }
+}

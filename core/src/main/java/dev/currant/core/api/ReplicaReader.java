@@ -1,0 +1,42 @@
+package dev.currant.core.api;
+
+/**
+ * Serves gated reads on one thread. Each I/O thread has its own reader, and every callback runs on
+ * that reader's executor, never inline.
+ */
+public interface ReplicaReader {
+  /**
+   * Reads the clock and then the gate. Call it after requests arrive and before reading their keys;
+   * one call covers all requests that had arrived by then.
+   */
+  void beginBatch();
+
+  /**
+   * Answers from the row cache if the gate allows it at once. Takes no lock and allocates nothing.
+   *
+   * @return false if the caller must use {@link #readAsync}
+   */
+  boolean tryRead(
+      byte[] keyBuffer,
+      int keyOffset,
+      int keyLength,
+      int slot,
+      RequestOptions options,
+      ReadResult result);
+
+  /**
+   * Reads a key that may need the disk, a watermark or a quorum. The read starts at the last {@link
+   * #beginBatch}. Fails with {@code DEADLINE}, {@code BUSY}, or {@code UNAVAILABLE} if the replica
+   * is not serving. The callback may keep the result.
+   */
+  void readAsync(
+      byte[] key, int slot, RequestOptions options, RequestCallback<ReadResult> callback);
+
+  /**
+   * Waits until every row of the shard is current as of the last {@link #beginBatch} and covers the
+   * session, as a scan needs. The result is the session clock.
+   */
+  void awaitCurrentShard(RequestOptions options, RequestCallback<Long> callback);
+
+  ClientClockTracker createClientClockTracker();
+}

@@ -1,0 +1,10 @@
+package dev.currant.core.api;
+
+import dev.currant.protocol.ErrorCode;
+
+/** Receives exactly one outcome of a request. */
+public interface RequestCallback<T> {
+  void onSuccess(T result);
+
+  void onFailure(ErrorCode code, String message);
+}

@@ -1,0 +1,31 @@
+package dev.currant.core.api;
+
+/** The options of one read or write. Mutable for reuse; the replica copies what it keeps. */
+public final class RequestOptions {
+  public static final double DEFAULT_CONFIDENCE = 0.999;
+
+  /** The required confidence p, from 0 to 1. Reads only. */
+  public double confidence = DEFAULT_CONFIDENCE;
+
+  /** Whether to read N-W+1 replicas regardless of the gate. Reads only. */
+  public boolean quorum;
+
+  /** The time limit, from the moment at which the replica is handed the request. */
+  public long timeoutNanos = 1_000_000_000;
+
+  /** The highest clock in the session token among the regions other than this replica's, or 0. */
+  public long sessionClock;
+
+  /** The result of {@link ClientClockTracker#measureLostNanos}, or 0 without a client clock. */
+  public long lostNanos;
+
+  public RequestOptions copyOptions() {
+    RequestOptions copy = new RequestOptions();
+    copy.confidence = confidence;
+    copy.quorum = quorum;
+    copy.timeoutNanos = timeoutNanos;
+    copy.sessionClock = sessionClock;
+    copy.lostNanos = lostNanos;
+    return copy;
+  }
+}

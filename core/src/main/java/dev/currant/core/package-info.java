@@ -1,0 +1,2 @@
+/** The deterministic replica: replication, the read gate and the estimator. */
+package dev.currant.core;

@@ -1,0 +1,43 @@
+package dev.currant.core.spi;
+
+import dev.currant.protocol.Slots;
+import org.jspecify.annotations.Nullable;
+
+/** One write or delete. Immutable: no holder modifies the arrays. */
+public final class Entry {
+  private static final int OVERHEAD_BYTES = 64;
+
+  private final byte[] key;
+  private final byte @Nullable [] value;
+  private final long version;
+  private final int slot;
+
+  /** A null {@code value} makes a tombstone. */
+  public Entry(byte[] key, byte @Nullable [] value, long version) {
+    this.key = key;
+    this.value = value;
+    this.version = version;
+    this.slot = Slots.computeSlot(key);
+  }
+
+  public byte[] getKey() {
+    return key;
+  }
+
+  public byte @Nullable [] getValue() {
+    return value;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public int getSlot() {
+    return slot;
+  }
+
+  /** Returns the approximate heap size, for bounding queues. */
+  public int getSizeBytes() {
+    return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+  }
+}

@@ -1,0 +1,11 @@
+package dev.currant.core.spi;
+
+/** The write-ahead log of one replica. */
+public interface ReplicaLog {
+  /**
+   * Writes and flushes {@code batch}, then runs {@code onDurable} on any thread. Called on the
+   * replica thread, with at most one batch in flight, and at least four times a second. After a
+   * failed write or flush, {@code onDurable} never runs and the owner discards the replica.
+   */
+  void appendBatch(LogBatch batch, Runnable onDurable);
+}

@@ -1,0 +1,40 @@
+package dev.currant.core.spi;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable copy of the visible state of one key. One thread owns it at a time. */
+public final class Row {
+  public static final int NO_VALUE = -1;
+  public static final long NOT_CACHED = -1;
+
+  /** The highest saved version, or 0 for a key that was never written. */
+  public long version;
+
+  /** The estimator's write history of the key. Opaque to the store; 0 for a row read from disk. */
+  public long writeHistory;
+
+  /** The estimator's last mark on the row. Opaque to the store; 0 for a row read from disk. */
+  public int readMark;
+
+  /** The store's reference to the cached row, or {@link #NOT_CACHED}. */
+  public long cacheHandle = NOT_CACHED;
+
+  /** The value's length in {@link #valueBuffer}, or {@link #NO_VALUE} if deleted or missing. */
+  public int valueLength = NO_VALUE;
+
+  public byte[] valueBuffer = new byte[0];
+
+  /** Sets {@link #valueLength} and returns a {@link #valueBuffer} of at least that length. */
+  public byte[] reserveValue(int length) {
+    if (valueBuffer.length < length) {
+      valueBuffer = new byte[Math.max(length, 2 * valueBuffer.length)];
+    }
+    valueLength = length;
+    return valueBuffer;
+  }
+
+  public byte @Nullable [] copyValue() {
+    return valueLength == NO_VALUE ? null : Arrays.copyOf(valueBuffer, valueLength);
+  }
+}

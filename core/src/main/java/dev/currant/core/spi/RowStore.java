@@ -1,0 +1,47 @@
+package dev.currant.core.spi;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The visible rows of one replica: for each key, the highest saved version. A read that starts
+ * after {@link #installRow} or a snapshot import returned sees that version or a higher one, and
+ * the versions that reads return for a key never decrease.
+ */
+public interface RowStore {
+  /** Computes {@link Row#writeHistory} when a cached row gets a higher version. */
+  interface HistoryUpdater {
+    /** The three {@code previous} values are 0 if the row was not cached. */
+    long updateHistory(long previousVersion, long previousHistory, int previousMark, long version);
+  }
+
+  /**
+   * Makes a saved entry visible unless the key has the same or a higher version, and keeps the
+   * row's read mark. Called on the replica thread; never waits for the disk.
+   */
+  void installRow(Entry entry, HistoryUpdater historyUpdater);
+
+  /** Returns true while too many installed rows wait for the disk to accept more. */
+  boolean isBacklogged();
+
+  /**
+   * Copies a cached row, including the cached absence of a key, into {@code row}. Thread-safe,
+   * without locks or allocation.
+   *
+   * @return false on a cache miss; the caller then uses {@link #loadRow}
+   */
+  boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row);
+
+  /**
+   * Reads a row from the cache or the disk without blocking the caller. Thread-safe. {@code
+   * callback} runs once on any thread, with a row that it may keep, or with null if the load queue
+   * is full or the disk failed.
+   */
+  void loadRow(byte[] key, Consumer<@Nullable Row> callback);
+
+  /**
+   * Stores {@link Row#readMark} in the cached row that {@code row} was copied from. Thread-safe.
+   * The mark may be lost if the row changed meanwhile, but no other data may be damaged.
+   */
+  void writeReadMark(Row row, int readMark);
+}

@@ -1,0 +1,19 @@
+package dev.currant.protocol;
+
+/** The first word of an error reply. */
+public enum ErrorCode {
+  /** A read did not reach its confidence before the deadline. */
+  DEADLINE,
+  /** The request was not accepted. Such a write never appears. */
+  UNAVAILABLE,
+  /** A write was not confirmed before the deadline. It may still appear. */
+  UNKNOWN,
+  /** The node is overloaded and did nothing. */
+  BUSY,
+  /** The connection has not authenticated. */
+  NOAUTH,
+  /** The node is catching up. Only {@code PING} replies with this code. */
+  LOADING,
+  /** The request is malformed or unsupported. */
+  ERR
+}

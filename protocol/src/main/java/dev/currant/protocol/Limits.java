@@ -1,0 +1,14 @@
+package dev.currant.protocol;
+
+/** Size limits of the public interface. Input past a limit gets an {@code ERR} reply. */
+public final class Limits {
+  /** A key must fit in one peer datagram together with the packet header. */
+  public static final int MAX_KEY_BYTES = 1024;
+
+  public static final int MAX_VALUE_BYTES = 1 << 20;
+  public static final int MAX_KEYS_PER_COMMAND = 10_000;
+  public static final int MAX_DEADLINE_MILLIS = 60_000;
+  public static final int MAX_REPLICA_COUNT = 5;
+
+  private Limits() {}
+}

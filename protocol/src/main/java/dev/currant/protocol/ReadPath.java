@@ -1,0 +1,19 @@
+package dev.currant.protocol;
+
+import java.util.Locale;
+
+/** How the gate established the confidence of a read. */
+public enum ReadPath {
+  /** One replica answered, and its peers' watermarks prove the answer current. */
+  WATERMARK,
+  /** One replica answered, and the estimator scored the answer. */
+  ESTIMATE,
+  /** N-W+1 replicas answered. */
+  QUORUM;
+
+  private final String wireName = name().toLowerCase(Locale.ROOT);
+
+  public String getWireName() {
+    return wireName;
+  }
+}

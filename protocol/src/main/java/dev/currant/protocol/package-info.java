@@ -1,0 +1,2 @@
+/** Names and encodings that clients and servers share. */
+package dev.currant.protocol;

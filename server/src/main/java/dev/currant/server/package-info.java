@@ -1,0 +1,2 @@
+/** The node process: configuration, sockets and commands. */
+package dev.currant.server;

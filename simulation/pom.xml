@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.currant</groupId>
+    <artifactId>currant</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>currant-simulation</artifactId>
+  <description>The seeded fault simulation of the core.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The seeded fault simulation of the core. */
+package dev.currant.simulation;

@@ -1,0 +1,2 @@
+/** The log, the row cache, RocksDB and bulk catch-up. */
+package dev.currant.storage;
