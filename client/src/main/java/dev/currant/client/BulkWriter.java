@@ -1,0 +1,28 @@
+package dev.currant.client;
+
+/**
+ * Writes many rows with a bounded number in flight. One thread at a time may call it. Every row is
+ * either saved or passed to the {@link FailureListener}.
+ */
+public interface BulkWriter extends AutoCloseable {
+  /** Receives the rows that were not confirmed, on the thread that calls the writer. */
+  @FunctionalInterface
+  interface FailureListener {
+    /** Reports one row. {@code rowIndex} counts calls of {@link #writeRow} from zero. */
+    void handleFailure(long rowIndex, byte[] key, byte[] value, CurrantException error);
+  }
+
+  /** Starts a write, and blocks while the window is full. The writer keeps both arrays. */
+  void writeRow(byte[] key, byte[] value) throws InterruptedException;
+
+  /** Blocks until every row so far is saved or reported. */
+  void flushRows() throws InterruptedException;
+
+  long getSavedRowCount();
+
+  long getFailedRowCount();
+
+  /** Like {@link #flushRows()}, but an interrupt only sets the thread's interrupt status. */
+  @Override
+  void close();
+}

@@ -1,0 +1,141 @@
+package dev.currant.client;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable settings of a {@link CurrantClient}. Only a seed is required. */
+public final class ClientConfig {
+  final List<InetSocketAddress> seeds;
+  final @Nullable String region;
+  final @Nullable String password;
+  final int ioThreadCount;
+  final int maxInFlightRequests;
+  final double hedgeBudgetRatio;
+  final Duration connectTimeout;
+  final @Nullable Executor callbackExecutor;
+
+  private ClientConfig(Builder builder) {
+    seeds = List.copyOf(builder.seeds);
+    region = builder.region;
+    password = builder.password;
+    ioThreadCount = builder.ioThreadCount;
+    maxInFlightRequests = builder.maxInFlightRequests;
+    hedgeBudgetRatio = builder.hedgeBudgetRatio;
+    connectTimeout = builder.connectTimeout;
+    callbackExecutor = builder.callbackExecutor;
+  }
+
+  public static Builder createBuilder() {
+    return new Builder();
+  }
+
+  /** Collects settings. Each setter throws {@link IllegalArgumentException} for a bad value. */
+  public static final class Builder {
+    private final List<InetSocketAddress> seeds = new ArrayList<>();
+    private @Nullable String region;
+    private @Nullable String password;
+    private int ioThreadCount = 1;
+    private int maxInFlightRequests = 65_536;
+    private double hedgeBudgetRatio = 0.02;
+    private Duration connectTimeout = Duration.ofSeconds(5);
+    private @Nullable Executor callbackExecutor;
+
+    private Builder() {}
+
+    /** Adds a node to ask for the topology, as {@code host:port} or {@code [ipv6]:port}. */
+    public Builder addSeed(String address) {
+      String trimmed = address.strip();
+      int colonIndex = trimmed.lastIndexOf(':');
+      String portText = trimmed.substring(colonIndex + 1);
+      int port = colonIndex > 0 && portText.matches("[0-9]{1,5}") ? Integer.parseInt(portText) : 0;
+      checkArgument(
+          port >= 1 && port <= 65_535,
+          "seed must be host:port with a port from 1 to 65535",
+          address);
+      seeds.add(InetSocketAddress.createUnresolved(trimmed.substring(0, colonIndex), port));
+      return this;
+    }
+
+    /** Sets the region that the client runs in. Default: the region of the seed that answers. */
+    public Builder setRegion(String region) {
+      checkArgument(!region.isBlank(), "region must not be blank", region);
+      this.region = region.strip();
+      return this;
+    }
+
+    /** Sets the password that each connection sends with {@code AUTH}. */
+    public Builder setPassword(String password) {
+      this.password = password;
+      return this;
+    }
+
+    /** Sets the number of I/O threads, among which the shards are divided. Default: 1. */
+    public Builder setIoThreadCount(int ioThreadCount) {
+      checkArgument(
+          ioThreadCount >= 1 && ioThreadCount <= 64,
+          "ioThreadCount must be from 1 to 64",
+          ioThreadCount);
+      this.ioThreadCount = ioThreadCount;
+      return this;
+    }
+
+    /**
+     * Sets the number of outstanding requests per I/O thread past which calls fail with {@code
+     * BUSY}. A batch is one request per shard. Default: 65,536.
+     */
+    public Builder setMaxInFlightRequests(int maxInFlightRequests) {
+      checkArgument(
+          maxInFlightRequests >= 1 && maxInFlightRequests <= 1 << 20,
+          "maxInFlightRequests must be from 1 to 1048576",
+          maxInFlightRequests);
+      this.maxInFlightRequests = maxInFlightRequests;
+      return this;
+    }
+
+    /** Sets the share of reads that may be hedged. Failover is not counted. Default: 0.02. */
+    public Builder setHedgeBudgetRatio(double hedgeBudgetRatio) {
+      checkArgument(
+          hedgeBudgetRatio >= 0 && hedgeBudgetRatio <= 1,
+          "hedgeBudgetRatio must be from 0 to 1",
+          hedgeBudgetRatio);
+      this.hedgeBudgetRatio = hedgeBudgetRatio;
+      return this;
+    }
+
+    /** Sets the time limit for {@code connect} and for each later connection. Default: 5 s. */
+    public Builder setConnectTimeout(Duration connectTimeout) {
+      checkArgument(
+          connectTimeout.compareTo(Duration.ofMillis(1)) >= 0
+              && connectTimeout.compareTo(Duration.ofHours(1)) <= 0,
+          "connectTimeout must be from 1 ms to 1 hour",
+          connectTimeout);
+      this.connectTimeout = connectTimeout;
+      return this;
+    }
+
+    /**
+     * Completes futures on {@code callbackExecutor} instead of an I/O thread, so that a slow
+     * dependent action delays no other call. Off by default because it adds a thread handoff to
+     * every call (journal/client-io.md). Set it when dependent actions can block.
+     */
+    public Builder setCallbackExecutor(Executor callbackExecutor) {
+      this.callbackExecutor = callbackExecutor;
+      return this;
+    }
+
+    public ClientConfig build() {
+      checkArgument(!seeds.isEmpty(), "at least one seed is required", seeds);
+      return new ClientConfig(this);
+    }
+
+    private static void checkArgument(boolean condition, String requirement, Object value) {
+      if (!condition) {
+        throw new IllegalArgumentException(requirement + ": '" + value + "'");
+      }
+    }
+  }
+}

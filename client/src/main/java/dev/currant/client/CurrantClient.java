@@ -1,0 +1,45 @@
+package dev.currant.client;
+
+/**
+ * A thread-safe client of one cluster. Create one per process and share it. Its own {@link
+ * Commands} form the default session, so they never see a version go backwards.
+ */
+public interface CurrantClient extends Commands, AutoCloseable {
+  /**
+   * Connects through seeds given as {@code host:port}, from the region of the seed that answers.
+   */
+  static CurrantClient connect(String... seeds) {
+    ClientConfig.Builder builder = ClientConfig.createBuilder();
+    for (String seed : seeds) {
+      builder.addSeed(seed);
+    }
+    return connect(builder.build());
+  }
+
+  /**
+   * Fetches the topology from a seed and opens the connections.
+   *
+   * @throws CurrantException if no seed answers within the connect timeout
+   */
+  static CurrantClient connect(ClientConfig config) {
+    throw new UnsupportedOperationException("the transport is not implemented yet");
+  }
+
+  /** Creates an empty session that is independent of the default session. */
+  Session createSession();
+
+  /** Returns the default session's token; see {@link Session#exportToken()}. */
+  String exportToken();
+
+  /** Creates a writer for large loads. Its writes belong to the default session. */
+  BulkWriter createBulkWriter(BulkWriter.FailureListener failureListener);
+
+  /** Returns the region that this client reads from. */
+  String getRegion();
+
+  ClientStatistics getStatistics();
+
+  /** Fails every outstanding call, closes the connections and ends the I/O threads. */
+  @Override
+  void close();
+}

@@ -1,0 +1,89 @@
+package dev.currant.client;
+
+import dev.currant.protocol.ErrorCode;
+
+/**
+ * A failed call. Catch a nested subclass or switch on {@link #getCode()}.
+ *
+ * <p>Instances have no stack trace: they are created on an I/O thread, possibly at the full request
+ * rate. A blocking call rethrows the same instance.
+ */
+public abstract sealed class CurrantException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+
+  private CurrantException(ErrorCode code, String detail) {
+    super(code + " " + detail, null, false, false);
+    this.code = code;
+  }
+
+  static CurrantException createForCode(ErrorCode code, String detail) {
+    return switch (code) {
+      case DEADLINE -> new DeadlineException(detail);
+      case UNAVAILABLE, LOADING -> new UnavailableException(detail);
+      case UNKNOWN -> new UnknownOutcomeException(detail);
+      case BUSY -> new BusyException(detail);
+      case NOAUTH -> new AuthenticationException(detail);
+      case ERR -> new InvalidRequestException(detail);
+    };
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  /** A read did not reach its confidence before the deadline. */
+  public static final class DeadlineException extends CurrantException {
+    private static final long serialVersionUID = 1;
+
+    DeadlineException(String detail) {
+      super(ErrorCode.DEADLINE, detail);
+    }
+  }
+
+  /** No replica accepted the request. Such a write never appears, so it is safe to repeat. */
+  public static final class UnavailableException extends CurrantException {
+    private static final long serialVersionUID = 1;
+
+    UnavailableException(String detail) {
+      super(ErrorCode.UNAVAILABLE, detail);
+    }
+  }
+
+  /** A write was sent but not confirmed. It may still appear. */
+  public static final class UnknownOutcomeException extends CurrantException {
+    private static final long serialVersionUID = 1;
+
+    UnknownOutcomeException(String detail) {
+      super(ErrorCode.UNKNOWN, detail);
+    }
+  }
+
+  /** The node or this client is overloaded and did nothing. Repeat the call after a delay. */
+  public static final class BusyException extends CurrantException {
+    private static final long serialVersionUID = 1;
+
+    BusyException(String detail) {
+      super(ErrorCode.BUSY, detail);
+    }
+  }
+
+  /** The password is missing or wrong. */
+  public static final class AuthenticationException extends CurrantException {
+    private static final long serialVersionUID = 1;
+
+    AuthenticationException(String detail) {
+      super(ErrorCode.NOAUTH, detail);
+    }
+  }
+
+  /** The request is malformed or past a size limit. Nothing was done. */
+  public static final class InvalidRequestException extends CurrantException {
+    private static final long serialVersionUID = 1;
+
+    InvalidRequestException(String detail) {
+      super(ErrorCode.ERR, detail);
+    }
+  }
+}

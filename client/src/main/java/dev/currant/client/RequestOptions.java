@@ -1,0 +1,64 @@
+package dev.currant.client;
+
+import dev.currant.protocol.Limits;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+
+/** Options of one call. Immutable: build each combination once and reuse it. */
+public final class RequestOptions {
+  /** Confidence 0.999, no forced quorum, and a deadline of one second. */
+  public static final RequestOptions DEFAULT = new RequestOptions(0.999, false, 1000);
+
+  private final double confidence;
+  private final boolean quorum;
+  private final int deadlineMillis;
+  private final byte[] confidenceText;
+
+  private RequestOptions(double confidence, boolean quorum, int deadlineMillis) {
+    this.confidence = confidence;
+    this.quorum = quorum;
+    this.deadlineMillis = deadlineMillis;
+    this.confidenceText =
+        BigDecimal.valueOf(confidence).toPlainString().getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /** Sets the read confidence: 0 takes the first replica's answer, 1 takes no estimate. */
+  public RequestOptions withConfidence(double newConfidence) {
+    if (!(newConfidence >= 0 && newConfidence <= 1)) {
+      throw new IllegalArgumentException("confidence must be from 0 to 1: " + newConfidence);
+    }
+    return new RequestOptions(newConfidence, quorum, deadlineMillis);
+  }
+
+  /** Makes reads consult N-W+1 replicas regardless of the gate. */
+  public RequestOptions withQuorum(boolean newQuorum) {
+    return new RequestOptions(confidence, newQuorum, deadlineMillis);
+  }
+
+  /** Sets the time limit of the whole call, including failover. */
+  public RequestOptions withDeadline(Duration deadline) {
+    if (deadline.compareTo(Duration.ofMillis(1)) < 0
+        || deadline.compareTo(Duration.ofMillis(Limits.MAX_DEADLINE_MILLIS)) > 0) {
+      throw new IllegalArgumentException(
+          "deadline must be from 1 to " + Limits.MAX_DEADLINE_MILLIS + " ms: " + deadline);
+    }
+    return new RequestOptions(confidence, quorum, (int) deadline.toMillis());
+  }
+
+  public double getConfidence() {
+    return confidence;
+  }
+
+  public boolean isQuorum() {
+    return quorum;
+  }
+
+  public int getDeadlineMillis() {
+    return deadlineMillis;
+  }
+
+  byte[] getConfidenceText() {
+    return confidenceText;
+  }
+}
