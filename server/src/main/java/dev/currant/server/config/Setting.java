@@ -1,0 +1,137 @@
+package dev.currant.server.config;
+
+import static dev.currant.server.config.ValueType.AUTO;
+import static dev.currant.server.config.ValueType.createBoolean;
+import static dev.currant.server.config.ValueType.createDecimal;
+import static dev.currant.server.config.ValueType.createEnum;
+import static dev.currant.server.config.ValueType.createInteger;
+import static dev.currant.server.config.ValueType.createText;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.protocol.Limits;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The table of a node's settings. A test keeps docs/settings.md equal to it. */
+public enum Setting {
+  NODE_ID(null, createText("a node id of the topology"), "Which node this process is."),
+  TOPOLOGY_FILE(null, createText("a path"), "The topology file."),
+  DATA_DIRECTORY(null, createText("a path"), "Holds the log and the rows. Created if missing."),
+  LISTEN_HOST(
+      "127.0.0.1",
+      createText("a host name or an IP address"),
+      "The interface of the client and peer ports. `0.0.0.0` means all interfaces."),
+  REPLICA_COUNT(
+      AUTO,
+      createInteger(1, Limits.MAX_REPLICA_COUNT).allowAuto(),
+      "N. Must equal the number of regions in the topology, which `auto` uses."),
+  WRITE_QUORUM(
+      AUTO,
+      createInteger(1, Limits.MAX_REPLICA_COUNT).allowAuto(),
+      "W, a majority of N; `auto` is the smallest. Must be the same on all replicas of a shard."),
+  ACK_HOLD(
+      "always",
+      createEnum(AckHold.values()),
+      "Whether acknowledgements wait until far replicas can have received the write."),
+  CLOCK_ERROR_MS(
+      formatMillis(ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS),
+      createDecimal("0", "1000"),
+      "The assumed bound on wall-clock disagreement or on link asymmetry."),
+  HEARTBEAT_MS(
+      formatMillis(ReplicaConfig.DEFAULT_HEARTBEAT_NANOS),
+      createDecimal("0.1", "100"),
+      "The interval between watermarks."),
+  HOLD_MARGIN_MS(
+      formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
+      createDecimal("0", "1000"),
+      "Added to the measured propagation delay to give the acknowledgement hold."),
+  MAX_HOLD_MS(
+      formatMillis(ReplicaConfig.DEFAULT_MAX_HOLD_NANOS),
+      createDecimal("0", "10000"),
+      "The upper limit of the acknowledgement hold."),
+  MAX_ESTIMATE_GAP_MS(
+      formatMillis(ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS),
+      createDecimal("0", "10000"),
+      "No read is estimated behind a longer gap. 0 disables the estimator."),
+  STREAM_BUFFER_MB(
+      Integer.toString(ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES >> 20),
+      createInteger(4, 1024),
+      "Unacknowledged replication data per peer. Past it the peer must catch up."),
+  IO_THREADS(
+      AUTO,
+      createInteger(1, 256).allowAuto(),
+      "Threads that serve clients. `auto` is 1 up to 2 cores, else the cores minus 1, at most 16."),
+  CACHE_SIZE_MB(
+      AUTO,
+      createInteger(16, 1 << 22).allowAuto(),
+      "The off-heap row cache. `auto` is a quarter of the machine's memory."),
+  MAX_CONNECTIONS(
+      "10000", createInteger(1, 1_000_000), "Further client connections get a `BUSY` error."),
+  CLIENT_MEMORY_MB(
+      AUTO,
+      createInteger(16, 1 << 20).allowAuto(),
+      "Memory for requests in progress and unsent replies, over all connections. `auto` is a"
+          + " quarter of the maximum Java heap, at most 1024."),
+  WARM_UP(
+      "true",
+      createBoolean(),
+      "Whether to compile the request paths on synthetic traffic before serving.");
+
+  private final @Nullable String defaultValue;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The validators are stateless lambdas.
+  private final ValueType valueType;
+
+  private final String description;
+
+  Setting(@Nullable String defaultValue, ValueType valueType, String description) {
+    this.defaultValue = defaultValue;
+    this.valueType = valueType;
+    this.description = description;
+  }
+
+  /** Returns the setting called {@code name} in any letter case, or throws ConfigException. */
+  public static Setting parseName(String name) {
+    for (Setting setting : values()) {
+      if (setting.getName().equalsIgnoreCase(name)) {
+        return setting;
+      }
+    }
+    throw new ConfigException(
+        "unknown setting '%s'; the settings are %s"
+            .formatted(name, Arrays.stream(values()).map(Setting::getName).toList()));
+  }
+
+  /** Throws {@link ConfigException} unless {@code value} is valid for this setting. */
+  public void validateValue(String value) {
+    if (!valueType.validator().test(value)) {
+      throw new ConfigException(
+          "%s is '%s'; it must be %s".formatted(getName(), value, describeValidValues()));
+    }
+  }
+
+  /** Returns the name that settings files use. */
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns null if the setting is required. */
+  public @Nullable String getDefaultValue() {
+    return defaultValue;
+  }
+
+  public String describeValidValues() {
+    return valueType.description();
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  private static String formatMillis(long nanos) {
+    return BigDecimal.valueOf(nanos, 6).stripTrailingZeros().toPlainString();
+  }
+}

@@ -1,0 +1,150 @@
+package dev.currant.server.config;
+
+import dev.currant.server.config.Topology.Node;
+import dev.currant.server.config.Topology.Shard;
+import dev.currant.server.config.Topology.SlotRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The JSON form of a {@link Topology}. */
+public final class TopologyFile {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private TopologyFile() {}
+
+  /** Reads and validates {@code file}, or throws {@link ConfigException}. */
+  public static Topology readTopology(Path file) {
+    String text = ConfigText.readText(file);
+    try {
+      return parseTopology(MAPPER.readTree(text));
+    } catch (JacksonException exception) {
+      String position =
+          exception.getLocation() == null ? "" : " line " + exception.getLocation().getLineNr();
+      throw new ConfigException(
+          "%s%s: invalid JSON: %s".formatted(file, position, exception.getOriginalMessage()),
+          exception);
+    } catch (ConfigException exception) {
+      throw new ConfigException(file + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Replaces {@code file} atomically. */
+  public static void writeTopology(Topology topology, Path file) throws IOException {
+    ObjectNode root = MAPPER.createObjectNode();
+    root.put("cluster_id", topology.clusterId());
+    root.put("topology_version", topology.topologyVersion());
+    topology.regions().forEach(root.putArray("regions")::add);
+    ArrayNode shards = root.putArray("shards");
+    for (Shard shard : topology.shards()) {
+      ArrayNode slots = shards.addObject().putArray("slots");
+      shard.slots().forEach(range -> slots.addArray().add(range.first()).add(range.last()));
+    }
+    ArrayNode nodes = root.putArray("nodes");
+    for (Node node : topology.nodes()) {
+      ObjectNode json = nodes.addObject();
+      json.put("id", node.id()).put("region", node.region()).put("shard", node.shard());
+      putAddresses(json.putObject("addresses"), node.addresses());
+      putAddresses(json.putObject("peer_addresses"), node.peerAddresses());
+    }
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.writeString(temporaryFile, root.toPrettyString() + "\n");
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void putAddresses(ObjectNode json, Map<String, Address> addresses) {
+    new TreeMap<>(addresses).forEach((region, address) -> json.put(region, address.toString()));
+  }
+
+  private static Topology parseTopology(JsonNode json) {
+    requireFields(
+        json, "the topology", "cluster_id", "topology_version", "regions", "shards", "nodes");
+    return new Topology(
+        parseString(json.get("cluster_id"), "cluster_id"),
+        parseInteger(json.get("topology_version"), "topology_version"),
+        parseList(json.get("regions"), "regions", region -> parseString(region, "a region")),
+        parseList(json.get("shards"), "shards", TopologyFile::parseShard),
+        parseList(json.get("nodes"), "nodes", TopologyFile::parseNode));
+  }
+
+  private static Shard parseShard(JsonNode json) {
+    requireFields(json, "a shard", "slots");
+    return new Shard(parseList(json.get("slots"), "slots", TopologyFile::parseSlotRange));
+  }
+
+  private static SlotRange parseSlotRange(JsonNode json) {
+    requireType(json.isArray() && json.size() == 2, json, "a slot range", "[first, last]");
+    return new SlotRange(parseInteger(json.get(0), "a slot"), parseInteger(json.get(1), "a slot"));
+  }
+
+  private static Node parseNode(JsonNode json) {
+    requireFields(json, "a node", "id", "region", "shard", "addresses", "peer_addresses");
+    return new Node(
+        parseString(json.get("id"), "id"),
+        parseString(json.get("region"), "region"),
+        parseInteger(json.get("shard"), "shard"),
+        parseAddresses(json.get("addresses"), "addresses"),
+        parseAddresses(json.get("peer_addresses"), "peer_addresses"));
+  }
+
+  private static Map<String, Address> parseAddresses(JsonNode json, String name) {
+    requireType(json.isObject(), json, name, "an object");
+    Map<String, Address> addresses = new HashMap<>();
+    json.forEachEntry(
+        (region, text) ->
+            addresses.put(region, Address.parseAddress(parseString(text, "an address"))));
+    return addresses;
+  }
+
+  private static <T> List<T> parseList(JsonNode json, String name, Function<JsonNode, T> parser) {
+    requireType(json.isArray(), json, name, "an array");
+    return json.valueStream().map(parser).toList();
+  }
+
+  private static String parseString(JsonNode json, String name) {
+    requireType(json.isString(), json, name, "a string");
+    return json.stringValue();
+  }
+
+  private static int parseInteger(JsonNode json, String name) {
+    requireType(json.isInt(), json, name, "a 32-bit integer");
+    return json.intValue();
+  }
+
+  private static void requireFields(JsonNode json, String name, String... fieldNames) {
+    requireType(json.isObject(), json, name, "an object");
+    List<String> validNames = List.of(fieldNames);
+    for (String fieldName : json.propertyNames()) {
+      if (!validNames.contains(fieldName)) {
+        throw new ConfigException(
+            "%s has the unknown field '%s'; its fields are %s"
+                .formatted(name, fieldName, validNames));
+      }
+    }
+    for (String fieldName : validNames) {
+      if (!json.has(fieldName)) {
+        throw new ConfigException("%s lacks the field '%s'".formatted(name, fieldName));
+      }
+    }
+  }
+
+  private static void requireType(boolean matches, JsonNode json, String name, String type) {
+    if (!matches) {
+      String text = json.isMissingNode() ? "empty" : json.toString();
+      throw new ConfigException("%s is %.80s; it must be %s".formatted(name, text, type));
+    }
+  }
+}

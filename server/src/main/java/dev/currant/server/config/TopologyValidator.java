@@ -1,0 +1,114 @@
+package dev.currant.server.config;
+
+import dev.currant.protocol.Limits;
+import dev.currant.protocol.Slots;
+import dev.currant.server.config.Topology.Node;
+import dev.currant.server.config.Topology.Shard;
+import dev.currant.server.config.Topology.SlotRange;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** The invariants of a {@link Topology}. */
+final class TopologyValidator {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  private TopologyValidator() {}
+
+  static void validateTopology(
+      String clusterId, long version, List<String> regions, List<Shard> shards, List<Node> nodes) {
+    validateName("cluster_id", clusterId);
+    if (version < 0) {
+      throw new ConfigException("topology_version is %d; it must be at least 0".formatted(version));
+    }
+    if (regions.isEmpty() || regions.size() > Limits.MAX_REPLICA_COUNT) {
+      throw new ConfigException(
+          "regions has %d entries; it must have from 1 to %d"
+              .formatted(regions.size(), Limits.MAX_REPLICA_COUNT));
+    }
+    regions.forEach(region -> validateName("region", region));
+    if (Set.copyOf(regions).size() < regions.size()) {
+      throw new ConfigException("regions %s has a duplicate".formatted(regions));
+    }
+    validateSlots(shards);
+    Set<String> nodeIds = new HashSet<>();
+    for (Node node : nodes) {
+      validateNode(node, regions, shards.size());
+      if (!nodeIds.add(node.id())) {
+        throw new ConfigException("two nodes have the id '%s'".formatted(node.id()));
+      }
+    }
+    validateReplicaCounts(regions, shards.size(), nodes);
+  }
+
+  private static void validateName(String fieldName, String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new ConfigException(
+          "%s is '%s'; it must match %s".formatted(fieldName, name, NAME.pattern()));
+    }
+  }
+
+  private static void validateSlots(List<Shard> shards) {
+    BitSet assignedSlots = new BitSet(Slots.SLOT_COUNT);
+    for (Shard shard : shards) {
+      if (shard.slots().isEmpty()) {
+        throw new ConfigException("shard %d has no slots".formatted(shards.indexOf(shard)));
+      }
+      for (SlotRange range : shard.slots()) {
+        if (range.first() < 0 || range.first() > range.last() || range.last() >= Slots.SLOT_COUNT) {
+          throw new ConfigException(
+              "slot range [%d, %d] must be ascending and within [0, %d]"
+                  .formatted(range.first(), range.last(), Slots.SLOT_COUNT - 1));
+        }
+        int assignedSlot = assignedSlots.nextSetBit(range.first());
+        if (assignedSlot >= 0 && assignedSlot <= range.last()) {
+          throw new ConfigException("slot %d is in two slot ranges".formatted(assignedSlot));
+        }
+        assignedSlots.set(range.first(), range.last() + 1);
+      }
+    }
+    if (assignedSlots.nextClearBit(0) < Slots.SLOT_COUNT) {
+      throw new ConfigException("slot %d is in no shard".formatted(assignedSlots.nextClearBit(0)));
+    }
+  }
+
+  private static void validateNode(Node node, List<String> regions, int shardCount) {
+    validateName("node id", node.id());
+    Set<String> usedRegions = new HashSet<>(node.addresses().keySet());
+    usedRegions.addAll(node.peerAddresses().keySet());
+    usedRegions.add(node.region());
+    regions.forEach(usedRegions::remove);
+    if (!usedRegions.isEmpty()) {
+      throw new ConfigException(
+          "node '%s' names the regions %s; the topology has the regions %s"
+              .formatted(node.id(), usedRegions, regions));
+    }
+    if (node.shard() < 0 || node.shard() >= shardCount) {
+      throw new ConfigException(
+          "shard of node '%s' is %d; it must be from 0 to %d"
+              .formatted(node.id(), node.shard(), shardCount - 1));
+    }
+    if (node.getAddress(node.region()).port() == node.getPeerAddress(node.region()).port()) {
+      throw new ConfigException(
+          "node '%s' has the same port in addresses and peer_addresses".formatted(node.id()));
+    }
+  }
+
+  private static void validateReplicaCounts(
+      List<String> regions, int shardCount, List<Node> nodes) {
+    int[][] nodeCounts = new int[shardCount][regions.size()];
+    nodes.forEach(node -> nodeCounts[node.shard()][regions.indexOf(node.region())]++);
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
+        int nodeCount = nodeCounts[shardIndex][regionIndex];
+        if (nodeCount != 1) {
+          throw new ConfigException(
+              "shard %d has %d nodes in region '%s'; it must have 1"
+                  .formatted(shardIndex, nodeCount, regions.get(regionIndex)));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The two files that configure a node: its settings and the cluster's topology. */
+package dev.currant.server.config;
