@@ -21,6 +21,7 @@
     <module>server</module>
     <module>client</module>
     <module>cluster</module>
+    <module>history</module>
     <module>bench</module>
     <module>simulation</module>
     <module>cli</module>
@@ -69,6 +70,11 @@
       <dependency>
         <groupId>dev.currant</groupId>
         <artifactId>currant-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.currant</groupId>
+        <artifactId>currant-history</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

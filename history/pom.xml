@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.currant</groupId>
+    <artifactId>currant</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>currant-history</artifactId>
+  <description>Records of client operations, and one check per promise.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,52 @@
+package dev.currant.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Counts estimated reads and their stale share per decade of stated risk. */
+final class CalibrationCounter {
+  private static final double[] MIN_CONFIDENCES = {
+    0, 0.9, 0.99, 0.999, 0.9999, 0.99999, 0.999999, 0.9999999
+  };
+  private static final double Z_95_PERCENT = 1.96;
+
+  private final long[] readCounts = new long[MIN_CONFIDENCES.length];
+  private final long[] staleCounts = new long[MIN_CONFIDENCES.length];
+  private final double[] riskSums = new double[MIN_CONFIDENCES.length];
+
+  void addEstimatedRead(double statedConfidence, boolean isStale) {
+    int index = MIN_CONFIDENCES.length - 1;
+    while (index > 0 && statedConfidence < MIN_CONFIDENCES[index]) {
+      index--;
+    }
+    readCounts[index]++;
+    staleCounts[index] += isStale ? 1 : 0;
+    riskSums[index] += 1 - statedConfidence;
+  }
+
+  List<CalibrationBucket> buildBuckets() {
+    List<CalibrationBucket> buckets = new ArrayList<>();
+    for (int index = 0; index < MIN_CONFIDENCES.length; index++) {
+      if (readCounts[index] > 0) {
+        buckets.add(buildBucket(index));
+      }
+    }
+    return buckets;
+  }
+
+  private CalibrationBucket buildBucket(int index) {
+    double readCount = (double) readCounts[index];
+    double staleCount = (double) staleCounts[index];
+    double zSquared = Z_95_PERCENT * Z_95_PERCENT;
+    double center = (staleCount + zSquared / 2) / (readCount + zSquared);
+    double variance = staleCount * (readCount - staleCount) / readCount + zSquared / 4;
+    double radius = Z_95_PERCENT * Math.sqrt(variance) / (readCount + zSquared);
+    return new CalibrationBucket(
+        MIN_CONFIDENCES[index],
+        readCounts[index],
+        staleCounts[index],
+        riskSums[index] / readCount,
+        Math.max(0, center - radius),
+        center + radius);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.currant.history;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Promise 1. Final reads return every key's highest acknowledged version or a later one. A write
+ * sent after another's acknowledgement has the higher version. Versions are unique per key.
+ */
+final class DurabilityCheck {
+  private final VerdictBuilder verdict = new VerdictBuilder(Promise.DURABILITY);
+  private final PagedLongArray acknowledgedVersions = new PagedLongArray();
+  private final BitSet verifiedKeys = new BitSet();
+
+  /** Only writes that overlap in time can share a version without breaking the version order. */
+  private final Set<KeyVersion> versionsInFlight = new HashSet<>();
+
+  /** For each UNKNOWN write, by id: its key's acknowledged version when the write was sent. */
+  private final Map<Integer, Long> unknownWriteFloors = new HashMap<>();
+
+  /** Returns the highest version of the key that has been acknowledged so far. */
+  long getAcknowledgedVersion(int keyIndex) {
+    return acknowledgedVersions.getValue(keyIndex);
+  }
+
+  void checkWriteSent(WriteRecord write) {
+    long floorVersion = getAcknowledgedVersion(write.keyIndex());
+    if (write.outcome() == WriteRecord.Outcome.UNKNOWN) {
+      unknownWriteFloors.put(write.writeId(), floorVersion);
+    } else if (write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED) {
+      checkVersionOrder(write, floorVersion);
+      KeyVersion keyVersion = new KeyVersion(write.keyIndex(), write.version());
+      if (!versionsInFlight.add(keyVersion)) {
+        addDuplicateVersion(keyVersion);
+      }
+    }
+  }
+
+  void addAcknowledgement(WriteRecord write) {
+    versionsInFlight.remove(new KeyVersion(write.keyIndex(), write.version()));
+    verifiedKeys.clear(write.keyIndex());
+    if (write.version() > getAcknowledgedVersion(write.keyIndex())) {
+      acknowledgedVersions.setValue(write.keyIndex(), write.version());
+    }
+  }
+
+  /** Checks the version of an UNKNOWN write, which {@code read} is the first to reveal. */
+  void checkRevealedVersion(ReadRecord read) {
+    checkVersionOrder(read, unknownWriteFloors.getOrDefault(read.writeId(), 0L));
+  }
+
+  void checkFinalRead(ReadRecord read) {
+    verdict.countCheck();
+    verifiedKeys.set(read.keyIndex());
+    long expectedVersion = getAcknowledgedVersion(read.keyIndex());
+    if (read.version() < expectedVersion) {
+      verdict.addViolation("acknowledged version " + expectedVersion + " is lost", read);
+    }
+  }
+
+  void addDuplicateVersion(KeyVersion keyVersion) {
+    verdict.addViolation("two writes have one version", keyVersion);
+  }
+
+  void addRejectedWriteRead(ReadRecord read) {
+    verdict.addViolation("a rejected write appeared", read);
+  }
+
+  /** Counts the keys that have no final read after their last acknowledged write. */
+  long countUnverifiedKeys() {
+    long keyCount = 0;
+    for (int keyIndex = 0; keyIndex < acknowledgedVersions.getCapacity(); keyIndex++) {
+      if (getAcknowledgedVersion(keyIndex) != 0 && !verifiedKeys.get(keyIndex)) {
+        keyCount++;
+      }
+    }
+    return keyCount;
+  }
+
+  Verdict buildVerdict(long maxUnverifiedKeyCount) {
+    long unverifiedKeyCount = countUnverifiedKeys();
+    if (unverifiedKeyCount > maxUnverifiedKeyCount) {
+      verdict.addViolation("written keys without a successful final read", unverifiedKeyCount);
+    }
+    return verdict.buildVerdict();
+  }
+
+  private void checkVersionOrder(Operation operation, long floorVersion) {
+    verdict.countCheck();
+    if (operation.version() <= floorVersion) {
+      verdict.addViolation(
+          "a write sent after the acknowledgement of version " + floorVersion + " is not higher",
+          operation);
+    }
+  }
+}

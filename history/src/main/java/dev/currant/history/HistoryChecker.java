@@ -1,0 +1,169 @@
+package dev.currant.history;
+
+import dev.currant.protocol.ReadPath;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Replays the sends and receipts of a history in time order and passes them to the checks. One
+ * thread owns it.
+ *
+ * <p>A long history is checked incrementally with {@link #checkUntil}, which discards the reads
+ * that it has checked. Memory then grows with keys (8 bytes), writes (16 bytes) and distinct pairs
+ * of session and key, and not with reads.
+ */
+public final class HistoryChecker {
+  /** The number of dynamic reads in a window of the stale bound. */
+  public static final int WINDOW_SIZE = 100_000;
+
+  /** Marks a receipt. At equal times sends sort first, so neither operation precedes the other. */
+  private static final long RECEIPT_FLAG = 1L << 32;
+
+  private final DurabilityCheck durability = new DurabilityCheck();
+  private final WrittenValuesCheck writtenValues = new WrittenValuesCheck(durability);
+  private final SessionCheck sessions = new SessionCheck();
+  private final VerdictBuilder confidence = new VerdictBuilder(Promise.CONFIDENCE);
+  private final VerdictBuilder certainReads = new VerdictBuilder(Promise.CERTAIN_READS);
+  private final CalibrationCounter calibration = new CalibrationCounter();
+  private final StaleBoundCheck staleBound;
+
+  private final OperationBuffer pendingOperations = new OperationBuffer();
+  private final LongArrayList eventTimes = new LongArrayList();
+  private final LongArrayList events = new LongArrayList();
+  private long checkedUntilNanos = Long.MIN_VALUE;
+
+  /** Creates a checker that also reports the key indexes in {@code saleKeys} separately. */
+  public HistoryChecker(IntPredicate saleKeys) {
+    staleBound = new StaleBoundCheck(WINDOW_SIZE, saleKeys);
+  }
+
+  /** Copies completed operations, in any order. */
+  public void addOperations(OperationBuffer operations) {
+    for (int index = 0; index < operations.getOperationCount(); index++) {
+      if (operations.getSentNanos(index) < checkedUntilNanos) {
+        throw new IllegalStateException(
+            "the history is checked until %d, after the send of %s"
+                .formatted(checkedUntilNanos, operations.getOperation(index)));
+      }
+    }
+    pendingOperations.addOperations(operations);
+  }
+
+  /** Checks up to {@code horizonNanos}. Every operation sent before it must have been added. */
+  public void checkUntil(long horizonNanos) {
+    if (horizonNanos <= checkedUntilNanos) {
+      return;
+    }
+    eventTimes.clear();
+    events.clear();
+    for (int index = 0; index < pendingOperations.getOperationCount(); index++) {
+      addEvent(pendingOperations.getSentNanos(index), index, horizonNanos);
+      addEvent(pendingOperations.getReceivedNanos(index), index | RECEIPT_FLAG, horizonNanos);
+    }
+    LongArrays.radixSort(eventTimes.elements(), events.elements(), 0, events.size());
+    for (int eventIndex = 0; eventIndex < events.size(); eventIndex++) {
+      long event = events.getLong(eventIndex);
+      Operation operation = pendingOperations.getOperation((int) event);
+      if ((event & RECEIPT_FLAG) == 0) {
+        replaySend(operation);
+      } else {
+        replayReceipt(operation);
+      }
+    }
+    pendingOperations.removeReceivedBefore(horizonNanos);
+    checkedUntilNanos = horizonNanos;
+  }
+
+  /**
+   * Checks the rest of the history. Call it once.
+   *
+   * @param maxUnverifiedKeyCount how many written keys the caller chose not to verify with a {@link
+   *     ReadRecord.Mode#FINAL} read; any more break durability
+   */
+  public HistoryReport finishCheck(long maxUnverifiedKeyCount) {
+    checkUntil(Long.MAX_VALUE);
+    writtenValues.checkRevealedVersionsUnique();
+    return new HistoryReport(
+        List.of(
+            durability.buildVerdict(maxUnverifiedKeyCount),
+            writtenValues.buildVerdict(),
+            staleBound.buildVerdict(),
+            sessions.buildVerdict(),
+            confidence.buildVerdict(),
+            certainReads.buildVerdict()),
+        staleBound.buildSeries(),
+        calibration.buildBuckets(),
+        durability.countUnverifiedKeys());
+  }
+
+  private void addEvent(long timeNanos, long event, long horizonNanos) {
+    if (timeNanos >= checkedUntilNanos && timeNanos < horizonNanos) {
+      eventTimes.add(timeNanos);
+      events.add(event);
+    }
+  }
+
+  private void replaySend(Operation operation) {
+    switch (operation) {
+      case WriteRecord write -> {
+        durability.checkWriteSent(write);
+        writtenValues.addSentWrite(write);
+      }
+      case ReadRecord read -> {
+        sessions.checkSentRead(read);
+        checkConfidence(read);
+        checkStaleness(read);
+      }
+    }
+  }
+
+  private void replayReceipt(Operation operation) {
+    switch (operation) {
+      case WriteRecord write -> {
+        if (write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED) {
+          durability.addAcknowledgement(write);
+          sessions.addSeenVersion(write);
+        }
+      }
+      case ReadRecord read -> {
+        writtenValues.checkReceivedRead(read);
+        sessions.addSeenVersion(read);
+      }
+    }
+  }
+
+  /** Promise 5. */
+  private void checkConfidence(ReadRecord read) {
+    confidence.countCheck();
+    if (!(read.statedConfidence() >= read.requestedConfidence() && read.statedConfidence() <= 1)) {
+      confidence.addViolation("the stated confidence is not between p and 1", read);
+    } else if (read.mode() != ReadRecord.Mode.DYNAMIC && read.path() != ReadPath.QUORUM) {
+      confidence.addViolation("a quorum read took another path", read);
+    } else if (read.requestedConfidence() == 1 && read.path() == ReadPath.ESTIMATE) {
+      confidence.addViolation("a read at p = 1 was estimated", read);
+    }
+  }
+
+  private void checkStaleness(ReadRecord read) {
+    if (read.mode() == ReadRecord.Mode.FINAL) {
+      durability.checkFinalRead(read);
+      return;
+    }
+    long acknowledgedVersion = durability.getAcknowledgedVersion(read.keyIndex());
+    boolean isStale = read.version() < acknowledgedVersion;
+    if (read.mode() == ReadRecord.Mode.DYNAMIC) {
+      staleBound.addDynamicRead(read, isStale);
+    }
+    if (read.path() == ReadPath.ESTIMATE) {
+      calibration.addEstimatedRead(read.statedConfidence(), isStale);
+    }
+    if (read.path() != ReadPath.ESTIMATE || read.statedConfidence() == 1) {
+      certainReads.countCheck();
+      if (isStale) {
+        certainReads.addViolation("version " + acknowledgedVersion + " was acknowledged", read);
+      }
+    }
+  }
+}

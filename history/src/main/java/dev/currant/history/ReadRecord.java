@@ -1,0 +1,40 @@
+package dev.currant.history;
+
+import dev.currant.protocol.ReadPath;
+
+/**
+ * One item of a successful read. A failed read promises nothing, so it is not recorded.
+ *
+ * @param regionIndex the client's region, 0 to 255
+ * @param writeId the {@link WriteRecord#writeId} that the returned value carries, {@link
+ *     #MISSING_VALUE} or {@link #CORRUPT_VALUE}
+ */
+public record ReadRecord(
+    long sentNanos,
+    long receivedNanos,
+    int keyIndex,
+    int sessionId,
+    int regionIndex,
+    Mode mode,
+    double requestedConfidence,
+    int writeId,
+    long version,
+    double statedConfidence,
+    ReadPath path)
+    implements Operation {
+  /** The reply was nil. */
+  public static final int MISSING_VALUE = -1;
+
+  /** The reply was a value that no client writes. */
+  public static final int CORRUPT_VALUE = -2;
+
+  /** What the client requested. */
+  public enum Mode {
+    /** A read through the gate at the requested confidence. */
+    DYNAMIC,
+    /** A read with the {@code QUORUM} option. */
+    QUORUM,
+    /** A quorum read after the last write and the last fault, which verifies durability. */
+    FINAL
+  }
+}
