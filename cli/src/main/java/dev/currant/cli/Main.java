@@ -27,6 +27,8 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.VersionProvider.class,
     subcommands = {
       // One class per line.
+      ServerCommand.class,
+      ClusterCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -1,2 +1,5 @@
-/** A local cluster of node processes, and the link emulator. */
+/**
+ * A cluster of node processes on loopback behind the link emulator. {@link
+ * dev.currant.cluster.LocalCluster} is the entry point.
+ */
 package dev.currant.cluster;

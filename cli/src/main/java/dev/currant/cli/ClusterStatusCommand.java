@@ -1,0 +1,88 @@
+package dev.currant.cli;
+
+import dev.currant.cluster.LocalCluster;
+import dev.currant.cluster.LocalNode;
+import dev.currant.cluster.status.NodeProbe;
+import dev.currant.cluster.status.NodeState;
+import dev.currant.cluster.status.NodeStatus;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "Shows each node's state and catch-up progress.")
+final class ClusterStatusCommand implements Callable<Integer> {
+  @Spec private CommandSpec command = CommandSpec.create();
+
+  @Option(names = "--dir", paramLabel = "D", description = "The directory of a local cluster.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--topology",
+      paramLabel = "FILE",
+      description = "The topology file of a cluster on several hosts.")
+  private @Nullable Path topologyFile;
+
+  @Option(names = "--check", description = "Exits with 1 unless all nodes serve.")
+  private boolean shouldCheck;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter output = command.commandLine().getOut();
+    List<NodeStatus> statuses;
+    if (directory != null && topologyFile == null) {
+      statuses = printLocalStatus(LocalCluster.attachCluster(directory), output);
+    } else if (topologyFile != null && directory == null) {
+      statuses = printTopologyStatus(TopologyFile.readTopology(topologyFile), output);
+    } else {
+      throw new IllegalArgumentException("give exactly one of --dir and --topology");
+    }
+    boolean areAllServing = statuses.stream().allMatch(node -> node.state() == NodeState.SERVING);
+    return shouldCheck && !areAllServing ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  private static List<NodeStatus> printLocalStatus(LocalCluster cluster, PrintWriter output)
+      throws IOException {
+    List<LocalNode> nodes = cluster.getNodes();
+    List<NodeStatus> statuses = cluster.getStatus();
+    List<StatusTables.NodeRow> rows = new ArrayList<>();
+    for (NodeStatus status : statuses) {
+      LocalNode node = nodes.get(rows.size());
+      String pid = status.state() == NodeState.DOWN ? "-" : Long.toString(node.pid());
+      rows.add(new StatusTables.NodeRow(status, node.getAddress(node.region()), pid));
+    }
+    StatusTables.printNodes(rows, output);
+    output.println();
+    if (cluster.isEmulatorRunning()) {
+      StatusTables.printLinks(cluster.getLinks(), output);
+    } else {
+      output.println("The link emulator is not running.");
+    }
+    return statuses;
+  }
+
+  private static List<NodeStatus> printTopologyStatus(Topology topology, PrintWriter output) {
+    List<NodeStatus> statuses =
+        NodeProbe.probeConcurrently(
+            topology.nodes(),
+            node -> NodeProbe.probeNode(node.id(), node.getAddress(node.region())));
+    List<StatusTables.NodeRow> rows = new ArrayList<>();
+    for (NodeStatus status : statuses) {
+      Topology.Node node = topology.nodes().get(rows.size());
+      String pid = status.info().getOrDefault("process_id", "-");
+      rows.add(new StatusTables.NodeRow(status, node.getAddress(node.region()).toString(), pid));
+    }
+    StatusTables.printNodes(rows, output);
+    return statuses;
+  }
+}

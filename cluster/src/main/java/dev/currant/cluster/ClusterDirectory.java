@@ -1,0 +1,89 @@
+package dev.currant.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.currant.cluster.json.Json;
+import dev.currant.cluster.process.Polling;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import tools.jackson.core.JacksonException;
+
+/** The files of a local cluster, below the real path {@code root}. */
+record ClusterDirectory(Path root) {
+  private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(2);
+  private static final String STATE_FILE_NAME = "cluster.json";
+
+  static boolean containsCluster(Path directory) {
+    return Files.exists(directory.resolve(STATE_FILE_NAME));
+  }
+
+  Path getTopologyFile() {
+    return root.resolve("topology.json");
+  }
+
+  Path getEmulatorLogFile() {
+    return root.resolve("emulator.log");
+  }
+
+  Path getConfigFile(String nodeId) {
+    return root.resolve(nodeId, "node.conf");
+  }
+
+  Path getLogFile(String nodeId) {
+    return root.resolve(nodeId, "node.log");
+  }
+
+  Path getDataDirectory(String nodeId) {
+    return root.resolve(nodeId, "data");
+  }
+
+  ClusterState readState() throws IOException {
+    Path file = root.resolve(STATE_FILE_NAME);
+    try {
+      return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterState.class);
+    } catch (JacksonException exception) {
+      throw new IOException(
+          "%s is invalid: %s".formatted(file, exception.getOriginalMessage()), exception);
+    }
+  }
+
+  /** Replaces cluster.json atomically. The caller holds the lock. */
+  void writeState(ClusterState state) throws IOException {
+    Path temporaryFile = root.resolve(STATE_FILE_NAME + ".tmp");
+    Files.writeString(
+        temporaryFile,
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(state) + "\n");
+    Files.move(temporaryFile, root.resolve(STATE_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Serializes changes to the cluster among threads and processes. Not reentrant. */
+  Closeable acquireLock() throws IOException {
+    FileChannel channel = FileChannel.open(root.resolve("cluster.lock"), CREATE, WRITE);
+    try {
+      if (!Polling.waitUntil(() -> tryLock(channel), LOCK_TIMEOUT)) {
+        throw new IOException(
+            "another command has held the lock of %s for %d s"
+                .formatted(root, LOCK_TIMEOUT.toSeconds()));
+      }
+      return channel;
+    } catch (IOException exception) {
+      channel.close();
+      throw exception;
+    }
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException heldByAnotherThread) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.currant.cluster;
+
+import dev.currant.cluster.emulator.ControlServer;
+import dev.currant.cluster.emulator.LinkEmulator;
+import dev.currant.cluster.process.JvmProcess;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The main class of a local cluster's link emulator. */
+public final class EmulatorMain {
+  private EmulatorMain() {}
+
+  /** Takes the cluster's directory, and the pid whose exit stops the cluster or 0 for none. */
+  public static void main(String[] arguments) throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
+    long ownerPid = Long.parseLong(arguments[1]);
+    ClusterSpec spec = directory.readState().spec();
+    Topology topology = TopologyFile.readTopology(directory.getTopologyFile());
+    try (LinkEmulator emulator = new LinkEmulator(spec.listDirectedLinks())) {
+      for (Topology.Node node : topology.nodes()) {
+        addRoutes(emulator, node, topology.regions());
+      }
+      if (ownerPid != 0) {
+        Thread.ofPlatform().daemon().start(() -> stopClusterAfterExit(ownerPid, directory));
+      }
+      ControlServer.serveRequests(
+          PortLayout.getControlAddress(spec), topology.clusterId(), emulator);
+    }
+  }
+
+  private static void addRoutes(LinkEmulator emulator, Topology.Node node, List<String> regions)
+      throws IOException {
+    String region = node.region();
+    for (String source : regions) {
+      if (!source.equals(region)) {
+        emulator.addClientRoute(
+            new LinkEmulator.Route(
+                source, region, node.getAddress(source), node.getAddress(region)));
+        emulator.addPeerRoute(
+            new LinkEmulator.Route(
+                source, region, node.getPeerAddress(source), node.getPeerAddress(region)));
+      }
+    }
+  }
+
+  private static void stopClusterAfterExit(long ownerPid, ClusterDirectory directory) {
+    ProcessHandle.of(ownerPid).ifPresent(owner -> owner.onExit().join());
+    try {
+      for (JvmProcess node : ClusterProcesses.readProcesses(directory).listNodeProcesses()) {
+        node.killProcess();
+      }
+    } catch (IOException exception) {
+      System.err.println("cannot stop the nodes after their owner's exit: " + exception);
+    }
+    System.exit(0);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.currant.cluster.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** The cores and memory of a machine, or of one process's share of it. */
+public record MachineResources(int coreCount, long memoryMb) {
+  /** Returns what this process may use, within its CPU affinity and container limits. */
+  public static MachineResources detectResources() {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return new MachineResources(Runtime.getRuntime().availableProcessors(), memoryBytes >> 20);
+  }
+
+  /**
+   * Returns the share of each of {@code nodeCount} local nodes. Half of the machine is left to the
+   * clients, the emulator and the page cache.
+   */
+  public MachineResources computeNodeShare(int nodeCount) {
+    return new MachineResources(Math.max(1, coreCount / 2 / nodeCount), memoryMb / 2 / nodeCount);
+  }
+
+  /** Returns the Java heap of a node that has these resources. */
+  public int computeHeapMb() {
+    return Math.clamp(memoryMb / 4, 512, 4096);
+  }
+
+  /** Returns the row cache of a local node that has these resources. */
+  public int computeCacheMb() {
+    return Math.clamp(memoryMb / 2, 64, 8192);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.currant.cluster.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.currant.server.config.Address;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
+/** Asks nodes for their state with PING and INFO, under a timeout. */
+public final class NodeProbe {
+  private static final int TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_CONCURRENT_PROBES = 1_024;
+  private static final int MAX_LINE_BYTES = 4 << 10;
+  private static final byte[] REQUESTS = "*1\r\n$4\r\nPING\r\n*1\r\n$4\r\nINFO\r\n".getBytes(UTF_8);
+
+  private NodeProbe() {}
+
+  /** Applies {@code probe} to all nodes at once, so that unresponsive nodes cost one timeout. */
+  public static <T> List<NodeStatus> probeConcurrently(
+      List<T> nodes, Function<T, NodeStatus> probe) {
+    return nodes.stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PROBES, probe)).toList();
+  }
+
+  public static NodeStatus probeNode(String nodeId, Address address) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      socket.getOutputStream().write(REQUESTS);
+      InputStream input = new BufferedInputStream(socket.getInputStream());
+      String pingReply = readLine(input);
+      if (pingReply.equals("+PONG")) {
+        return new NodeStatus(nodeId, NodeState.SERVING, "", readInfo(input));
+      }
+      if (pingReply.startsWith("-LOADING ")) {
+        String reason = pingReply.substring("-LOADING ".length());
+        return new NodeStatus(nodeId, NodeState.LOADING, reason, readInfo(input));
+      }
+      throw new IOException("the reply to PING is '%.200s'".formatted(pingReply));
+    } catch (IOException exception) {
+      NodeState state =
+          exception instanceof ConnectException ? NodeState.DOWN : NodeState.UNRESPONSIVE;
+      String detail = exception.getClass().getSimpleName() + ": " + exception.getMessage();
+      return NodeStatus.createWithoutReply(nodeId, state, detail);
+    }
+  }
+
+  private static Map<String, String> readInfo(InputStream input) throws IOException {
+    String header = readLine(input);
+    if (!header.matches("\\$\\d{1,6}")) {
+      throw new IOException("the reply to INFO is '%.200s'".formatted(header));
+    }
+    Map<String, String> fields = new LinkedHashMap<>();
+    new String(input.readNBytes(Integer.parseInt(header.substring(1))), UTF_8)
+        .lines()
+        .map(line -> line.split(":", 2))
+        .filter(parts -> parts.length == 2)
+        .forEach(parts -> fields.put(parts[0], parts[1]));
+    return Collections.unmodifiableMap(fields);
+  }
+
+  private static String readLine(InputStream input) throws IOException {
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    for (int next = input.read(); next != '\n'; next = input.read()) {
+      if (next < 0 || line.size() == MAX_LINE_BYTES) {
+        throw new IOException("the reply has no line end after %d bytes".formatted(line.size()));
+      }
+      line.write(next);
+    }
+    return line.toString(UTF_8).strip();
+  }
+}
