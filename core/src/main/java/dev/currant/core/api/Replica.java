@@ -24,7 +24,7 @@ public interface Replica {
   /** Fails all requests in progress and moves to {@link ReplicaState#STOPPED}. */
   void stopReplica();
 
-  /** The operator's override: treats the local disk as complete and needs no further peer. */
+  /** The operator's override: treats every disk as complete, so N-W peers are enough to recover. */
   void forceRecovery();
 
   /** Returns the state, counters and per-peer figures, named as {@code INFO} shows them. */

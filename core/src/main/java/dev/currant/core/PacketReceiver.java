@@ -1,0 +1,146 @@
+package dev.currant.core;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.peer.IncomingStream;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.stream.StreamSender;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.PacketHeader;
+import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.Section;
+import dev.currant.core.wire.StreamAck;
+import dev.currant.core.wire.Watermark;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decodes peer datagrams and passes their sections on. Owned by the replica thread. */
+final class PacketReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PacketReceiver.class);
+  private static final long WARNING_INTERVAL_NANOS = 10 * Times.SECOND;
+
+  private final ReplicaParts parts;
+  private final LocalReplica local;
+  private final Runnable onSuperseded;
+  private final PacketHeader header;
+  private long nextWarningNanos = Times.DISTANT_PAST;
+
+  PacketReceiver(ReplicaParts parts, Runnable onSuperseded) {
+    this.parts = parts;
+    this.local = parts.local;
+    this.onSuperseded = onSuperseded;
+    this.header = new PacketHeader(local.config.replicaCount());
+  }
+
+  void receivePacket(ByteBuffer buffer, long nowNanos) {
+    try {
+      header.decodeFrom(buffer, local.config.shardFingerprint());
+      if (header.senderIndex < 0
+          || header.senderIndex >= local.config.replicaCount()
+          || header.senderIndex == local.config.replicaIndex()) {
+        throw new IllegalArgumentException("sender index " + header.senderIndex + " is no peer's");
+      }
+      if (mergeIncarnations()) {
+        receiveSections(parts.peers.getPeer(header.senderIndex), buffer, nowNanos);
+      }
+    } catch (IllegalArgumentException | BufferUnderflowException exception) {
+      if (nowNanos >= nextWarningNanos) {
+        nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+        LOGGER.warn("Dropped a peer packet: {}", exception.toString());
+      }
+    }
+  }
+
+  /** Applies the segments that have arrived in order, unless the disk is too far behind. */
+  void applySegments(long nowNanos) {
+    for (Peer peer : parts.peers) {
+      IncomingStream stream = peer.getIncoming();
+      boolean applied = true;
+      while (applied && !parts.commit.isBacklogged()) {
+        applied =
+            stream.receiver.applyNextSegment(
+                record -> parts.replicator.receiveRecord(peer, record, nowNanos));
+      }
+      peer.adoptReachedWatermark(nowNanos);
+    }
+  }
+
+  /**
+   * Every packet lists all incarnations, so a vote is never counted together with one that its
+   * voter knew to be superseded.
+   *
+   * @return whether the packet is from the sender's newest incarnation to this one
+   */
+  private boolean mergeIncarnations() {
+    int localIndex = local.config.replicaIndex();
+    for (int index = 0; index < local.incarnations.length; index++) {
+      if (header.incarnations[index] <= local.incarnations[index]) {
+        continue;
+      }
+      if (index != localIndex) {
+        local.incarnations[index] = header.incarnations[index];
+        parts.peers.resetPeer(index);
+        parts.replicator.voidVotes(index);
+      } else if (local.getState() == ReplicaState.RECOVERING) {
+        // The wall clock went back across a restart.
+        local.incarnations[index] = header.incarnations[index] + 1;
+        parts.peers.resetAllPeers();
+      } else {
+        LOGGER.warn("A peer knows a higher incarnation of this node; the replica stops");
+        onSuperseded.run();
+        return false;
+      }
+    }
+    return header.incarnations[header.senderIndex] == local.incarnations[header.senderIndex]
+        && header.incarnations[localIndex] == local.incarnations[localIndex];
+  }
+
+  private void receiveSections(Peer peer, ByteBuffer buffer, long nowNanos) {
+    local.clock.observeClock(header.clock);
+    long lostNanos = peer.recordPacket(header, nowNanos);
+    if (lostNanos > 0) {
+      LOGGER.info(
+          "The local clock lost {} ms, or the link from replica {} became faster; measuring again",
+          lostNanos / Times.MILLISECOND,
+          peer.index);
+      parts.gate.discardHorizon();
+      parts.writes.recordPause(lostNanos, nowNanos);
+    }
+    while (buffer.hasRemaining()) {
+      switch (Section.decodeSection(buffer.get())) {
+        case STATUS -> peer.recordStatus(header, PeerStatus.decodeFrom(buffer), nowNanos);
+        case STREAM_ACK -> receiveAck(peer, StreamAck.decodeFrom(buffer));
+        case WATERMARK -> receiveWatermark(peer, Watermark.decodeFrom(buffer));
+        case SEGMENT -> receiveSegment(peer, buffer);
+        case QUORUM_REQUEST -> parts.quorumResponder.receiveRequest(peer, buffer);
+        case QUORUM_REPLY -> parts.quorumReads.receiveReply(peer, buffer, nowNanos);
+      }
+    }
+  }
+
+  private static void receiveAck(Peer peer, StreamAck ack) {
+    StreamSender sender = peer.getOutgoing();
+    if (sender != null) {
+      sender.receiveAck(ack);
+    }
+  }
+
+  private static void receiveWatermark(Peer peer, Watermark watermark) {
+    IncomingStream stream = peer.resolveIncoming(watermark.stream().streamId());
+    if (stream != null) {
+      stream.receiver.receiveWatermark(watermark);
+    }
+  }
+
+  private static void receiveSegment(Peer peer, ByteBuffer buffer) {
+    IncomingStream stream = peer.resolveIncoming(buffer.getInt());
+    long number = buffer.getLong();
+    byte[] data = EntryRecord.decodeBytes(buffer);
+    if (stream != null) {
+      stream.receiver.receiveSegment(number, data);
+    }
+  }
+}

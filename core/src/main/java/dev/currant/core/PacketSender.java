@@ -1,0 +1,74 @@
+package dev.currant.core;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.stream.StreamSender;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.Watermark;
+import java.util.Arrays;
+
+/**
+ * Sends each peer a heartbeat with the stream's new segments: every heartbeat interval, or after
+ * half of it when data waits. Owned by the replica thread.
+ */
+final class PacketSender {
+  /** Heartbeats to a silent peer only need to find it again. */
+  private static final long UNREACHABLE_INTERVAL_NANOS = 10 * Times.MILLISECOND;
+
+  private final ReplicaParts parts;
+  private final LocalReplica local;
+  private final long[] lastHeartbeatNanos;
+
+  PacketSender(ReplicaParts parts) {
+    this.parts = parts;
+    this.local = parts.local;
+    this.lastHeartbeatNanos = new long[local.config.replicaCount()];
+    Arrays.fill(lastHeartbeatNanos, Times.DISTANT_PAST);
+  }
+
+  /** Sends what is due, and returns when the next heartbeat is. */
+  long sendDuePackets(long nowNanos) {
+    long nextNanos = nowNanos + UNREACHABLE_INTERVAL_NANOS;
+    for (Peer peer : parts.peers) {
+      // Sending slightly early lets one wake-up serve all peers.
+      if (nowNanos >= computeDueNanos(peer, nowNanos) - local.config.heartbeatNanos() / 8) {
+        lastHeartbeatNanos[peer.index] = nowNanos;
+        writeHeartbeat(peer, nowNanos);
+      }
+      peer.writer.flushPacket();
+      nextNanos = Math.min(nextNanos, computeDueNanos(peer, nowNanos));
+    }
+    return nextNanos;
+  }
+
+  private long computeDueNanos(Peer peer, long nowNanos) {
+    StreamSender sender = peer.getOutgoing();
+    long intervalNanos = local.config.heartbeatNanos();
+    if (!peer.isReachable(nowNanos)) {
+      intervalNanos = Math.max(intervalNanos, UNREACHABLE_INTERVAL_NANOS);
+    } else if (sender != null && sender.hasUnsentData()) {
+      intervalNanos /= 2;
+    }
+    return lastHeartbeatNanos[peer.index] + intervalNanos;
+  }
+
+  private void writeHeartbeat(Peer peer, long nowNanos) {
+    long safeUntilNanos = parts.hold.announceSafeUntil(peer, nowNanos);
+    StreamSender sender = peer.getOutgoing();
+    if (sender != null && peer.isReachable(nowNanos)) {
+      sender.sealSegment();
+      sender.sendSegments(
+          peer.writer, peer.getRoundTripNanos() + local.config.heartbeatNanos(), nowNanos);
+      new Watermark(
+              sender.getIdentity(),
+              sender.getSegmentCount(),
+              sender.getSentCount(),
+              nowNanos,
+              safeUntilNanos,
+              parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos))
+          .writeTo(peer.writer);
+    }
+    peer.createStatus(parts.replicator.getAckDelayNanos()).writeTo(peer.writer);
+    peer.getIncoming().receiver.createAck().writeTo(peer.writer);
+  }
+}

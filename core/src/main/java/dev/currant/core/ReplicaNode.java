@@ -1,0 +1,112 @@
+package dev.currant.core;
+
+import dev.currant.core.api.Replica;
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RecoveredState;
+import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.core.time.Times;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Replica} that both the server and the simulation run. */
+public final class ReplicaNode implements Replica {
+  private static final String STOPPED_MESSAGE = "the replica stopped";
+
+  private final ReplicaParts parts;
+  private final LocalReplica local;
+  private final PacketReceiver receiver;
+  private final PacketSender sender;
+
+  public ReplicaNode(
+      ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
+    this.parts = new ReplicaParts(config, environment, recovered);
+    this.local = parts.local;
+    this.receiver = new PacketReceiver(parts, this::stopReplica);
+    this.sender = new PacketSender(parts);
+    parts.replicator.restorePending(recovered.pendingEntries());
+  }
+
+  @Override
+  public void receivePacket(byte[] packet, int length) {
+    if (local.getState() != ReplicaState.STOPPED) {
+      receiver.receivePacket(ByteBuffer.wrap(packet, 0, length), local.getNowNanos());
+    }
+  }
+
+  @Override
+  public long poll() {
+    long nowNanos = local.getNowNanos();
+    if (local.getState() == ReplicaState.STOPPED) {
+      return nowNanos + Times.SECOND;
+    }
+    parts.writes.recordActivity(nowNanos);
+    local.clock.slewTowardWallClock(nowNanos);
+    receiver.applySegments(nowNanos);
+    parts.gate.publishSnapshot(nowNanos);
+    parts.waitingReads.releaseCoveredReads();
+    parts.recovery.advanceState(nowNanos);
+    parts.catchUp.startFetchIfNeeded(nowNanos);
+    parts.replicator.pollReplication(nowNanos);
+    local.timers.runDueActions(nowNanos);
+    long nextRequestNanos = parts.quorumReads.sendDueRequests(nowNanos);
+    long nextPacketNanos = sender.sendDuePackets(local.getNowNanos());
+    return Math.min(Math.min(nextRequestNanos, nextPacketNanos), local.timers.getNextDueNanos());
+  }
+
+  @Override
+  public void stopReplica() {
+    local.setState(ReplicaState.STOPPED);
+    parts.catchUp.cancelFetch();
+    parts.writes.refuseUnstampedWrites(STOPPED_MESSAGE);
+    parts.replicator.abandonWrites(STOPPED_MESSAGE);
+    parts.waitingReads.failAllReads(STOPPED_MESSAGE);
+  }
+
+  @Override
+  public void forceRecovery() {
+    parts.recovery.forceRecovery();
+  }
+
+  @Override
+  public SequencedMap<String, String> describeStatus() {
+    return StatusReport.describeStatus(parts);
+  }
+
+  @Override
+  public void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted) {
+    if (local.getState() != ReplicaState.STOPPED) {
+      local.clock.observeClock(donorClock);
+      parts.replicator.acceptSavedRows(rows, onAccepted);
+    }
+  }
+
+  @Override
+  public ReplicaState getState() {
+    return local.getState();
+  }
+
+  @Override
+  public long getSessionClock() {
+    return local.clock.getLastClock();
+  }
+
+  @Override
+  public ReplicaReader createReader(Executor readerExecutor) {
+    return parts.readers.createReader(readerExecutor);
+  }
+
+  @Override
+  public void submitWrite(
+      byte[] key, byte @Nullable [] value, RequestOptions options, RequestCallback<Long> callback) {
+    parts.writes.submitWrite(key, value, options, callback);
+  }
+}

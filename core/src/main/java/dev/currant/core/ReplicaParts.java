@@ -1,0 +1,71 @@
+package dev.currant.core;
+
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.estimator.Estimator;
+import dev.currant.core.gate.Gate;
+import dev.currant.core.gate.QuorumReads;
+import dev.currant.core.gate.QuorumResponder;
+import dev.currant.core.gate.ReaderFactory;
+import dev.currant.core.gate.WaitingReads;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.CatchUp;
+import dev.currant.core.replication.EntryTable;
+import dev.currant.core.replication.GroupCommit;
+import dev.currant.core.replication.Recovery;
+import dev.currant.core.replication.Replicator;
+import dev.currant.core.replication.VoteHold;
+import dev.currant.core.replication.WriteCoordinator;
+import dev.currant.core.spi.RecoveredState;
+import dev.currant.core.spi.ReplicaEnvironment;
+
+/** Constructs the parts of a replica. Each depends only on those above it. */
+final class ReplicaParts {
+  final LocalReplica local;
+  final PeerSet peers;
+  final EntryTable table = new EntryTable();
+  final Estimator estimator;
+  final Gate gate;
+  final GroupCommit commit;
+  final VoteHold hold;
+  final Replicator replicator;
+  final CatchUp catchUp;
+  final Recovery recovery;
+  final QuorumReads quorumReads;
+  final QuorumResponder quorumResponder;
+  final WriteCoordinator writes;
+  final WaitingReads waitingReads;
+  final ReaderFactory readers;
+
+  ReplicaParts(ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
+    local = new LocalReplica(config, environment, recovered);
+    peers = new PeerSet(local);
+    estimator = new Estimator(config);
+    gate = new Gate(local, peers, table, estimator);
+    commit = new GroupCommit(local);
+    hold = new VoteHold(local, peers);
+    replicator =
+        new Replicator(local, peers, table, commit, hold, estimator, gate::getHorizonNanos);
+    catchUp = new CatchUp(local, peers, replicator);
+    recovery = new Recovery(local, peers, replicator);
+    quorumReads = new QuorumReads(local, peers, table, replicator);
+    quorumResponder = new QuorumResponder(local, peers, table);
+    writes = new WriteCoordinator(local, peers, table, commit, replicator, this::awaitQuorum);
+    waitingReads = new WaitingReads(local, peers, table, gate, quorumReads);
+    readers = new ReaderFactory(local, table, gate, waitingReads, estimator);
+  }
+
+  private void awaitQuorum(byte[] key, long deadlineNanos, Runnable onComplete) {
+    quorumReads.joinQuorumRead(
+        key,
+        deadlineNanos,
+        answeredPeerMask -> {
+          boolean complete =
+              Integer.bitCount(answeredPeerMask) >= local.config.getRequiredPeerCount();
+          if (complete) {
+            local.executeUnlessStopped(onComplete);
+          }
+          return complete;
+        });
+  }
+}

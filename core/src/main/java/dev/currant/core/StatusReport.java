@@ -1,0 +1,65 @@
+package dev.currant.core;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.stream.StreamSender;
+import dev.currant.core.time.Times;
+import dev.currant.protocol.ReadPath;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.SequencedMap;
+
+/** Formats the replica's part of {@code INFO}. */
+final class StatusReport {
+  private StatusReport() {}
+
+  static SequencedMap<String, String> describeStatus(ReplicaParts parts) {
+    LocalReplica local = parts.local;
+    long nowNanos = local.getNowNanos();
+    SequencedMap<String, String> status = new LinkedHashMap<>();
+    status.put("replica_state", local.getState().name().toLowerCase(Locale.ROOT));
+    status.put("waiting_for", parts.recovery.describeWait());
+    status.put("ack_hold", local.config.ackHold().name().toLowerCase(Locale.ROOT));
+    for (ReadPath path : ReadPath.values()) {
+      status.put("reads_" + path.getWireName(), Long.toString(parts.readers.getAnswerCount(path)));
+    }
+    status.put("reads_failed", Long.toString(parts.readers.getFailureCount()));
+    status.put("reads_waiting", Integer.toString(parts.waitingReads.getWaitingCount()));
+    status.put("reads_audited_stale", Long.toString(parts.estimator.getAuditedStaleCount()));
+    status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
+    status.put("pending_entries", Integer.toString(parts.table.getPendingCount()));
+    status.put("gap_ms", formatGap(parts.gate.getHorizonNanos(), nowNanos));
+    status.put("catch_up_donor_index", Integer.toString(parts.catchUp.getDonorIndex()));
+    for (Peer peer : parts.peers) {
+      status.put("peer" + peer.index, describePeer(parts, peer, nowNanos));
+    }
+    return status;
+  }
+
+  private static String describePeer(ReplicaParts parts, Peer peer, long nowNanos) {
+    StreamSender sender = peer.getOutgoing();
+    return String.format(
+        Locale.ROOT,
+        "reachable=%d,trusted=%d,gap_ms=%s,hold_ms=%s,round_trip_ms=%s,loss=%.4f,copies=%d,"
+            + "buffered_bytes=%d",
+        peer.isReachable(nowNanos) ? 1 : 0,
+        peer.getTrustedWatermark() != null ? 1 : 0,
+        formatGap(peer.getSafeUntilNanos(nowNanos), nowNanos),
+        formatMillis(parts.hold.computeHoldNanos(peer, nowNanos)),
+        formatMillis(peer.getRoundTripNanos()),
+        Math.max(0, peer.pacer.getAverageLoss()),
+        peer.pacer.getCopyCount(),
+        sender == null ? 0 : sender.getBufferedBytes());
+  }
+
+  private static String formatGap(long horizonNanos, long nowNanos) {
+    if (horizonNanos == Times.DISTANT_PAST) {
+      return "inf";
+    }
+    return horizonNanos == Times.DISTANT_FUTURE ? "-inf" : formatMillis(nowNanos - horizonNanos);
+  }
+
+  private static String formatMillis(long nanos) {
+    return String.format(Locale.ROOT, "%.2f", (double) nanos / Times.MILLISECOND);
+  }
+}

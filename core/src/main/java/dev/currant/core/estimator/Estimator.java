@@ -1,0 +1,134 @@
+package dev.currant.core.estimator;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.spi.RowStore;
+import dev.currant.core.time.RecentQuantile;
+import dev.currant.core.time.Times;
+import dev.currant.protocol.Versions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Learns from arriving writes and from the readers' evidence, and builds the {@link RiskModel}.
+ * Owned by the replica thread, except {@link #createEvidence}.
+ */
+public final class Estimator implements RowStore.HistoryUpdater {
+  private static final long REBUILD_INTERVAL_NANOS = 20 * MILLISECOND;
+  private static final double RATE_MEMORY_SECONDS = 1;
+  private static final int GAP_WINDOW_SIZE = 128;
+
+  /** History is trusted behind at most 1.5 times the usual gap, plus this. */
+  private static final long GAP_MARGIN_NANOS = 8 * MILLISECOND;
+
+  private final ReplicaConfig config;
+  private final List<ReadEvidence> readerEvidence = new CopyOnWriteArrayList<>();
+  private final Calibration calibration = new Calibration();
+  private final Audit audit;
+  private final RecentQuantile usualGap = new RecentQuantile(GAP_WINDOW_SIZE, 0.5);
+  private final long[] newCounts = new long[ReadEvidence.SIZE];
+
+  private RiskModel model;
+  private long clock;
+  private long ackDelayNanos;
+  private long lastRebuildNanos = Times.DISTANT_PAST;
+  private long lastEvidenceNanos = Times.DISTANT_PAST;
+  private long newWriteCount;
+  private double readsPerSecond;
+  private double writesPerSecond;
+  private boolean creditOverdrawn;
+  private float[] riskTable = calibration.computeRiskTable();
+
+  public Estimator(ReplicaConfig config) {
+    this.config = config;
+    this.audit = new Audit(config.shardCount());
+    this.model = new RiskModel(riskTable, 0, 0, 0, 0);
+  }
+
+  /** Registers a reader thread. Thread-safe. */
+  public ReadEvidence createEvidence() {
+    ReadEvidence evidence = new ReadEvidence();
+    readerEvidence.add(evidence);
+    return evidence;
+  }
+
+  public long getAuditedStaleCount() {
+    return audit.getStaleCount();
+  }
+
+  @Override
+  public long updateHistory(
+      long previousVersion, long previousHistory, int previousMark, long version) {
+    newWriteCount++;
+    if (Versions.getCoordinatorIndex(version) == config.replicaIndex()) {
+      return WriteHistory.appendWrite(previousVersion, previousHistory, version, -1);
+    }
+    // A stamp runs ahead of shard time by up to the clock error, and a mark is rounded down.
+    long earliestAckClock = version + ackDelayNanos - 2 * config.clockErrorNanos();
+    int estimatedLevel = ReadMark.getEstimatedLevel(previousMark);
+    boolean stale =
+        estimatedLevel != 0
+            && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0
+            && ReadMark.getAgeNanos(previousMark, previousVersion + ackDelayNanos) > 0;
+    creditOverdrawn |= stale && audit.chargeStaleRead(estimatedLevel);
+    return WriteHistory.appendWrite(
+        previousVersion, previousHistory, version, Math.max(0, clock - version));
+  }
+
+  /**
+   * Returns the current model, rebuilt if it is due.
+   *
+   * @param clock the current shard time
+   * @param gapNanos the current gap, negative while the watermark is ahead
+   * @param ackDelayNanos the shortest recent delay from stamp to acknowledgement at any peer
+   */
+  public RiskModel refreshModel(long nowNanos, long clock, long gapNanos, long ackDelayNanos) {
+    this.clock = clock;
+    this.ackDelayNanos = ackDelayNanos;
+    if (nowNanos - lastRebuildNanos < REBUILD_INTERVAL_NANOS && !creditOverdrawn) {
+      return model;
+    }
+    double elapsedSeconds = (double) Math.max(1, nowNanos - lastRebuildNanos) / Times.SECOND;
+    lastRebuildNanos = nowNanos;
+    usualGap.addSample(Math.clamp(gapNanos, 0, GapBuckets.MAX_NANOS));
+    Arrays.fill(newCounts, 0);
+    readerEvidence.forEach(evidence -> evidence.collectInto(newCounts));
+    long newReadCount = newCounts[ReadEvidence.getReadIndex()];
+    if (newReadCount > 0 || creditOverdrawn) {
+      recalibrateRisk(nowNanos);
+    }
+    double weight = 1 - Math.exp(-elapsedSeconds / RATE_MEMORY_SECONDS);
+    double recentWritesPerSecond = newWriteCount / elapsedSeconds;
+    newWriteCount = 0;
+    readsPerSecond += weight * (newReadCount / elapsedSeconds - readsPerSecond);
+    writesPerSecond += weight * (recentWritesPerSecond - writesPerSecond);
+    model =
+        new RiskModel(
+            riskTable,
+            readsPerSecond,
+            Math.max(writesPerSecond, recentWritesPerSecond),
+            computeMaxGap(nowNanos),
+            audit.getSuspendedLevelMask());
+    return model;
+  }
+
+  private void recalibrateRisk(long nowNanos) {
+    calibration.addEvidence(newCounts, (double) (nowNanos - lastEvidenceNanos) / Times.SECOND);
+    lastEvidenceNanos = nowNanos;
+    audit.earnCredit(newCounts);
+    if (creditOverdrawn) {
+      creditOverdrawn = false;
+      calibration.discardEvidence();
+    }
+    riskTable = calibration.computeRiskTable();
+  }
+
+  /** Returns 0 after a second without reads, until new evidence has aged the calibration. */
+  private long computeMaxGap(long nowNanos) {
+    return nowNanos - lastEvidenceNanos > Times.SECOND
+        ? 0
+        : Math.min(config.maxEstimateGapNanos(), usualGap.getQuantile() * 3 / 2 + GAP_MARGIN_NANOS);
+  }
+}

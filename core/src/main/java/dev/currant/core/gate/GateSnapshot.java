@@ -1,0 +1,30 @@
+package dev.currant.core.gate;
+
+import dev.currant.core.estimator.RiskModel;
+
+/**
+ * What reader threads need to gate a read. Times are on the local monotonic clock.
+ *
+ * @param horizonNanos every write acknowledged before this time is visible or pending here
+ * @param pendingGateNanos no pending entry can have been acknowledged before this time
+ * @param expectedHorizonNanos as {@code horizonNanos}, if the peers acknowledge no faster than they
+ *     did recently; an estimate, never a proof
+ * @param visibleThrough every entry saved by this hybrid clock is visible here
+ * @param clockConfirmedNanos N-W peers have answered packets sent at this time, so any earlier stop
+ *     of the local clock has been noticed
+ * @param shardOffsetNanos shard time minus monotonic time
+ */
+record GateSnapshot(
+    long horizonNanos,
+    long pendingGateNanos,
+    long expectedHorizonNanos,
+    long visibleThrough,
+    long clockConfirmedNanos,
+    long shardOffsetNanos,
+    RiskModel model) {
+
+  /** Returns for how long within {@code gapNanos} an acknowledged write is likely missing. */
+  long computeExposure(long gapNanos) {
+    return Math.clamp(gapNanos - (expectedHorizonNanos - horizonNanos), gapNanos / 2, gapNanos);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.currant.core.gate;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.EntryTable;
+import dev.currant.core.replication.InFlightEntry;
+import dev.currant.core.replication.Replicator;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.Section;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Asks the peers for their highest version of a key. A peer has answered once that version, or a
+ * higher one, is visible here, so the result of a quorum read is simply the local row. Readers of a
+ * key share a quorum read only while it is unsent. Owned by the replica thread.
+ */
+public final class QuorumReads {
+  private static final long MIN_SEND_INTERVAL_NANOS = MILLISECOND / 2;
+
+  /** Follows one quorum read. */
+  public interface Listener {
+    /** Called after each answer; returns true when it needs no more. */
+    boolean onAnswer(int answeredPeerMask);
+  }
+
+  private static final class QuorumRead {
+    final byte[] key;
+    final List<Listener> listeners = new ArrayList<>(1);
+    long id;
+    long deadlineNanos = Times.DISTANT_PAST;
+    long knownVersion;
+    int answeredPeerMask;
+    int attemptCount;
+
+    QuorumRead(byte[] key) {
+      this.key = key;
+    }
+  }
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final EntryTable table;
+  private final Replicator replicator;
+  private final RowLookup rowLookup;
+  private final Map<ByteBuffer, QuorumRead> unsentByKey = new LinkedHashMap<>();
+  private final Long2ObjectOpenHashMap<QuorumRead> sentById = new Long2ObjectOpenHashMap<>();
+  private long lastId;
+  private long lastSendNanos = Times.DISTANT_PAST;
+
+  public QuorumReads(LocalReplica local, PeerSet peers, EntryTable table, Replicator replicator) {
+    this.local = local;
+    this.peers = peers;
+    this.table = table;
+    this.replicator = replicator;
+    this.rowLookup = new RowLookup(local);
+  }
+
+  /** Follows a quorum read of {@code key} that starts after this call. */
+  public void joinQuorumRead(byte[] key, long deadlineNanos, Listener listener) {
+    if (local.config.getRequiredPeerCount() == 0) {
+      listener.onAnswer(0);
+      return;
+    }
+    QuorumRead read = unsentByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new QuorumRead(key));
+    read.deadlineNanos = Math.max(read.deadlineNanos, deadlineNanos);
+    read.listeners.add(listener);
+  }
+
+  /** Sends the unsent reads if that is due, and returns when to call again. */
+  public long sendDueRequests(long nowNanos) {
+    if (unsentByKey.isEmpty()) {
+      return Times.DISTANT_FUTURE;
+    }
+    if (nowNanos - lastSendNanos < MIN_SEND_INTERVAL_NANOS) {
+      return lastSendNanos + MIN_SEND_INTERVAL_NANOS;
+    }
+    lastSendNanos = nowNanos;
+    for (QuorumRead read : unsentByKey.values()) {
+      read.id = ++lastId;
+      sentById.put(read.id, read);
+      attemptRead(read);
+    }
+    unsentByKey.clear();
+    return Times.DISTANT_FUTURE;
+  }
+
+  public void receiveReply(Peer peer, ByteBuffer buffer, long nowNanos) {
+    QuorumRead read = sentById.get(buffer.getLong());
+    EntryRecord record = EntryRecord.decodeFrom(buffer);
+    if (read == null) {
+      return;
+    }
+    if (record.version() <= read.knownVersion) {
+      recordAnswer(read, peer.index);
+      return;
+    }
+    replicator.receiveRecord(peer, record, nowNanos);
+    // A value too large for a reply arrives in the stream, and a later attempt finds it.
+    InFlightEntry inFlight = table.findEntry(record.version());
+    if (inFlight != null) {
+      inFlight.awaitVisibility(() -> recordAnswer(read, peer.index));
+    }
+  }
+
+  private void attemptRead(QuorumRead read) {
+    long nowNanos = local.getNowNanos();
+    if (read.listeners.isEmpty() || nowNanos >= read.deadlineNanos) {
+      sentById.remove(read.id);
+      return;
+    }
+    long roundTripNanos = -peers.getQuorumValue(peer -> -peer.getRoundTripNanos(), 0);
+    long retryNanos = (roundTripNanos + 3 * MILLISECOND) << Math.min(3, read.attemptCount++ / 2);
+    local.timers.scheduleAction(nowNanos + retryNanos, () -> attemptRead(read));
+    rowLookup.lookUpRow(
+        read.key,
+        row -> {
+          read.knownVersion = Math.max(read.knownVersion, row.version);
+          sendRequests(read);
+        });
+  }
+
+  private void sendRequests(QuorumRead read) {
+    long nowNanos = local.getNowNanos();
+    for (Peer peer : peers) {
+      if ((read.answeredPeerMask & (1 << peer.index)) == 0 && peer.isReachableVoter(nowNanos)) {
+        peer.writer
+            .beginSection(Section.QUORUM_REQUEST, 2 * Long.BYTES + Integer.BYTES + read.key.length)
+            .putLong(read.id)
+            .putLong(read.knownVersion)
+            .putInt(read.key.length)
+            .put(read.key);
+      }
+    }
+  }
+
+  private void recordAnswer(QuorumRead read, int peerIndex) {
+    read.answeredPeerMask |= 1 << peerIndex;
+    read.listeners.removeIf(listener -> listener.onAnswer(read.answeredPeerMask));
+    if (read.listeners.isEmpty()) {
+      sentById.remove(read.id);
+    }
+  }
+}

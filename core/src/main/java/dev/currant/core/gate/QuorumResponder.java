@@ -1,0 +1,72 @@
+package dev.currant.core.gate;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.EntryTable;
+import dev.currant.core.replication.InFlightEntry;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.PacketWriter;
+import dev.currant.core.wire.Section;
+import dev.currant.protocol.Slots;
+import java.nio.ByteBuffer;
+
+/**
+ * Answers a peer's quorum read with the highest visible or pending version of the key. Owned by the
+ * replica thread.
+ */
+public final class QuorumResponder {
+  private static final int MAX_RECORD_BYTES = PacketWriter.MAX_SECTION_BYTES - Long.BYTES;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final EntryTable table;
+  private final RowLookup rowLookup;
+
+  public QuorumResponder(LocalReplica local, PeerSet peers, EntryTable table) {
+    this.local = local;
+    this.peers = peers;
+    this.table = table;
+    this.rowLookup = new RowLookup(local);
+  }
+
+  public void receiveRequest(Peer peer, ByteBuffer buffer) {
+    long id = buffer.getLong();
+    long knownVersion = buffer.getLong();
+    byte[] key = EntryRecord.decodeBytes(buffer);
+    if (!local.isVoting()) {
+      return;
+    }
+    // Pending entries are read first: one that becomes visible meanwhile is then in the row.
+    InFlightEntry highest = table.findHighestPending(key, Slots.computeSlot(key), _ -> true);
+    EntryRecord pending =
+        highest == null ? null : highest.describePending(local.config.replicaIndex());
+    rowLookup.lookUpRow(
+        key,
+        row -> {
+          EntryRecord record =
+              pending != null && pending.version() > row.version
+                  ? pending
+                  : describeRow(key, row, knownVersion);
+          if (record.version() <= knownVersion || record.getEncodedBytes() > MAX_RECORD_BYTES) {
+            record = record.dropEntry();
+          }
+          // The id means nothing to a later incarnation of the peer.
+          if (peers.getPeer(peer.index).equals(peer)) {
+            record.encodeTo(
+                peer.writer
+                    .beginSection(Section.QUORUM_REPLY, Long.BYTES + record.getEncodedBytes())
+                    .putLong(id));
+          }
+        });
+  }
+
+  private static EntryRecord describeRow(byte[] key, Row row, long knownVersion) {
+    boolean needsEntry = row.version > knownVersion && row.valueLength <= MAX_RECORD_BYTES;
+    Entry entry = needsEntry ? new Entry(key, row.copyValue(), row.version) : null;
+    return new EntryRecord(row.version, false, true, Times.DISTANT_FUTURE, entry);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.currant.core.gate;
+
+import dev.currant.protocol.ReadPath;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** The outcomes of one reader's reads. Written by that reader's thread alone, read by any. */
+final class ReadCounters {
+  private static final int FAILED_INDEX = ReadPath.values().length;
+
+  /** Longer than needed, so that two readers' counters never share a cache line. */
+  private final AtomicLongArray counts = new AtomicLongArray(16);
+
+  @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
+  void countAnswer(ReadPath path) {
+    incrementCount(path.ordinal());
+  }
+
+  void countFailure() {
+    incrementCount(FAILED_INDEX);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
+  long getAnswerCount(ReadPath path) {
+    return counts.getOpaque(path.ordinal());
+  }
+
+  long getFailureCount() {
+    return counts.getOpaque(FAILED_INDEX);
+  }
+
+  private void incrementCount(int index) {
+    counts.setOpaque(index, counts.getPlain(index) + 1);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.currant.core.gate;
+
+import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.estimator.Estimator;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.replication.EntryTable;
+import dev.currant.protocol.ReadPath;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+
+/** Creates the readers of one replica and sums their counters. Thread-safe. */
+public final class ReaderFactory {
+  final LocalReplica local;
+  final EntryTable table;
+  final Gate gate;
+  final WaitingReads waitingReads;
+
+  private final Estimator estimator;
+  private final List<ReadCounters> readerCounters = new CopyOnWriteArrayList<>();
+
+  public ReaderFactory(
+      LocalReplica local,
+      EntryTable table,
+      Gate gate,
+      WaitingReads waitingReads,
+      Estimator estimator) {
+    this.local = local;
+    this.table = table;
+    this.gate = gate;
+    this.waitingReads = waitingReads;
+    this.estimator = estimator;
+  }
+
+  public ReplicaReader createReader(Executor readerExecutor) {
+    ReadCounters counters = new ReadCounters();
+    readerCounters.add(counters);
+    ReadScorer scorer =
+        new ReadScorer(local.environment.rowStore(), estimator.createEvidence(), counters);
+    return new GatedReader(this, scorer, counters, readerExecutor);
+  }
+
+  public long getAnswerCount(ReadPath path) {
+    return readerCounters.stream().mapToLong(counters -> counters.getAnswerCount(path)).sum();
+  }
+
+  public long getFailureCount() {
+    return readerCounters.stream().mapToLong(ReadCounters::getFailureCount).sum();
+  }
+}

@@ -1,0 +1,2 @@
+/** The read gate: watermarks, waiting reads and quorum reads. */
+package dev.currant.core.gate;

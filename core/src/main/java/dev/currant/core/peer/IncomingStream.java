@@ -1,0 +1,52 @@
+package dev.currant.core.peer;
+
+import dev.currant.core.stream.StreamReceiver;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.StreamIdentity;
+import dev.currant.core.wire.Watermark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream from a peer, and how far it can be trusted. Its watermarks count only once this
+ * replica holds the sender's whole state: the pending entries at the head of the stream, and the
+ * rows that were visible when it started.
+ */
+public final class IncomingStream {
+  public final StreamReceiver receiver;
+
+  private @Nullable Watermark watermark;
+  private long headReceivedNanos = Times.DISTANT_FUTURE;
+  private boolean rowsFetched;
+
+  IncomingStream(int streamId) {
+    this.receiver = new StreamReceiver(streamId);
+  }
+
+  /** Returns the newest watermark whose records are applied, or null before the first. */
+  public @Nullable Watermark getWatermark() {
+    return watermark;
+  }
+
+  /** Returns null until the head of the stream is applied. */
+  public @Nullable StreamIdentity getIdentity() {
+    return watermark == null ? null : watermark.stream();
+  }
+
+  public long getHeadReceivedNanos() {
+    return headReceivedNanos;
+  }
+
+  void setWatermark(Watermark watermark, long nowNanos) {
+    this.watermark = watermark;
+    headReceivedNanos = Math.min(headReceivedNanos, nowNanos);
+  }
+
+  public void markRowsFetched() {
+    rowsFetched = true;
+  }
+
+  /** Rows that were saved by {@code visibleThrough} need no fetch, whichever peer sent them. */
+  public boolean isSynchronized(long visibleThrough) {
+    return watermark != null && (rowsFetched || watermark.stream().startClock() <= visibleThrough);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.currant.core.peer;
+
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.spi.RecoveredState;
+import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.core.time.HybridClock;
+import dev.currant.core.time.TimerQueue;
+
+/** The state that all parts of a replica share. Owned by the replica thread, except the state. */
+public final class LocalReplica {
+  public final ReplicaConfig config;
+  public final ReplicaEnvironment environment;
+  public final HybridClock clock;
+  public final TimerQueue timers = new TimerQueue();
+
+  /** The newest known incarnation of each replica, this one included; 0 if none is known. */
+  public final long[] incarnations;
+
+  private volatile ReplicaState state = ReplicaState.RECOVERING;
+  private boolean diskComplete;
+  private long visibleThrough;
+
+  public LocalReplica(
+      ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
+    this.config = config;
+    this.environment = environment;
+    this.clock = new HybridClock(environment.clock(), recovered.clock());
+    this.diskComplete = recovered.diskComplete();
+    this.visibleThrough = recovered.visibleThrough();
+    this.incarnations = new long[config.replicaCount()];
+    incarnations[config.replicaIndex()] =
+        Math.max(environment.clock().getWallNanos(), clock.getLastClock())
+            + environment.random().nextInt(1 << 20);
+  }
+
+  /** Returns monotonic time. Thread-safe. */
+  public long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+
+  /** Queues {@code task} for the replica thread, unless the replica stops first. Thread-safe. */
+  public void executeUnlessStopped(Runnable task) {
+    environment
+        .executor()
+        .execute(
+            () -> {
+              if (state != ReplicaState.STOPPED) {
+                task.run();
+              }
+            });
+  }
+
+  /** Thread-safe. */
+  public ReplicaState getState() {
+    return state;
+  }
+
+  public void setState(ReplicaState state) {
+    this.state = state;
+  }
+
+  public boolean isVoting() {
+    return state == ReplicaState.VOTING || state == ReplicaState.SERVING;
+  }
+
+  /** Returns whether this replica holds every vote that its node ever cast. */
+  public boolean isDiskComplete() {
+    return diskComplete;
+  }
+
+  public void markDiskComplete() {
+    diskComplete = true;
+  }
+
+  /** Returns the hybrid clock by which every saved entry, or a higher version, is visible here. */
+  public long getVisibleThrough() {
+    return visibleThrough;
+  }
+
+  public void raiseVisibleThrough(long clock) {
+    visibleThrough = Math.max(visibleThrough, clock);
+  }
+}

@@ -1,0 +1,230 @@
+package dev.currant.core.peer;
+
+import static dev.currant.core.time.Times.DISTANT_PAST;
+import static dev.currant.core.time.Times.MILLISECOND;
+
+import dev.currant.core.stream.Pacer;
+import dev.currant.core.stream.StreamSender;
+import dev.currant.core.time.PeerClock;
+import dev.currant.core.time.RecentQuantile;
+import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.PacketHeader;
+import dev.currant.core.wire.PacketWriter;
+import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.StreamIdentity;
+import dev.currant.core.wire.Watermark;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The link to one incarnation of one peer; a new incarnation gets a new instance. Owned by the
+ * replica thread.
+ */
+public final class Peer {
+  private static final long SILENCE_TIMEOUT_NANOS = 500 * MILLISECOND;
+  private static final long UNKNOWN_ROUND_TRIP_NANOS = 250 * MILLISECOND;
+  private static final int AGE_WINDOW_SIZE = 256;
+  private static final double AGE_FRACTION = 0.9;
+
+  public final int index;
+  public final PeerClock clock;
+  public final Pacer pacer = new Pacer();
+  public final PacketWriter writer;
+
+  private final LocalReplica local;
+  private final PacketHeader outgoingHeader;
+
+  /** How old a watermark is when the next one replaces it: the propagation history. */
+  private final RecentQuantile watermarkAge = new RecentQuantile(AGE_WINDOW_SIZE, AGE_FRACTION);
+
+  private IncomingStream incoming = new IncomingStream(0);
+  private @Nullable StreamSender outgoing;
+  private long outgoingLimitBytes;
+  private int lastStreamId;
+
+  private @Nullable PeerStatus status;
+  private long statusSendNanos = DISTANT_PAST;
+  private long newestSendNanos = DISTANT_PAST;
+  private long lastHeardNanos = DISTANT_PAST;
+  private boolean hearsLocalReplica;
+  private long highestPacketNumber;
+  private long receivedPacketCount;
+  private long roundTripNanos = UNKNOWN_ROUND_TRIP_NANOS;
+
+  Peer(int index, LocalReplica local) {
+    this.index = index;
+    this.local = local;
+    this.clock = new PeerClock(local.config.clockErrorNanos(), local.config.heartbeatNanos());
+    this.outgoingHeader = new PacketHeader(local.config.replicaCount());
+    this.writer = new PacketWriter(local.environment.transport(), index, this::writeHeader);
+  }
+
+  private void writeHeader(ByteBuffer buffer) {
+    PacketHeader header = outgoingHeader;
+    header.shardFingerprint = local.config.shardFingerprint();
+    header.senderIndex = local.config.replicaIndex();
+    System.arraycopy(local.incarnations, 0, header.incarnations, 0, local.incarnations.length);
+    header.packetNumber++;
+    header.sendNanos = local.getNowNanos();
+    header.clock = local.clock.getLastClock();
+    header.clockReport = clock.getReport(header.sendNanos);
+    header.encodeTo(buffer);
+  }
+
+  /** Records a packet, and returns how much time the local clock may have lost, or 0. */
+  public long recordPacket(PacketHeader header, long nowNanos) {
+    lastHeardNanos = nowNanos;
+    receivedPacketCount++;
+    highestPacketNumber = Math.max(highestPacketNumber, header.packetNumber);
+    if (header.sendNanos >= newestSendNanos) {
+      newestSendNanos = header.sendNanos;
+      hearsLocalReplica = header.clockReport != WindowedMaximum.EMPTY;
+    }
+    return clock.recordPacket(header.sendNanos, header.clockReport, nowNanos);
+  }
+
+  public void recordStatus(PacketHeader header, PeerStatus newStatus, long nowNanos) {
+    if (header.sendNanos <= statusSendNanos) {
+      return;
+    }
+    status = newStatus;
+    statusSendNanos = header.sendNanos;
+    clock.recordStatus(
+        header.clockReport,
+        local.clock.getWallOffsetNanos() - newStatus.wallOffsetNanos(),
+        nowNanos);
+    boolean hasOffset = clock.hasOffset(nowNanos);
+    roundTripNanos =
+        hasOffset
+            ? clock.getRoundTripNanos()
+            : Math.min(roundTripNanos, nowNanos - newStatus.echoNanos());
+    // Following a lower bound keeps the replicas from pushing each other's clocks ahead.
+    long lowestOffset = hasOffset ? clock.getLowestOffset(nowNanos) : header.sendNanos - nowNanos;
+    local.clock.raiseShardOffset(newStatus.shardOffsetNanos() + lowestOffset);
+    pacer.recordDelivery(
+        newStatus.highestPacketNumber(), newStatus.receivedPacketCount(), roundTripNanos, nowNanos);
+  }
+
+  public PeerStatus createStatus(long ackDelayNanos) {
+    return new PeerStatus(
+        local.isVoting(),
+        local.clock.getShardOffsetNanos(),
+        local.clock.getWallOffsetNanos(),
+        newestSendNanos,
+        highestPacketNumber,
+        receivedPacketCount,
+        watermarkAge.getQuantile() + local.config.holdMarginNanos(),
+        ackDelayNanos);
+  }
+
+  public @Nullable PeerStatus getStatus() {
+    return status;
+  }
+
+  public long getStatusSendNanos() {
+    return statusSendNanos;
+  }
+
+  public long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  public boolean isReachable(long nowNanos) {
+    return nowNanos - lastHeardNanos < SILENCE_TIMEOUT_NANOS + 2 * local.config.heartbeatNanos();
+  }
+
+  public boolean isReachableVoter(long nowNanos) {
+    return status != null && status.voting() && isReachable(nowNanos);
+  }
+
+  /** Returns the earliest local time that {@code peerNanos} can be, or the distant past. */
+  public long convertToEarliest(long peerNanos, long nowNanos) {
+    return clock.hasOffset(nowNanos) ? peerNanos - clock.getHighestOffset(nowNanos) : DISTANT_PAST;
+  }
+
+  /** Returns the latest local time that {@code peerNanos} can be. */
+  public long convertToLatest(long peerNanos, long nowNanos) {
+    long remainingNanos = Math.max(0, peerNanos - newestSendNanos);
+    long causalNanos = nowNanos + remainingNanos + Times.computeMaxDrift(remainingNanos);
+    // A peer that does not hear this replica cannot report that its own clock stopped.
+    return clock.hasOffset(nowNanos) && hearsLocalReplica
+        ? Math.min(causalNanos, peerNanos - clock.getLowestOffset(nowNanos))
+        : causalNanos;
+  }
+
+  public IncomingStream getIncoming() {
+    return incoming;
+  }
+
+  /** Returns the stream with {@code streamId}, which replaces an older one, or null if stale. */
+  public @Nullable IncomingStream resolveIncoming(int streamId) {
+    if (streamId > incoming.receiver.getStreamId()) {
+      incoming = new IncomingStream(streamId);
+    }
+    return streamId == incoming.receiver.getStreamId() ? incoming : null;
+  }
+
+  /** Adopts the newest watermark whose records are all applied. */
+  public void adoptReachedWatermark(long nowNanos) {
+    Watermark reached = incoming.receiver.takeReachedWatermark();
+    if (reached == null) {
+      return;
+    }
+    Watermark previous = incoming.getWatermark();
+    if (previous != null && clock.hasOffset(nowNanos)) {
+      watermarkAge.addSample(nowNanos - convertToEarliest(previous.sendNanos(), nowNanos));
+    }
+    incoming.setWatermark(reached, nowNanos);
+  }
+
+  /** Returns the newest watermark if the gate may rely on it, else null. */
+  public @Nullable Watermark getTrustedWatermark() {
+    Watermark watermark = incoming.getWatermark();
+    boolean trusted =
+        watermark != null
+            && watermark.stream().voting()
+            && incoming.isSynchronized(local.getVisibleThrough());
+    return trusted ? watermark : null;
+  }
+
+  /** Returns the local time until which this peer's stream is complete, or the distant past. */
+  public long getSafeUntilNanos(long nowNanos) {
+    Watermark watermark = getTrustedWatermark();
+    return watermark == null
+        ? DISTANT_PAST
+        : convertToEarliest(watermark.safeUntilNanos(), nowNanos);
+  }
+
+  /** Returns null while no stream is open. */
+  public @Nullable StreamSender getOutgoing() {
+    return outgoing;
+  }
+
+  /** Starts a new stream with {@code head}, which does not count toward the buffer limit. */
+  public void openOutgoing(Iterable<EntryRecord> head, long startClock) {
+    StreamSender sender =
+        new StreamSender(
+            new StreamIdentity(
+                ++lastStreamId, local.isVoting(), local.isDiskComplete(), startClock),
+            pacer);
+    head.forEach(sender::appendRecord);
+    outgoingLimitBytes = sender.getBufferedBytes() + local.config.streamBufferBytes();
+    outgoing = sender;
+  }
+
+  public void closeOutgoing() {
+    outgoing = null;
+  }
+
+  /** Appends to the open stream. A peer that is too far behind loses it, and must catch up. */
+  public void appendRecord(EntryRecord record) {
+    if (outgoing != null) {
+      outgoing.appendRecord(record);
+      if (outgoing.getBufferedBytes() > outgoingLimitBytes) {
+        closeOutgoing();
+      }
+    }
+  }
+}

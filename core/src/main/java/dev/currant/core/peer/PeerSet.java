@@ -1,0 +1,73 @@
+package dev.currant.core.peer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** The N-1 peers of a replica. Owned by the replica thread. */
+public final class PeerSet implements Iterable<Peer> {
+  private final LocalReplica local;
+  private final List<Peer> peers = new ArrayList<>();
+  private final long[] sortedValues;
+
+  public PeerSet(LocalReplica local) {
+    this.local = local;
+    for (int index = 0; index < local.config.replicaCount(); index++) {
+      if (index != local.config.replicaIndex()) {
+        peers.add(new Peer(index, local));
+      }
+    }
+    this.sortedValues = new long[peers.size()];
+  }
+
+  @Override
+  public Iterator<Peer> iterator() {
+    return peers.iterator();
+  }
+
+  public Peer getPeer(int replicaIndex) {
+    return peers.get(getListIndex(replicaIndex));
+  }
+
+  /** Forgets everything about the peer's previous incarnation. */
+  public void resetPeer(int replicaIndex) {
+    peers.set(getListIndex(replicaIndex), new Peer(replicaIndex, local));
+  }
+
+  public void resetAllPeers() {
+    peers.replaceAll(peer -> new Peer(peer.index, local));
+  }
+
+  public int countPeers(Predicate<Peer> predicate) {
+    int count = 0;
+    for (Peer peer : peers) {
+      count += predicate.test(peer) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /**
+   * Returns the highest value that N-W peers reach. Any W voters include this replica or one of
+   * those peers.
+   *
+   * @param valueWithoutPeers the result at W = N, where every write has this replica's vote
+   */
+  public long getQuorumValue(ToLongFunction<Peer> valueFunction, long valueWithoutPeers) {
+    int requiredCount = local.config.getRequiredPeerCount();
+    if (requiredCount == 0) {
+      return valueWithoutPeers;
+    }
+    for (int index = 0; index < sortedValues.length; index++) {
+      sortedValues[index] = valueFunction.applyAsLong(peers.get(index));
+    }
+    Arrays.sort(sortedValues);
+    return sortedValues[sortedValues.length - requiredCount];
+  }
+
+  private int getListIndex(int replicaIndex) {
+    return replicaIndex < local.config.replicaIndex() ? replicaIndex : replicaIndex - 1;
+  }
+}

@@ -1,0 +1,2 @@
+/** What a replica knows about each of its peers. */
+package dev.currant.core.peer;

@@ -1,0 +1,157 @@
+package dev.currant.core.replication;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.peer.IncomingStream;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.StreamIdentity;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the rows that a new incoming stream does not carry, from one donor at a time. Owned by
+ * the replica thread.
+ */
+public final class CatchUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
+  private static final long RETRY_DELAY_NANOS = 100 * MILLISECOND;
+
+  /** While other streams are trusted, they usually make the fetch unnecessary within this time. */
+  private static final long GRACE_NANOS = 500 * MILLISECOND;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final Replicator replicator;
+  private final long[] lastFailureNanos;
+  private @Nullable ActiveFetch activeFetch;
+
+  public CatchUp(LocalReplica local, PeerSet peers, Replicator replicator) {
+    this.local = local;
+    this.peers = peers;
+    this.replicator = replicator;
+    this.lastFailureNanos = new long[local.config.replicaCount()];
+    Arrays.fill(lastFailureNanos, Times.DISTANT_PAST);
+  }
+
+  /** Returns the replica index of the current donor, or -1. */
+  public int getDonorIndex() {
+    return activeFetch == null ? -1 : activeFetch.donorIndex;
+  }
+
+  public void startFetchIfNeeded(long nowNanos) {
+    if (activeFetch != null) {
+      return;
+    }
+    Peer donor = null;
+    for (Peer peer : peers) {
+      if (needsFetch(peer, nowNanos)
+          && (donor == null || createDonorOrder(nowNanos).compare(peer, donor) < 0)) {
+        donor = peer;
+      }
+    }
+    if (donor != null) {
+      ActiveFetch fetch = new ActiveFetch(donor.index, donor.getIncoming());
+      activeFetch = fetch;
+      fetch.handle =
+          local
+              .environment
+              .catchUpSource()
+              .startFetch(donor.index, local.getVisibleThrough(), fetch);
+    }
+  }
+
+  public void cancelFetch() {
+    if (activeFetch != null && activeFetch.handle != null) {
+      activeFetch.handle.cancelFetch();
+    }
+    activeFetch = null;
+  }
+
+  private Comparator<Peer> createDonorOrder(long nowNanos) {
+    return Comparator.<Peer>comparingLong(peer -> lastFailureNanos[peer.index])
+        .thenComparing(peer -> !peer.isReachableVoter(nowNanos))
+        .thenComparingLong(Peer::getRoundTripNanos);
+  }
+
+  private boolean needsFetch(Peer peer, long nowNanos) {
+    IncomingStream stream = peer.getIncoming();
+    StreamIdentity identity = stream.getIdentity();
+    if (identity == null
+        || stream.isSynchronized(local.getVisibleThrough())
+        || !peer.isReachable(nowNanos)
+        || nowNanos - lastFailureNanos[peer.index] < RETRY_DELAY_NANOS) {
+      return false;
+    }
+    if (local.getState() == ReplicaState.RECOVERING) {
+      return true;
+    }
+    int trustedCount =
+        peers.countPeers(
+            other -> other.getTrustedWatermark() != null && other.isReachable(nowNanos));
+    return identity.voting()
+        && (trustedCount < local.config.getRequiredPeerCount()
+            || nowNanos - stream.getHeadReceivedNanos() > GRACE_NANOS);
+  }
+
+  private final class ActiveFetch implements CatchUpSource.Listener {
+    final int donorIndex;
+    final IncomingStream stream;
+    CatchUpSource.@Nullable Fetch handle;
+
+    ActiveFetch(int donorIndex, IncomingStream stream) {
+      this.donorIndex = donorIndex;
+      this.stream = stream;
+    }
+
+    @Override
+    public void observeDonorClock(long donorClock) {
+      local.clock.observeClock(donorClock);
+    }
+
+    @Override
+    public void deliverRows(List<Entry> rows, Runnable onAccepted) {
+      executeIfActive(() -> replicator.acceptSavedRows(rows, onAccepted));
+    }
+
+    @Override
+    public void completeFetch(long donorVisibleThrough) {
+      executeIfActive(
+          () -> {
+            activeFetch = null;
+            local.clock.observeClock(donorVisibleThrough);
+            local.raiseVisibleThrough(donorVisibleThrough);
+            stream.markRowsFetched();
+          });
+    }
+
+    @Override
+    public void failFetch(String reason) {
+      executeIfActive(
+          () -> {
+            activeFetch = null;
+            lastFailureNanos[donorIndex] = local.getNowNanos();
+            LOGGER.info(
+                "Catch-up from replica {} failed and will be retried: {}", donorIndex, reason);
+          });
+    }
+
+    private void executeIfActive(Runnable task) {
+      local.executeUnlessStopped(
+          () -> {
+            if (equals(activeFetch)) {
+              task.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.LogBatch;
+import dev.currant.core.time.HybridClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects entries while one batch is being flushed, and submits them as the next. Owned by the
+ * replica thread.
+ */
+public final class GroupCommit {
+  private static final long MAX_IDLE_NANOS = HybridClock.RESERVATION_NANOS / 5;
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+
+  /** Learns that an entry is on the local disk. */
+  interface FlushListener {
+    /** {@code votes} and {@code saved} are as decided when the batch was submitted. */
+    void onFlushed(InFlightEntry inFlight, boolean votes, boolean saved);
+  }
+
+  private record Flush(InFlightEntry inFlight, boolean votes, boolean saved) {}
+
+  private final LocalReplica local;
+  private final List<InFlightEntry> queuedEntries = new ArrayList<>();
+
+  /** Entries logged as pending, in order of their first batch. */
+  private final ArrayDeque<InFlightEntry> loggedPendingEntries = new ArrayDeque<>();
+
+  private List<Entry> queuedSavedRows = new ArrayList<>();
+  private long queuedBytes;
+  private boolean batchRequested = true;
+  private long inFlightClock;
+  private long durableClock;
+  private long lastSubmitNanos;
+
+  public GroupCommit(LocalReplica local) {
+    this.local = local;
+  }
+
+  /** Returns whether the disk is so far behind that no more entries should be accepted. */
+  public boolean isBacklogged() {
+    return queuedBytes > MAX_QUEUED_BYTES || local.environment.rowStore().isBacklogged();
+  }
+
+  /**
+   * Returns a hybrid clock that every future vote exceeds, or 0 until the log covers {@code
+   * streamStartClock}.
+   */
+  public long getWatermarkClock(long streamStartClock, long nowNanos) {
+    if (durableClock < streamStartClock) {
+      return 0;
+    }
+    long clock = inFlightClock != 0 ? inFlightClock - 1 : local.clock.advanceClock(nowNanos, 0);
+    return Math.min(clock, durableClock + HybridClock.RESERVATION_NANOS);
+  }
+
+  /** Returns for how long the batch in flight has been waiting for the disk. */
+  long getFlushAgeNanos(long nowNanos) {
+    return inFlightClock == 0 ? 0 : nowNanos - lastSubmitNanos;
+  }
+
+  /** Submits the next batch even if it is empty. */
+  void requestBatch() {
+    batchRequested = true;
+  }
+
+  void enqueueEntry(InFlightEntry inFlight) {
+    if (!inFlight.queuedForLog) {
+      inFlight.queuedForLog = true;
+      queuedEntries.add(inFlight);
+      queuedBytes += inFlight.getEntry().getSizeBytes();
+    }
+  }
+
+  /** Logs a saved row that needs no vote. */
+  void enqueueSavedRow(Entry row) {
+    queuedSavedRows.add(row);
+    queuedBytes += row.getSizeBytes();
+  }
+
+  void submitBatchIfDue(FlushListener listener, long nowNanos) {
+    // A clock that jumped ahead, as at the first start, needs a new reservation at once.
+    boolean due =
+        batchRequested
+            || queuedBytes > 0
+            || nowNanos + local.clock.getShardOffsetNanos() - durableClock >= MAX_IDLE_NANOS;
+    if (inFlightClock != 0 || !due) {
+      return;
+    }
+    long clock = local.clock.advanceClock(nowNanos, 0);
+    List<Entry> pendingRows = new ArrayList<>();
+    List<Entry> savedRows = queuedSavedRows;
+    List<Flush> flushes = new ArrayList<>(queuedEntries.size());
+    for (InFlightEntry inFlight : queuedEntries) {
+      Flush flush = prepareFlush(inFlight, clock);
+      (flush.saved() ? savedRows : pendingRows).add(inFlight.getEntry());
+      flushes.add(flush);
+    }
+    queuedEntries.clear();
+    queuedSavedRows = new ArrayList<>();
+    queuedBytes = 0;
+    batchRequested = false;
+    inFlightClock = clock;
+    lastSubmitNanos = nowNanos;
+    LogBatch batch =
+        new LogBatch(
+            clock,
+            local.getVisibleThrough(),
+            findOldestPendingClock(clock),
+            local.isDiskComplete(),
+            pendingRows,
+            savedRows);
+    local
+        .environment
+        .log()
+        .appendBatch(
+            batch, () -> local.executeUnlessStopped(() -> completeBatch(flushes, listener)));
+  }
+
+  private Flush prepareFlush(InFlightEntry inFlight, long clock) {
+    boolean votes = local.isVoting() && inFlight.needsVote;
+    int voterMask = inFlight.voterMask | (votes ? 1 << local.config.replicaIndex() : 0);
+    boolean saved = inFlight.visible || Integer.bitCount(voterMask) >= local.config.writeQuorum();
+    inFlight.queuedForLog = false;
+    inFlight.loggedAsSaved |= saved;
+    if (!saved && inFlight.pendingBatchClock == 0) {
+      inFlight.pendingBatchClock = clock;
+      loggedPendingEntries.add(inFlight);
+    }
+    return new Flush(inFlight, votes, saved);
+  }
+
+  private long findOldestPendingClock(long batchClock) {
+    while (!loggedPendingEntries.isEmpty() && loggedPendingEntries.element().loggedAsSaved) {
+      loggedPendingEntries.remove();
+    }
+    return loggedPendingEntries.isEmpty()
+        ? batchClock
+        : loggedPendingEntries.element().pendingBatchClock;
+  }
+
+  private void completeBatch(List<Flush> flushes, FlushListener listener) {
+    for (Flush flush : flushes) {
+      listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
+    }
+    durableClock = inFlightClock;
+    inFlightClock = 0;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.EntryRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The replication state of one recent or pending entry. Owned by the replica thread. */
+public final class InFlightEntry {
+  final long version;
+  final long arrivalNanos;
+
+  /** Null once the entry is visible and logged; the version alone then filters duplicates. */
+  @Nullable Entry entry;
+
+  /** One bit per replica whose current incarnation has voted. */
+  int voterMask;
+
+  boolean visible;
+  boolean queuedForLog;
+  boolean loggedAsSaved;
+
+  /** The clock of the first batch that listed the entry as pending, or 0. */
+  long pendingBatchClock;
+
+  /** False for an old entry that is already saved: relaying it again could never end. */
+  boolean needsVote = true;
+
+  /**
+   * The earliest time at which the entry can have been acknowledged; reads that start later wait
+   * for it. The distant future for this replica's own writes, which are visible by then.
+   */
+  long gateNanos = Times.DISTANT_FUTURE;
+
+  /** The client's request, on the coordinator only, until it has an outcome. */
+  @Nullable PendingWrite write;
+
+  @Nullable InFlightEntry previousInSlot;
+  @Nullable InFlightEntry nextInSlot;
+
+  private @Nullable List<Runnable> visibilityWaiters;
+
+  InFlightEntry(Entry entry, long arrivalNanos) {
+    this.version = entry.getVersion();
+    this.entry = entry;
+    this.arrivalNanos = arrivalNanos;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public long getGateNanos() {
+    return gateNanos;
+  }
+
+  /** Runs {@code action} once the entry is visible, which may be at once. */
+  public void awaitVisibility(Runnable action) {
+    if (visible) {
+      action.run();
+      return;
+    }
+    if (visibilityWaiters == null) {
+      visibilityWaiters = new ArrayList<>();
+    }
+    visibilityWaiters.add(action);
+  }
+
+  /** Describes a pending entry to a peer, with a vote that never matures by itself. */
+  public EntryRecord describePending(int localIndex) {
+    return new EntryRecord(version, hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, getEntry());
+  }
+
+  Entry getEntry() {
+    return Objects.requireNonNull(entry, "entry was released");
+  }
+
+  boolean hasVoteOf(int replicaIndex) {
+    return (voterMask & (1 << replicaIndex)) != 0;
+  }
+
+  void runVisibilityWaiters() {
+    List<Runnable> waiters = visibilityWaiters;
+    visibilityWaiters = null;
+    if (waiters != null) {
+      waiters.forEach(Runnable::run);
+    }
+  }
+}

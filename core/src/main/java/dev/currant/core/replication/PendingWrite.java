@@ -1,0 +1,55 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.time.TimerQueue;
+import dev.currant.core.time.Times;
+import java.util.Arrays;
+
+/**
+ * Decides when a stamped write may be acknowledged: once W votes have matured, or all N have
+ * arrived. Owned by the replica thread.
+ */
+final class PendingWrite {
+  private static final long NO_VOTE = Long.MAX_VALUE;
+
+  private final WriteRequest request;
+  private final int writeQuorum;
+  private final long[] maturityByVoter;
+  private long scheduledNanos = Times.DISTANT_FUTURE;
+
+  PendingWrite(WriteRequest request, int replicaCount, int writeQuorum) {
+    this.request = request;
+    this.writeQuorum = writeQuorum;
+    this.maturityByVoter = new long[replicaCount];
+    Arrays.fill(maturityByVoter, NO_VOTE);
+  }
+
+  WriteRequest getRequest() {
+    return request;
+  }
+
+  void recordVote(int voterIndex, long maturityNanos) {
+    maturityByVoter[voterIndex] = Math.min(maturityByVoter[voterIndex], maturityNanos);
+  }
+
+  void voidVote(int voterIndex) {
+    maturityByVoter[voterIndex] = NO_VOTE;
+  }
+
+  /**
+   * Returns whether the write may be acknowledged now. If only maturity is missing, schedules
+   * {@code retry} for that time.
+   */
+  boolean checkVotes(long nowNanos, TimerQueue timers, Runnable retry) {
+    long[] sorted = maturityByVoter.clone();
+    Arrays.sort(sorted);
+    long dueNanos = sorted[writeQuorum - 1];
+    if (sorted[sorted.length - 1] != NO_VOTE || dueNanos <= nowNanos) {
+      return true;
+    }
+    if (dueNanos <= request.deadlineNanos && dueNanos != scheduledNanos) {
+      scheduledNanos = dueNanos;
+      timers.scheduleAction(dueNanos, retry);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.currant.core.replication;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.StreamIdentity;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a starting replica may vote, and then answer. Owned by the replica thread. */
+public final class Recovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+  private static final long REPORT_INTERVAL_NANOS = 10 * Times.SECOND;
+
+  /** Time for the peers to start holding for this replica, so that its first reads are local. */
+  private static final long HOLD_START_NANOS = 150 * MILLISECOND;
+
+  /** Without clock offsets the replica serves all the same after this time, by quorum reads. */
+  private static final long MAX_OFFSET_WAIT_NANOS = 1_500 * MILLISECOND;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final Replicator replicator;
+  private final long startNanos;
+  private boolean forced;
+  private long votingStartClock;
+  private long earliestServingNanos = Times.DISTANT_FUTURE;
+  private long nextReportNanos;
+
+  public Recovery(LocalReplica local, PeerSet peers, Replicator replicator) {
+    this.local = local;
+    this.peers = peers;
+    this.replicator = replicator;
+    this.startNanos = local.getNowNanos();
+    this.nextReportNanos = startNanos + REPORT_INTERVAL_NANOS;
+  }
+
+  /** Treats every disk as complete from now on. */
+  public void forceRecovery() {
+    forced = true;
+  }
+
+  public void advanceState(long nowNanos) {
+    if (local.getState() == ReplicaState.RECOVERING && holdsEverySavedEntry()) {
+      startVoting(nowNanos);
+    }
+    if (local.getState() == ReplicaState.VOTING) {
+      if (peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), 0) > Times.DISTANT_PAST) {
+        earliestServingNanos = Math.min(earliestServingNanos, nowNanos + HOLD_START_NANOS);
+      }
+      // A session may have read, from the last incarnation, an entry that is now pending.
+      if (local.getVisibleThrough() >= votingStartClock && nowNanos >= earliestServingNanos) {
+        local.setState(ReplicaState.SERVING);
+        LOGGER.info("Serving after {} ms", (nowNanos - startNanos) / MILLISECOND);
+      }
+    }
+    if (local.getState() != ReplicaState.SERVING && nowNanos >= nextReportNanos) {
+      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+      LOGGER.info("Not serving yet: {}", describeWait());
+    }
+  }
+
+  /** Says what the replica is waiting for. */
+  public String describeWait() {
+    return switch (local.getState()) {
+      case RECOVERING ->
+          "caught up from %d of %d peers; %s"
+              .formatted(
+                  peers.countPeers(this::isSynchronized),
+                  local.config.replicaCount() - 1,
+                  local.isDiskComplete()
+                      ? "needs %d with a complete disk or else more"
+                          .formatted(local.config.getRequiredPeerCount())
+                      : "needs at least %d, since the local disk may be old or empty"
+                          .formatted(
+                              Math.min(
+                                  local.config.replicaCount() - 1,
+                                  local.config.getRequiredPeerCount() + 1)));
+      case VOTING -> "waiting for peers to vote on recovered entries";
+      case SERVING, STOPPED -> "nothing";
+    };
+  }
+
+  /**
+   * A saved entry is missed only if each of its W voters either was not asked or lost its vote. At
+   * most W-1 disks are old or empty at once, and only those that cannot show otherwise.
+   */
+  private boolean holdsEverySavedEntry() {
+    int writeQuorum = local.config.writeQuorum();
+    int unaskedCount = local.config.replicaCount() - 1 - peers.countPeers(this::isSynchronized);
+    int unprovenCount =
+        (local.isDiskComplete() ? 0 : 1)
+            + peers.countPeers(peer -> isSynchronized(peer) && !hasCompleteDisk(peer));
+    return unaskedCount + (forced ? 0 : Math.min(unprovenCount, writeQuorum - 1)) < writeQuorum;
+  }
+
+  private boolean isSynchronized(Peer peer) {
+    return peer.getIncoming().isSynchronized(local.getVisibleThrough());
+  }
+
+  private static boolean hasCompleteDisk(Peer peer) {
+    StreamIdentity identity = peer.getIncoming().getIdentity();
+    return identity != null && identity.diskComplete();
+  }
+
+  private void startVoting(long nowNanos) {
+    if (peers.countPeers(peer -> peer.isReachableVoter(nowNanos)) == 0) {
+      local.clock.raiseShardOffset(local.clock.getWallOffsetNanos());
+    }
+    local.markDiskComplete();
+    local.setState(ReplicaState.VOTING);
+    votingStartClock = local.clock.advanceClock(nowNanos, 0);
+    earliestServingNanos = nowNanos + MAX_OFFSET_WAIT_NANOS;
+    replicator.startVoting();
+  }
+}

@@ -1,0 +1,244 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowStore;
+import dev.currant.core.time.RecentQuantile;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Takes each entry from arrival to acknowledgement: log it, vote for it in every outgoing stream,
+ * make it visible at W votes, and acknowledge it when they have matured. Owned by the replica
+ * thread.
+ */
+public final class Replicator {
+  private static final int ACK_DELAY_WINDOW_SIZE = 64;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final EntryTable table;
+  private final GroupCommit commit;
+  private final VoteHold hold;
+  private final RowStore.HistoryUpdater historyUpdater;
+  private final LongSupplier horizonSupplier;
+  private final int localIndex;
+  private final RecentQuantile shortestAckDelay = new RecentQuantile(ACK_DELAY_WINDOW_SIZE, 0);
+  private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>();
+  private long acknowledgedCount;
+
+  /**
+   * {@code horizonSupplier} gives the time before which no unknown entry can have been acknowledged
+   * without this replica's vote.
+   */
+  public Replicator(
+      LocalReplica local,
+      PeerSet peers,
+      EntryTable table,
+      GroupCommit commit,
+      VoteHold hold,
+      RowStore.HistoryUpdater historyUpdater,
+      LongSupplier horizonSupplier) {
+    this.local = local;
+    this.peers = peers;
+    this.table = table;
+    this.commit = commit;
+    this.hold = hold;
+    this.historyUpdater = historyUpdater;
+    this.horizonSupplier = horizonSupplier;
+    this.localIndex = local.config.replicaIndex();
+  }
+
+  public long getAckDelayNanos() {
+    return shortestAckDelay.getQuantile();
+  }
+
+  public long getAcknowledgedCount() {
+    return acknowledgedCount;
+  }
+
+  public void restorePending(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (table.findEntry(entry.getVersion()) == null) {
+        commit.enqueueEntry(table.addGatingPending(entry, Times.DISTANT_PAST, local.getNowNanos()));
+      }
+    }
+  }
+
+  /** Handles a record from the peer's stream or from its quorum reply. */
+  public void receiveRecord(Peer peer, EntryRecord record, long nowNanos) {
+    InFlightEntry inFlight = table.findEntry(record.version());
+    if (inFlight == null) {
+      Entry entry = record.entry();
+      if (entry == null) {
+        return;
+      }
+      inFlight = table.addGatingPending(entry, horizonSupplier.getAsLong(), nowNanos);
+      long ageNanos = local.clock.getLastClock() - record.version();
+      inFlight.needsVote = !record.saved() || ageNanos < EntryTable.RETENTION_NANOS;
+      commit.enqueueEntry(inFlight);
+    }
+    if (record.voted()) {
+      inFlight.voterMask |= 1 << peer.index;
+      if (inFlight.write != null) {
+        inFlight.write.recordVote(
+            peer.index, peer.convertToLatest(record.maturityNanos(), nowNanos));
+      }
+    }
+    updateEntry(inFlight, record.saved());
+  }
+
+  /** Logs and installs saved rows, and runs {@code onAccepted} once there is room for more. */
+  public void acceptSavedRows(List<Entry> rows, Runnable onAccepted) {
+    for (Entry row : rows) {
+      InFlightEntry inFlight = table.findEntry(row.getVersion());
+      if (inFlight == null) {
+        local.environment.rowStore().installRow(row, historyUpdater);
+        commit.enqueueSavedRow(row);
+      } else {
+        updateEntry(inFlight, true);
+      }
+    }
+    capacityWaiters.add(onAccepted);
+  }
+
+  /** Discards the votes of a peer's superseded incarnation, whose disk may be gone. */
+  public void voidVotes(int voterIndex) {
+    for (InFlightEntry inFlight : table.getAllEntries()) {
+      inFlight.voterMask &= ~(1 << voterIndex);
+      if (inFlight.write != null) {
+        inFlight.write.voidVote(voterIndex);
+      }
+    }
+  }
+
+  /** Opens a stream to each reachable peer that has none, and submits the group commit. */
+  public void pollReplication(long nowNanos) {
+    for (Peer peer : peers) {
+      if (peer.getOutgoing() == null && peer.isReachable(nowNanos)) {
+        openStream(peer, nowNanos);
+      }
+    }
+    commit.submitBatchIfDue(this::onFlushed, nowNanos);
+    table.removeExpiredEntries(nowNanos);
+    while (!capacityWaiters.isEmpty() && !commit.isBacklogged()) {
+      capacityWaiters.remove().run();
+    }
+  }
+
+  /** Fails every write that has no outcome yet. */
+  public void abandonWrites(String reason) {
+    for (InFlightEntry inFlight : List.copyOf(table.getAllEntries())) {
+      abandonWrite(inFlight, reason);
+    }
+  }
+
+  /** Restarts every stream as a voting one, and votes for what arrived during recovery. */
+  void startVoting() {
+    peers.forEach(Peer::closeOutgoing);
+    table.listPendingEntries().forEach(commit::enqueueEntry);
+    commit.requestBatch();
+  }
+
+  void replicateWrite(Entry entry, WriteRequest request, long nowNanos) {
+    InFlightEntry inFlight = table.addPending(entry, nowNanos);
+    inFlight.write =
+        new PendingWrite(request, local.config.replicaCount(), local.config.writeQuorum());
+    commit.enqueueEntry(inFlight);
+    local.timers.scheduleAction(
+        request.deadlineNanos,
+        () -> abandonWrite(inFlight, "the write was not confirmed before its deadline"));
+  }
+
+  private void abandonWrite(InFlightEntry inFlight, String reason) {
+    PendingWrite write = inFlight.write;
+    if (write != null) {
+      inFlight.write = null;
+      write.getRequest().reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear");
+    }
+  }
+
+  private void openStream(Peer peer, long nowNanos) {
+    List<EntryRecord> head =
+        table.listPendingEntries().stream()
+            .map(inFlight -> createVoteRecord(inFlight, nowNanos))
+            .toList();
+    peer.openOutgoing(head, local.clock.advanceClock(nowNanos, 0));
+    commit.requestBatch();
+  }
+
+  private EntryRecord createVoteRecord(InFlightEntry inFlight, long nowNanos) {
+    return new EntryRecord(
+        inFlight.version,
+        inFlight.hasVoteOf(localIndex),
+        inFlight.visible,
+        hold.computeMaturityNanos(inFlight.version, nowNanos),
+        inFlight.getEntry());
+  }
+
+  private void onFlushed(InFlightEntry inFlight, boolean votes, boolean saved) {
+    boolean castsVote = votes && !inFlight.hasVoteOf(localIndex);
+    if (castsVote) {
+      inFlight.voterMask |= 1 << localIndex;
+    }
+    makeVisibleIfSaved(inFlight, saved);
+    if (castsVote) {
+      publishVote(inFlight, local.getNowNanos());
+    }
+    acknowledgeIfDue(inFlight);
+    if (saved && !inFlight.queuedForLog) {
+      inFlight.entry = null;
+    }
+  }
+
+  private void publishVote(InFlightEntry inFlight, long nowNanos) {
+    // With this vote the write can be acknowledged whatever the peers' watermarks say.
+    table.advanceGate(inFlight, nowNanos);
+    EntryRecord record = createVoteRecord(inFlight, nowNanos);
+    for (Peer peer : peers) {
+      peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropEntry() : record);
+    }
+    if (inFlight.write != null) {
+      inFlight.write.recordVote(localIndex, record.maturityNanos());
+    }
+  }
+
+  private void updateEntry(InFlightEntry inFlight, boolean knownSaved) {
+    makeVisibleIfSaved(inFlight, knownSaved);
+    acknowledgeIfDue(inFlight);
+  }
+
+  private void makeVisibleIfSaved(InFlightEntry inFlight, boolean knownSaved) {
+    boolean saved =
+        knownSaved || Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum();
+    if (inFlight.visible || !saved) {
+      return;
+    }
+    local.environment.rowStore().installRow(inFlight.getEntry(), historyUpdater);
+    table.markVisible(inFlight);
+    if (!inFlight.loggedAsSaved) {
+      commit.enqueueEntry(inFlight);
+    }
+    inFlight.runVisibilityWaiters();
+  }
+
+  private void acknowledgeIfDue(InFlightEntry inFlight) {
+    PendingWrite write = inFlight.write;
+    if (write == null || !inFlight.visible) {
+      return;
+    }
+    long nowNanos = local.getNowNanos();
+    if (write.checkVotes(nowNanos, local.timers, () -> acknowledgeIfDue(inFlight))) {
+      inFlight.write = null;
+      shortestAckDelay.addSample(nowNanos - inFlight.arrivalNanos);
+      acknowledgedCount++;
+      write.getRequest().reportSuccess(inFlight.version);
+    }
+  }
+}

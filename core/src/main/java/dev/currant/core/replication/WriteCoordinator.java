@@ -1,0 +1,225 @@
+package dev.currant.core.replication;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.PeerStatus;
+import dev.currant.protocol.ErrorCode;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits clients' writes and stamps their versions, above every acknowledged write and above all
+ * that the session has seen. When the clocks cannot show that, a quorum read merges the peers'
+ * clocks first, so neither a token nor a client's clock ever moves this replica's clock. Owned by
+ * the replica thread, except {@link #submitWrite}.
+ */
+public final class WriteCoordinator {
+  /** A longer gap in the replica's activity is a pause, after which queued writes are refused. */
+  private static final long PAUSE_NANOS = 250 * MILLISECOND;
+
+  private static final long REFUSAL_AFTER_PAUSE_NANOS = 50 * MILLISECOND;
+  private static final long MAX_FLUSH_AGE_NANOS = 500 * MILLISECOND;
+  private static final long MAX_ADMITTED_BYTES = 32 << 20;
+  private static final long MAX_PENDING_BYTES = 64 << 20;
+  private static final int REQUEST_OVERHEAD_BYTES = 128;
+  private static final long NO_FLOOR = Long.MAX_VALUE;
+
+  /** Starts a round trip to N-W peers. */
+  public interface QuorumRoundTrip {
+    void awaitQuorum(byte[] key, long deadlineNanos, Runnable onComplete);
+  }
+
+  private record UnstampedWrite(WriteRequest request, byte[] key, byte @Nullable [] value) {}
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final EntryTable table;
+  private final GroupCommit commit;
+  private final Replicator replicator;
+  private final QuorumRoundTrip quorumRoundTrip;
+  private final AtomicLong admittedBytes = new AtomicLong();
+
+  /** Writes that wait for a round trip, and later writes of the same key, in order. */
+  private final Map<ByteBuffer, ArrayDeque<UnstampedWrite>> unstampedByKey = new LinkedHashMap<>();
+
+  private long lastActivityNanos;
+  private long refuseUntilNanos = Times.DISTANT_PAST;
+
+  public WriteCoordinator(
+      LocalReplica local,
+      PeerSet peers,
+      EntryTable table,
+      GroupCommit commit,
+      Replicator replicator,
+      QuorumRoundTrip quorumRoundTrip) {
+    this.local = local;
+    this.peers = peers;
+    this.table = table;
+    this.commit = commit;
+    this.replicator = replicator;
+    this.quorumRoundTrip = quorumRoundTrip;
+    this.lastActivityNanos = local.getNowNanos();
+  }
+
+  /** Thread-safe. */
+  public void submitWrite(
+      byte[] key, byte @Nullable [] value, RequestOptions options, RequestCallback<Long> callback) {
+    int sizeBytes = REQUEST_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    WriteRequest request =
+        new WriteRequest(options, local.getNowNanos(), admittedBytes, sizeBytes, callback);
+    if (admittedBytes.addAndGet(sizeBytes) > MAX_ADMITTED_BYTES) {
+      request.reportFailure(ErrorCode.BUSY, "too many writes are in progress");
+      return;
+    }
+    local.environment.executor().execute(() -> admitWrite(new UnstampedWrite(request, key, value)));
+  }
+
+  /** Notes that the replica thread is running, in order to detect pauses. */
+  public void recordActivity(long nowNanos) {
+    recordPause(nowNanos - lastActivityNanos - local.config.heartbeatNanos(), nowNanos);
+    lastActivityNanos = nowNanos;
+  }
+
+  /** After a pause, a queued write may have been given up and written again elsewhere. */
+  public void recordPause(long durationNanos, long nowNanos) {
+    if (durationNanos > PAUSE_NANOS) {
+      refuseUntilNanos = nowNanos + REFUSAL_AFTER_PAUSE_NANOS;
+      refuseUnstampedWrites("the node was paused");
+    }
+  }
+
+  public void refuseUnstampedWrites(String reason) {
+    List<ArrayDeque<UnstampedWrite>> queues = List.copyOf(unstampedByKey.values());
+    unstampedByKey.clear();
+    for (ArrayDeque<UnstampedWrite> queue : queues) {
+      queue.forEach(write -> write.request().reportFailure(ErrorCode.UNAVAILABLE, reason));
+    }
+  }
+
+  private void admitWrite(UnstampedWrite write) {
+    long nowNanos = local.getNowNanos();
+    recordActivity(nowNanos);
+    WriteRequest request = write.request();
+    String refusal = findRefusal(request, nowNanos);
+    if (refusal != null) {
+      request.reportFailure(ErrorCode.UNAVAILABLE, refusal);
+    } else if (commit.isBacklogged() || table.getPendingBytes() > MAX_PENDING_BYTES) {
+      request.reportFailure(ErrorCode.BUSY, "too many writes wait for the disk or for votes");
+    } else {
+      long floor = computeVersionFloor(request, nowNanos);
+      boolean keyBlocked =
+          !unstampedByKey.isEmpty() && unstampedByKey.containsKey(ByteBuffer.wrap(write.key()));
+      if (floor == NO_FLOOR || keyBlocked) {
+        stampAfterRoundTrip(write);
+      } else {
+        stampWrite(write, floor, nowNanos);
+      }
+    }
+  }
+
+  private @Nullable String findRefusal(WriteRequest request, long nowNanos) {
+    if (local.getState() != ReplicaState.SERVING) {
+      return "the replica is not serving";
+    }
+    if (request.submitNanos < refuseUntilNanos) {
+      return "the node was paused";
+    }
+    if (nowNanos >= request.deadlineNanos) {
+      return "the deadline passed before the write was accepted";
+    }
+    if (commit.getFlushAgeNanos(nowNanos) > MAX_FLUSH_AGE_NANOS) {
+      return "the disk is stalled";
+    }
+    int voterCount = 1 + peers.countPeers(peer -> peer.isReachableVoter(nowNanos));
+    if (voterCount < local.config.writeQuorum()) {
+      return "only %d of write_quorum %d replicas are reachable"
+          .formatted(voterCount, local.config.writeQuorum());
+    }
+    return null;
+  }
+
+  /** Returns a clock that the version must exceed, or {@link #NO_FLOOR} if none is known. */
+  private long computeVersionFloor(WriteRequest request, long nowNanos) {
+    if (local.config.getRequiredPeerCount() == 0) {
+      return 0;
+    }
+    long floor = -peers.getQuorumValue(peer -> -getHighestShardTime(peer, nowNanos), 0);
+    boolean proven =
+        request.lostNanos <= local.config.clockErrorNanos()
+            && request.sessionClock <= Math.max(floor, local.clock.getLastClock());
+    return proven ? floor : NO_FLOOR;
+  }
+
+  private static long getHighestShardTime(Peer peer, long nowNanos) {
+    PeerStatus status = peer.getStatus();
+    long promiseEndNanos = peer.getStatusSendNanos() + VoteHold.ORDER_HORIZON_NANOS;
+    if (status == null
+        || !status.voting()
+        || peer.convertToEarliest(promiseEndNanos, nowNanos) <= nowNanos) {
+      return NO_FLOOR;
+    }
+    return nowNanos + peer.clock.getHighestOffset(nowNanos) + status.shardOffsetNanos();
+  }
+
+  private void stampAfterRoundTrip(UnstampedWrite write) {
+    WriteRequest request = write.request();
+    ByteBuffer key = ByteBuffer.wrap(write.key());
+    unstampedByKey.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(write);
+    quorumRoundTrip.awaitQuorum(
+        write.key(),
+        request.deadlineNanos,
+        () -> {
+          request.quorumClockMerged = true;
+          stampReadyWrites(key);
+        });
+    local.timers.scheduleAction(request.deadlineNanos, () -> stampReadyWrites(key));
+  }
+
+  private void stampReadyWrites(ByteBuffer key) {
+    long nowNanos = local.getNowNanos();
+    recordActivity(nowNanos);
+    ArrayDeque<UnstampedWrite> queue = unstampedByKey.get(key);
+    if (queue == null) {
+      return;
+    }
+    // A later write's round trip also began after the earlier writes were submitted.
+    int readyCount = 0;
+    int index = 0;
+    for (UnstampedWrite write : queue) {
+      index++;
+      readyCount = write.request().quorumClockMerged ? index : readyCount;
+    }
+    for (; index > 0; index--, readyCount--) {
+      UnstampedWrite write = queue.remove();
+      if (nowNanos >= write.request().deadlineNanos) {
+        write.request().reportFailure(ErrorCode.UNAVAILABLE, "no quorum answered in time");
+      } else if (readyCount > 0) {
+        stampWrite(write, 0, nowNanos);
+      } else {
+        queue.add(write);
+      }
+    }
+    if (queue.isEmpty()) {
+      unstampedByKey.remove(key);
+    }
+  }
+
+  private void stampWrite(UnstampedWrite write, long floor, long nowNanos) {
+    long version = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
+    replicator.replicateWrite(
+        new Entry(write.key(), write.value(), version), write.request(), nowNanos);
+  }
+}

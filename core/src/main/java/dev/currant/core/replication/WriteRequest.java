@@ -1,0 +1,60 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ErrorCode;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A client's write and its single outcome. Handed to the replica thread at submission. */
+final class WriteRequest {
+  final long submitNanos;
+  final long deadlineNanos;
+  final long sessionClock;
+  final long lostNanos;
+
+  /** Whether a quorum read that began after the submission has merged the peers' clocks. */
+  boolean quorumClockMerged;
+
+  private final AtomicLong admittedBytes;
+  private final int sizeBytes;
+  private @Nullable RequestCallback<Long> callback;
+
+  WriteRequest(
+      RequestOptions options,
+      long submitNanos,
+      AtomicLong admittedBytes,
+      int sizeBytes,
+      RequestCallback<Long> callback) {
+    this.submitNanos = submitNanos;
+    this.deadlineNanos = submitNanos + options.timeoutNanos;
+    this.sessionClock = options.sessionClock;
+    this.lostNanos = options.lostNanos;
+    this.admittedBytes = admittedBytes;
+    this.sizeBytes = sizeBytes;
+    this.callback = callback;
+  }
+
+  void reportSuccess(long version) {
+    RequestCallback<Long> receiver = takeCallback();
+    if (receiver != null) {
+      receiver.onSuccess(version);
+    }
+  }
+
+  void reportFailure(ErrorCode code, String message) {
+    RequestCallback<Long> receiver = takeCallback();
+    if (receiver != null) {
+      receiver.onFailure(code, message);
+    }
+  }
+
+  private @Nullable RequestCallback<Long> takeCallback() {
+    RequestCallback<Long> receiver = callback;
+    callback = null;
+    if (receiver != null) {
+      admittedBytes.addAndGet(-sizeBytes);
+    }
+    return receiver;
+  }
+}

@@ -1,0 +1,2 @@
+/** Writes, votes, group commit and recovery. */
+package dev.currant.core.replication;

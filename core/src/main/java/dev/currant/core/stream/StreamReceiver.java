@@ -1,0 +1,150 @@
+package dev.currant.core.stream;
+
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.StreamAck;
+import dev.currant.core.wire.Watermark;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving end of one stream. It delivers records in order, and a watermark only after every
+ * record before it. Owned by the replica thread.
+ */
+public final class StreamReceiver {
+  private static final int MAX_WAITING_WATERMARKS = 256;
+  private static final int INITIAL_BUFFER_BYTES = 4_096;
+
+  private final int streamId;
+  private final Long2ObjectOpenHashMap<byte[]> unappliedSegments = new Long2ObjectOpenHashMap<>();
+
+  /** Start to exclusive end of each run of segments below {@link #knownCount} not yet received. */
+  private final TreeMap<Long, Long> missingRanges = new TreeMap<>();
+
+  private final ArrayDeque<Watermark> waitingWatermarks = new ArrayDeque<>();
+  private ByteBuffer partialRecords = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
+  private long appliedCount;
+  private long knownCount;
+  private long newestWatermarkClock;
+
+  public StreamReceiver(int streamId) {
+    this.streamId = streamId;
+  }
+
+  public int getStreamId() {
+    return streamId;
+  }
+
+  public void receiveSegment(long number, byte[] data) {
+    if (number >= appliedCount + StreamSender.WINDOW_SEGMENTS) {
+      return;
+    }
+    if (number >= knownCount) {
+      markTransmitted(number);
+      knownCount = number + 1;
+    } else if (!removeMissing(number)) {
+      return;
+    }
+    unappliedSegments.put(number, data);
+  }
+
+  public void receiveWatermark(Watermark watermark) {
+    markTransmitted(
+        Math.min(watermark.sentSegmentCount(), appliedCount + StreamSender.WINDOW_SEGMENTS));
+    if (watermark.clock() == 0 || watermark.clock() < newestWatermarkClock) {
+      return;
+    }
+    newestWatermarkClock = watermark.clock();
+    if (waitingWatermarks.size() == MAX_WAITING_WATERMARKS) {
+      waitingWatermarks.removeLast();
+    }
+    waitingWatermarks.add(watermark);
+  }
+
+  /** Delivers the records of the next segment, or returns false if it has not arrived. */
+  public boolean applyNextSegment(Consumer<EntryRecord> recordConsumer) {
+    byte[] data = unappliedSegments.remove(appliedCount);
+    if (data == null) {
+      return false;
+    }
+    appliedCount++;
+    if (partialRecords.remaining() < data.length) {
+      partialRecords =
+          ByteBuffer.allocate(2 * partialRecords.capacity()).put(partialRecords.flip());
+    }
+    partialRecords.put(data);
+    if (hasWholeRecord(0, partialRecords.position())) {
+      partialRecords.flip();
+      do {
+        partialRecords.getInt();
+        recordConsumer.accept(EntryRecord.decodeFrom(partialRecords));
+      } while (hasWholeRecord(partialRecords.position(), partialRecords.limit()));
+      partialRecords.compact();
+    }
+    return true;
+  }
+
+  /** Returns the newest watermark whose records are all delivered, once, or null. */
+  public @Nullable Watermark takeReachedWatermark() {
+    Watermark reached = null;
+    while (!waitingWatermarks.isEmpty()
+        && waitingWatermarks.element().segmentCount() <= appliedCount) {
+      reached = waitingWatermarks.remove();
+    }
+    return reached;
+  }
+
+  public StreamAck createAck() {
+    List<StreamAck.Range> ranges = new ArrayList<>();
+    for (Map.Entry<Long, Long> range : missingRanges.entrySet()) {
+      if (ranges.size() == StreamAck.MAX_RANGE_COUNT) {
+        break;
+      }
+      ranges.add(new StreamAck.Range(range.getKey(), range.getValue()));
+    }
+    return new StreamAck(streamId, appliedCount, ranges);
+  }
+
+  private boolean hasWholeRecord(int start, int end) {
+    if (end - start < Integer.BYTES) {
+      return false;
+    }
+    int recordBytes = partialRecords.getInt(start);
+    if (recordBytes <= 0 || recordBytes > EntryRecord.MAX_ENCODED_BYTES) {
+      throw new IllegalStateException("stream record length " + recordBytes + " is out of range");
+    }
+    return end - start - Integer.BYTES >= recordBytes;
+  }
+
+  private void markTransmitted(long segmentCount) {
+    if (segmentCount > knownCount) {
+      Map.Entry<Long, Long> last = missingRanges.lastEntry();
+      boolean adjacent = last != null && last.getValue() == knownCount;
+      missingRanges.put(adjacent ? missingRanges.lastKey() : knownCount, segmentCount);
+      knownCount = segmentCount;
+    }
+  }
+
+  private boolean removeMissing(long number) {
+    Map.Entry<Long, Long> range = missingRanges.floorEntry(number);
+    if (range == null || range.getValue() <= number) {
+      return false;
+    }
+    long start = range.getKey();
+    long end = range.getValue();
+    missingRanges.remove(start);
+    if (start < number) {
+      missingRanges.put(start, number);
+    }
+    if (number + 1 < end) {
+      missingRanges.put(number + 1, end);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.currant.core.stream;
+
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.PacketWriter;
+import dev.currant.core.wire.Section;
+import dev.currant.core.wire.StreamAck;
+import dev.currant.core.wire.StreamIdentity;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The sending end of one stream. Records are cut into numbered segments, which are kept until the
+ * peer has applied them. Owned by the replica thread.
+ */
+public final class StreamSender {
+  /** The most segments in flight. {@link StreamAck} encodes offsets within it in 16 bits. */
+  static final int WINDOW_SEGMENTS = 32_768;
+
+  private static final int SEGMENT_HEADER_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
+  private static final int SEGMENT_BYTES = PacketWriter.MAX_SECTION_BYTES - SEGMENT_HEADER_BYTES;
+  private static final int SEGMENT_OVERHEAD_BYTES = 64;
+  private static final int MAX_RETRANSMISSION_SCAN = 4_096;
+
+  private static final class Segment {
+    final long number;
+    final byte[] data;
+    long lastSentNanos;
+    int remainingCopyCount;
+
+    Segment(long number, byte[] data) {
+      this.number = number;
+      this.data = data;
+    }
+  }
+
+  private final StreamIdentity identity;
+  private final Pacer pacer;
+  private final ByteBuffer openSegment = ByteBuffer.allocate(SEGMENT_BYTES);
+
+  /** Holds the segments from {@link #firstListedNumber}; applied ones are removed in bulk. */
+  private final List<Segment> segments = new ArrayList<>();
+
+  private final ArrayDeque<Segment> segmentsToRepeat = new ArrayDeque<>();
+  private List<StreamAck.Range> missingRanges = List.of();
+  private long firstListedNumber;
+  private long appliedCount;
+  private long sentCount;
+  private long bufferedBytes;
+
+  public StreamSender(StreamIdentity identity, Pacer pacer) {
+    this.identity = identity;
+    this.pacer = pacer;
+  }
+
+  public StreamIdentity getIdentity() {
+    return identity;
+  }
+
+  public long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  public long getSentCount() {
+    return sentCount;
+  }
+
+  public long getSegmentCount() {
+    return firstListedNumber + segments.size();
+  }
+
+  public boolean hasUnsentData() {
+    return openSegment.position() > 0 || sentCount < getSegmentCount();
+  }
+
+  public void appendRecord(EntryRecord record) {
+    int recordBytes = record.getEncodedBytes();
+    if (Integer.BYTES + recordBytes <= openSegment.remaining()) {
+      record.encodeTo(openSegment.putInt(recordBytes));
+      return;
+    }
+    ByteBuffer encoded = ByteBuffer.allocate(Integer.BYTES + recordBytes).putInt(recordBytes);
+    record.encodeTo(encoded);
+    encoded.flip();
+    while (encoded.hasRemaining()) {
+      if (!openSegment.hasRemaining()) {
+        sealSegment();
+      }
+      int length = Math.min(encoded.remaining(), openSegment.remaining());
+      openSegment.put(encoded.slice(encoded.position(), length));
+      encoded.position(encoded.position() + length);
+    }
+  }
+
+  /** Ends the open segment, so that {@link #getSegmentCount} covers every appended record. */
+  public void sealSegment() {
+    if (openSegment.position() > 0) {
+      byte[] data = new byte[openSegment.position()];
+      openSegment.flip().get(data).clear();
+      segments.add(new Segment(getSegmentCount(), data));
+      bufferedBytes += data.length + SEGMENT_OVERHEAD_BYTES;
+    }
+  }
+
+  public void receiveAck(StreamAck ack) {
+    if (ack.streamId() != identity.streamId()
+        || ack.appliedSegmentCount() < appliedCount
+        || ack.appliedSegmentCount() > sentCount) {
+      return;
+    }
+    for (; appliedCount < ack.appliedSegmentCount(); appliedCount++) {
+      bufferedBytes -= getSegment(appliedCount).data.length + SEGMENT_OVERHEAD_BYTES;
+    }
+    missingRanges = ack.missingRanges();
+    int removableCount = (int) (appliedCount - firstListedNumber);
+    if (8 * removableCount > segments.size()) {
+      segments.subList(0, removableCount).clear();
+      firstListedNumber = appliedCount;
+    }
+  }
+
+  /** Sends lost segments, then new ones, then redundant copies, as far as the pacer allows. */
+  public void sendSegments(PacketWriter writer, long retransmitAfterNanos, long nowNanos) {
+    pacer.refillBudget(nowNanos);
+    retransmitSegments(writer, nowNanos - retransmitAfterNanos, nowNanos);
+    int repeatCount = segmentsToRepeat.size();
+    long sendLimit = Math.min(getSegmentCount(), appliedCount + WINDOW_SEGMENTS);
+    while (sentCount < sendLimit && trySend(getSegment(sentCount), writer, nowNanos)) {
+      Segment segment = getSegment(sentCount++);
+      pacer.countNewSegment();
+      segment.remainingCopyCount = pacer.getCopyCount();
+      scheduleRepeat(segment);
+    }
+    for (; repeatCount > 0; repeatCount--) {
+      Segment segment = segmentsToRepeat.remove();
+      if (segment.number >= appliedCount && trySend(segment, writer, nowNanos)) {
+        scheduleRepeat(segment);
+      }
+    }
+  }
+
+  private void retransmitSegments(PacketWriter writer, long sentBeforeNanos, long nowNanos) {
+    int scannedCount = 0;
+    for (StreamAck.Range range : missingRanges) {
+      for (long number = range.start(); number < Math.min(range.end(), sentCount); number++) {
+        Segment segment = getSegment(number);
+        if (++scannedCount > MAX_RETRANSMISSION_SCAN
+            || (segment.lastSentNanos <= sentBeforeNanos && !trySend(segment, writer, nowNanos))) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void scheduleRepeat(Segment segment) {
+    if (--segment.remainingCopyCount > 0) {
+      segmentsToRepeat.add(segment);
+    }
+  }
+
+  private boolean trySend(Segment segment, PacketWriter writer, long nowNanos) {
+    int bodyBytes = SEGMENT_HEADER_BYTES + segment.data.length;
+    if (!pacer.trySpend(bodyBytes)) {
+      return false;
+    }
+    writer
+        .beginSection(Section.SEGMENT, bodyBytes)
+        .putInt(identity.streamId())
+        .putLong(segment.number)
+        .putInt(segment.data.length)
+        .put(segment.data);
+    segment.lastSentNanos = nowNanos;
+    return true;
+  }
+
+  private Segment getSegment(long number) {
+    return segments.get((int) (number - firstListedNumber));
+  }
+}

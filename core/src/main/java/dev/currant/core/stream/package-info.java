@@ -1,0 +1,2 @@
+/** A reliable, ordered, paced byte stream over datagrams. */
+package dev.currant.core.stream;

@@ -1,0 +1,88 @@
+package dev.currant.core.time;
+
+import dev.currant.core.spi.Clock;
+import dev.currant.protocol.Versions;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A Lamport clock that also advances with the shard's time: monotonic time plus an offset. The
+ * offset follows the fastest peer and only slews toward the wall clock, so a stepped wall clock
+ * moves no version. Owned by the replica thread, except where noted.
+ */
+public final class HybridClock {
+  /**
+   * No watermark carries a clock further than this past the last durable batch, so a restarted
+   * replica that resumes this far past its disk never reuses a clock that a peer relies on.
+   */
+  public static final long RESERVATION_NANOS = Times.SECOND;
+
+  private static final long TICK = Versions.REPLICA_INDEX_MASK + 1;
+  private static final long FORWARD_SLEW_DIVISOR = 2_000;
+  private static final long BACKWARD_SLEW_DIVISOR = 10_000;
+  private static final long MAX_WALL_READ_NANOS = 100_000;
+
+  private final Clock source;
+  private final AtomicLong lastClock;
+  private long shardOffsetNanos;
+  private long lastSlewNanos;
+  private volatile long wallOffsetNanos;
+
+  public HybridClock(Clock source, long durableClock) {
+    this.source = source;
+    this.lastSlewNanos = source.getMonotonicNanos();
+    this.wallOffsetNanos = source.getWallNanos() - lastSlewNanos;
+    this.lastClock = new AtomicLong(durableClock + RESERVATION_NANOS);
+    this.shardOffsetNanos = lastClock.get() - lastSlewNanos;
+  }
+
+  /** Returns a clock above all earlier ones and above {@code floor}, with the low bits clear. */
+  public long advanceClock(long nowNanos, long floor) {
+    long minimum = Math.max(floor, nowNanos + shardOffsetNanos);
+    return lastClock.accumulateAndGet(minimum, (last, min) -> (Math.max(last, min) + TICK) & -TICK);
+  }
+
+  /** Merges a clock from another replica. Thread-safe. */
+  public void observeClock(long clock) {
+    if (clock > lastClock.get()) {
+      lastClock.accumulateAndGet(clock, Math::max);
+    }
+  }
+
+  /** Thread-safe. */
+  public long getLastClock() {
+    return lastClock.get();
+  }
+
+  /** Returns shard time minus monotonic time. */
+  public long getShardOffsetNanos() {
+    return shardOffsetNanos;
+  }
+
+  /** Returns wall time minus monotonic time. Thread-safe. */
+  public long getWallOffsetNanos() {
+    return wallOffsetNanos;
+  }
+
+  public void raiseShardOffset(long offsetNanos) {
+    shardOffsetNanos = Math.max(shardOffsetNanos, offsetNanos);
+  }
+
+  /** Keeps separate shards near the wall clock, so that a token from one rarely delays another. */
+  public void slewTowardWallClock(long nowNanos) {
+    long elapsedNanos = nowNanos - lastSlewNanos;
+    if (elapsedNanos < Times.MILLISECOND) {
+      return;
+    }
+    lastSlewNanos = nowNanos;
+    long beforeNanos = source.getMonotonicNanos();
+    long wallNanos = source.getWallNanos();
+    if (source.getMonotonicNanos() - beforeNanos <= MAX_WALL_READ_NANOS) {
+      wallOffsetNanos = wallNanos - beforeNanos;
+    }
+    shardOffsetNanos +=
+        Math.clamp(
+            wallOffsetNanos - shardOffsetNanos,
+            -elapsedNanos / BACKWARD_SLEW_DIVISOR,
+            elapsedNanos / FORWARD_SLEW_DIVISOR);
+  }
+}

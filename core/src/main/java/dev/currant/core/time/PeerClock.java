@@ -1,0 +1,136 @@
+package dev.currant.core.time;
+
+/**
+ * Bounds the offset of one peer's monotonic clock: peer time minus local time.
+ *
+ * <p>Each packet gives a sample, send time minus receive time, which is a lower bound of the
+ * offset. The peer reports its own best sample, which gives an upper bound. Their midpoint is exact
+ * on a symmetric link. The true offset is constant unless a clock stops, so a measurement is
+ * adopted only after both bounds were stable for longer than a round trip, and stays in use while
+ * the link's delay changes. A bound that rises means a stopped clock or a faster link, and voids
+ * the measurement. Owned by the replica thread.
+ */
+public final class PeerClock {
+  private static final long MAX_MEASUREMENT_AGE_NANOS = 30 * Times.SECOND;
+  private static final long MIN_TOLERANCE_NANOS = Times.MILLISECOND / 2;
+
+  private final long clockErrorNanos;
+  private final long toleranceNanos;
+  private final long periodNanos;
+  private final WindowedMaximum recentSamples;
+
+  private long anchorSample;
+  private long anchorReport;
+  private long anchorNanos = Times.DISTANT_FUTURE;
+
+  private long adoptedSample;
+  private long adoptedReport;
+  private long adoptedNanos = Times.DISTANT_PAST;
+  private long wallClockOffset;
+
+  public PeerClock(long clockErrorNanos, long heartbeatNanos) {
+    this.clockErrorNanos = clockErrorNanos;
+    this.toleranceNanos = Math.max(MIN_TOLERANCE_NANOS, clockErrorNanos / 2);
+    this.periodNanos = Math.max(50 * Times.MILLISECOND, 10 * heartbeatNanos);
+    this.recentSamples = new WindowedMaximum(periodNanos);
+  }
+
+  /**
+   * Records one packet.
+   *
+   * @param report the peer's {@link #getReport} at sending
+   * @return how much time the local clock may have lost, or 0
+   */
+  public long recordPacket(long sendNanos, long report, long nowNanos) {
+    long sample = sendNanos - nowNanos;
+    recentSamples.addSample(sample, nowNanos);
+    if (!hasOffset(nowNanos)) {
+      return 0;
+    }
+    long maxRiseNanos = 2 * toleranceNanos + Times.computeMaxDrift(nowNanos - adoptedNanos);
+    if (sample > adoptedSample + maxRiseNanos) {
+      discardOffset();
+      return sample - adoptedSample;
+    }
+    if (report > adoptedReport + maxRiseNanos) {
+      discardOffset();
+    }
+    return 0;
+  }
+
+  /**
+   * Records the peer's newest status, and adopts the measurement if it has been stable.
+   *
+   * @param wallClockOffset the offset according to the two wall clocks
+   */
+  public void recordStatus(long report, long wallClockOffset, long nowNanos) {
+    this.wallClockOffset = wallClockOffset;
+    long sample = recentSamples.getMaximum(nowNanos);
+    if (report == WindowedMaximum.EMPTY || sample + report > toleranceNanos) {
+      anchorNanos = Times.DISTANT_FUTURE;
+      return;
+    }
+    boolean stable =
+        anchorNanos <= nowNanos
+            && Math.abs(sample - anchorSample) <= toleranceNanos
+            && Math.abs(report - anchorReport) <= toleranceNanos;
+    if (stable) {
+      long roundTripNanos = -(sample + report);
+      if (nowNanos - anchorNanos < roundTripNanos + 3 * periodNanos) {
+        return;
+      }
+      adoptedSample = sample;
+      adoptedReport = report;
+      adoptedNanos = nowNanos;
+    }
+    anchorSample = sample;
+    anchorReport = report;
+    anchorNanos = nowNanos;
+  }
+
+  public void discardOffset() {
+    adoptedNanos = Times.DISTANT_PAST;
+    anchorNanos = Times.DISTANT_FUTURE;
+  }
+
+  /** Returns the best recent sample, or {@link WindowedMaximum#EMPTY}. */
+  public long getReport(long nowNanos) {
+    return recentSamples.getMaximum(nowNanos);
+  }
+
+  /** Returns whether the methods below may be called. */
+  public boolean hasOffset(long nowNanos) {
+    return nowNanos - adoptedNanos <= MAX_MEASUREMENT_AGE_NANOS;
+  }
+
+  public long getRoundTripNanos() {
+    return Math.max(0, -(adoptedSample + adoptedReport));
+  }
+
+  public long getLowestOffset(long nowNanos) {
+    long estimate = Math.min(getMidpoint(), getPlausibleWallClockOffset(nowNanos));
+    return Math.max(adoptedSample, estimate - clockErrorNanos) - getDrift(nowNanos);
+  }
+
+  public long getHighestOffset(long nowNanos) {
+    long estimate = Math.max(getMidpoint(), getPlausibleWallClockOffset(nowNanos));
+    return Math.min(-adoptedReport, estimate + clockErrorNanos) + getDrift(nowNanos);
+  }
+
+  private long getMidpoint() {
+    return adoptedSample + getRoundTripNanos() / 2;
+  }
+
+  /** Wall clocks that would make a packet arrive before it was sent are ignored. */
+  private long getPlausibleWallClockOffset(long nowNanos) {
+    long slackNanos = clockErrorNanos + getDrift(nowNanos);
+    boolean plausible =
+        wallClockOffset >= adoptedSample - slackNanos
+            && wallClockOffset <= -adoptedReport + slackNanos;
+    return plausible ? wallClockOffset : getMidpoint();
+  }
+
+  private long getDrift(long nowNanos) {
+    return Times.computeMaxDrift(nowNanos - adoptedNanos + 2 * periodNanos);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.currant.core.time;
+
+/** Units and sentinels for times in nanoseconds. */
+public final class Times {
+  public static final long MILLISECOND = 1_000_000;
+  public static final long SECOND = 1_000_000_000;
+
+  /** Earlier than any time, and far enough from the limit of {@code long} for arithmetic. */
+  public static final long DISTANT_PAST = -(1L << 61);
+
+  /** Later than any monotonic time, and far enough from the limit of {@code long}. */
+  public static final long DISTANT_FUTURE = 1L << 61;
+
+  private Times() {}
+
+  /** Returns the most that two monotonic clocks drift apart in {@code elapsedNanos}: 100 ppm. */
+  public static long computeMaxDrift(long elapsedNanos) {
+    return elapsedNanos / 10_000;
+  }
+}

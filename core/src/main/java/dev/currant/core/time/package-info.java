@@ -1,0 +1,2 @@
+/** The hybrid clock, peer clock offsets and timers. */
+package dev.currant.core.time;

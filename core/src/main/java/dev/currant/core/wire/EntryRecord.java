@@ -1,0 +1,77 @@
+package dev.currant.core.wire;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Limits;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica says about one version, in a stream or a quorum reply.
+ *
+ * @param voted whether the sender has flushed the entry and votes for it
+ * @param saved whether the sender knows that the entry is on W disks
+ * @param maturityNanos on the sender's monotonic clock, when the vote may count toward an
+ *     acknowledgement
+ * @param entry the key and value, or null if the receiver has them or they do not fit
+ */
+public record EntryRecord(
+    long version, boolean voted, boolean saved, long maturityNanos, @Nullable Entry entry) {
+  public static final int MAX_ENCODED_BYTES = 32 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
+
+  private static final int VOTED = 1;
+  private static final int SAVED = 2;
+  private static final int HAS_KEY = 4;
+  private static final int HAS_VALUE = 8;
+
+  public EntryRecord dropEntry() {
+    return new EntryRecord(version, voted, saved, maturityNanos, null);
+  }
+
+  public int getEncodedBytes() {
+    int bytes = 1 + 2 * Long.BYTES;
+    if (entry != null) {
+      byte[] value = entry.getValue();
+      bytes += Integer.BYTES + entry.getKey().length;
+      bytes += value == null ? 0 : Integer.BYTES + value.length;
+    }
+    return bytes;
+  }
+
+  public void encodeTo(ByteBuffer buffer) {
+    byte[] value = entry == null ? null : entry.getValue();
+    int flags = (voted ? VOTED : 0) | (saved ? SAVED : 0);
+    flags |= (entry == null ? 0 : HAS_KEY) | (value == null ? 0 : HAS_VALUE);
+    buffer.put((byte) flags).putLong(version).putLong(maturityNanos);
+    if (entry != null) {
+      buffer.putInt(entry.getKey().length).put(entry.getKey());
+    }
+    if (value != null) {
+      buffer.putInt(value.length).put(value);
+    }
+  }
+
+  public static EntryRecord decodeFrom(ByteBuffer buffer) {
+    int flags = buffer.get();
+    long version = buffer.getLong();
+    long maturityNanos = buffer.getLong();
+    Entry entry = null;
+    if ((flags & HAS_KEY) != 0) {
+      byte[] key = decodeBytes(buffer);
+      entry = new Entry(key, (flags & HAS_VALUE) == 0 ? null : decodeBytes(buffer), version);
+    }
+    return new EntryRecord(
+        version, (flags & VOTED) != 0, (flags & SAVED) != 0, maturityNanos, entry);
+  }
+
+  /** Reads a length and that many bytes. */
+  public static byte[] decodeBytes(ByteBuffer buffer) {
+    int length = buffer.getInt();
+    if (length < 0 || length > buffer.remaining()) {
+      throw new IllegalArgumentException(
+          "length " + length + " exceeds the remaining " + buffer.remaining() + " bytes");
+    }
+    byte[] bytes = new byte[length];
+    buffer.get(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.currant.core.wire;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The part of a heartbeat that is independent of the stream.
+ *
+ * @param voting whether the sender has caught up; only then is {@code shardOffsetNanos} a promise
+ * @param shardOffsetNanos the sender's shard time minus its monotonic time
+ * @param wallOffsetNanos the sender's wall time minus its monotonic time
+ * @param echoNanos the latest send time that the sender has received from the receiver
+ * @param highestPacketNumber the highest packet number that the sender has received
+ * @param receivedPacketCount the number of packets that the sender has received
+ * @param requestedHoldNanos how far past its send time the sender needs {@code safe_until} to be
+ * @param ackDelayNanos the shortest recent delay from stamp to acknowledgement at the sender
+ */
+public record PeerStatus(
+    boolean voting,
+    long shardOffsetNanos,
+    long wallOffsetNanos,
+    long echoNanos,
+    long highestPacketNumber,
+    long receivedPacketCount,
+    long requestedHoldNanos,
+    long ackDelayNanos) {
+
+  public void writeTo(PacketWriter writer) {
+    writer
+        .beginSection(Section.STATUS, 1 + 7 * Long.BYTES)
+        .put((byte) (voting ? 1 : 0))
+        .putLong(shardOffsetNanos)
+        .putLong(wallOffsetNanos)
+        .putLong(echoNanos)
+        .putLong(highestPacketNumber)
+        .putLong(receivedPacketCount)
+        .putLong(requestedHoldNanos)
+        .putLong(ackDelayNanos);
+  }
+
+  public static PeerStatus decodeFrom(ByteBuffer buffer) {
+    return new PeerStatus(
+        buffer.get() != 0,
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.getLong());
+  }
+}

@@ -1,0 +1,2 @@
+/** The format of peer datagrams and of the records in a stream. */
+package dev.currant.core.wire;
