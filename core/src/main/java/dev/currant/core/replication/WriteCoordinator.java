@@ -42,6 +42,7 @@ public final class WriteCoordinator {
     void awaitQuorum(byte[] key, long deadlineNanos, Runnable onComplete);
   }
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and nobody modifies the arrays.
   private record UnstampedWrite(WriteRequest request, byte[] key, byte @Nullable [] value) {}
 
   private final LocalReplica local;

@@ -1,24 +1,32 @@
 package dev.currant.core.wire;
 
-/** The parts of a packet. After the {@link PacketHeader}, each starts with its ordinal. */
+/** The parts of a packet. After the {@link PacketHeader}, each starts with its code. */
 public enum Section {
-  STATUS,
-  STREAM_ACK,
-  WATERMARK,
-  SEGMENT,
-  QUORUM_REQUEST,
-  QUORUM_REPLY;
+  STATUS(0),
+  STREAM_ACK(1),
+  WATERMARK(2),
+  SEGMENT(3),
+  QUORUM_REQUEST(4),
+  QUORUM_REPLY(5);
 
-  private static final Section[] BY_ORDINAL = values();
+  private static final Section[] SECTIONS = values();
 
-  byte getCode() {
-    return (byte) ordinal();
+  private final byte code;
+
+  Section(int code) {
+    this.code = (byte) code;
   }
 
-  public static Section decodeSection(byte ordinal) {
-    if (ordinal < 0 || ordinal >= BY_ORDINAL.length) {
-      throw new IllegalArgumentException("section type " + ordinal + " is unknown");
+  byte getCode() {
+    return code;
+  }
+
+  public static Section decodeSection(byte code) {
+    for (Section section : SECTIONS) {
+      if (section.code == code) {
+        return section;
+      }
     }
-    return BY_ORDINAL[ordinal];
+    throw new IllegalArgumentException("section code " + code + " is unknown");
   }
 }

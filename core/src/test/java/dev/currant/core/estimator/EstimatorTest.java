@@ -1,0 +1,128 @@
+package dev.currant.core.estimator;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+import static dev.currant.core.time.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.spi.Row;
+import org.junit.jupiter.api.Test;
+
+class EstimatorTest {
+  private static final long GAP = 30 * MILLISECOND;
+  private static final double CONFIDENCE = 0.999;
+  private static final long STEP = 20 * MILLISECOND;
+  private static final long REMOTE_COORDINATOR = 1;
+
+  private final Estimator estimator =
+      new Estimator(
+          new ReplicaConfig(
+              0, 3, 2, 1, 0, AckHold.OFF, 2 * MILLISECOND, 0, 0, 0, 128 * MILLISECOND, 0));
+  private final ReadEvidence evidence = estimator.createEvidence();
+  private long clock = 1_800_000_000L * SECOND;
+  private RiskModel model = advanceClock(STEP);
+
+  private RiskModel advanceClock(long elapsedNanos) {
+    clock += elapsedNanos;
+    model = estimator.refreshModel(clock - 1_800_000_000L * SECOND, clock, GAP, 0);
+    return model;
+  }
+
+  private Row createColdRow() {
+    Row row = new Row();
+    row.version = clock - 86_400 * SECOND;
+    row.cacheHandle = 1;
+    return row;
+  }
+
+  private void writeRow(Row row, long stampClock) {
+    long version = (stampClock & ~7L) | REMOTE_COORDINATOR;
+    row.writeHistory =
+        estimator.updateHistory(row.version, row.writeHistory, row.readMark, version);
+    row.version = version;
+  }
+
+  private void readRow(Row row, boolean estimated) {
+    evidence.countRead();
+    row.readMark = RiskModel.recordCandidate(row, clock, 0, CONFIDENCE, estimated, evidence);
+  }
+
+  /** Runs 20,000 cold reads a second, of which {@code followersPerStep} follow a write. */
+  private void runTraffic(long duration, int followersPerStep) {
+    for (long end = clock + duration; clock < end; advanceClock(STEP)) {
+      for (int index = 0; index < 400; index++) {
+        Row row = createColdRow();
+        if (index < followersPerStep) {
+          writeRow(row, clock - GAP);
+        }
+        readRow(row, false);
+      }
+    }
+  }
+
+  private double scoreRow(Row row) {
+    return model.scoreRead(row, clock, GAP, GAP, CONFIDENCE);
+  }
+
+  @Test
+  void refusesUntilCalibrationHasEvidence() {
+    runTraffic(100 * MILLISECOND, 0);
+    assertThat(scoreRow(createColdRow())).isEqualTo(RiskModel.REFUSED);
+    runTraffic(3 * SECOND, 0);
+    assertThat(scoreRow(createColdRow())).isGreaterThan(CONFIDENCE).isLessThan(1);
+  }
+
+  @Test
+  void refusesBehindUnusualGap() {
+    runTraffic(3 * SECOND, 0);
+    assertThat(model.scoreRead(createColdRow(), clock, 4 * GAP, 4 * GAP, 0.9))
+        .isEqualTo(RiskModel.REFUSED);
+  }
+
+  @Test
+  void estimatesEachKeyOncePerExposureInterval() {
+    runTraffic(3 * SECOND, 0);
+    Row row = createColdRow();
+    readRow(row, true);
+    assertThat(scoreRow(row)).isEqualTo(RiskModel.REFUSED);
+    runTraffic(SECOND, 0);
+    assertThat(scoreRow(row)).isGreaterThan(CONFIDENCE);
+  }
+
+  @Test
+  void refusesColdKeysSoonAfterReadersStartToFollowWriters() {
+    runTraffic(30 * SECOND, 0);
+    runTraffic(3 * STEP, 20);
+    assertThat(scoreRow(createColdRow())).isEqualTo(RiskModel.REFUSED);
+  }
+
+  @Test
+  void stopsEstimatesWhenAuditFindsStaleReads() {
+    runTraffic(3 * SECOND, 0);
+    for (int count = 0; count < 6; count++) {
+      Row row = createColdRow();
+      readRow(row, true);
+      writeRow(row, clock - GAP);
+    }
+    advanceClock(1);
+    assertThat(estimator.getAuditedStaleCount()).isEqualTo(6);
+    assertThat(model.isSuspended(CONFIDENCE)).isTrue();
+    assertThat(model.isSuspended(0.99)).isFalse();
+  }
+
+  @Test
+  void raisesWriteRateAtOnceAndLowersItSlowly() {
+    Row row = createColdRow();
+    writeRow(row, clock);
+    assertThat(RiskModel.computeWriteRate(row, clock)).isLessThan(1e-4);
+    for (int count = 0; count < 1_000; count++) {
+      clock += 200_000;
+      writeRow(row, clock);
+      assertThat(RiskModel.computeWriteRate(row, clock)).isCloseTo(5_000, withinPercentage(25));
+    }
+    assertThat(RiskModel.computeWriteRate(row, clock + 16 * SECOND))
+        .isCloseTo(1, withinPercentage(5));
+  }
+}

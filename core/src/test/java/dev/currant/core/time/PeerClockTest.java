@@ -1,0 +1,69 @@
+package dev.currant.core.time;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+import static dev.currant.core.time.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PeerClockTest {
+  private static final long CLOCK_ERROR = 2 * MILLISECOND;
+  private static final long HEARTBEAT = 2 * MILLISECOND;
+
+  private final PeerClock clock = new PeerClock(CLOCK_ERROR, HEARTBEAT);
+  private long trueOffset = 77 * SECOND;
+  private long nowNanos = 5 * SECOND;
+  private long lostNanos;
+
+  private void exchangeHeartbeats(long duration, long inbound, long outbound, long wallSkew) {
+    for (long end = nowNanos + duration; nowNanos < end; nowNanos += HEARTBEAT) {
+      long report = -trueOffset - outbound;
+      lostNanos += clock.recordPacket(nowNanos + trueOffset - inbound, report, nowNanos);
+      clock.recordStatus(report, trueOffset + wallSkew, nowNanos);
+    }
+  }
+
+  private void assertBoundsContainTrueOffset(long maxWidth) {
+    assertThat(clock.hasOffset(nowNanos)).isTrue();
+    long lowest = clock.getLowestOffset(nowNanos);
+    long highest = clock.getHighestOffset(nowNanos);
+    assertThat(trueOffset).isBetween(lowest, highest);
+    assertThat(highest - lowest).isLessThan(maxWidth);
+  }
+
+  @Test
+  void ignoresImpossibleWallClocksOnSymmetricLink() {
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 10 * SECOND);
+    assertBoundsContainTrueOffset(5 * MILLISECOND);
+  }
+
+  @Test
+  void usesWallClocksOnAsymmetricLink() {
+    exchangeHeartbeats(SECOND, 10 * MILLISECOND, 60 * MILLISECOND, MILLISECOND);
+    assertBoundsContainTrueOffset(31 * MILLISECOND);
+  }
+
+  @Test
+  void hasNoOffsetBeforeMeasurementIsStable() {
+    exchangeHeartbeats(100 * MILLISECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    assertThat(clock.hasOffset(nowNanos)).isFalse();
+  }
+
+  @Test
+  void keepsOffsetWhileOneDirectionSlowsBeforeTheOther() {
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 10 * SECOND);
+    exchangeHeartbeats(450 * MILLISECOND, 350 * MILLISECOND, 35 * MILLISECOND, 10 * SECOND);
+    assertBoundsContainTrueOffset(5 * MILLISECOND);
+  }
+
+  @Test
+  void detectsStoppedLocalClockAndMeasuresAgain() {
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    trueOffset += 20 * MILLISECOND;
+    exchangeHeartbeats(HEARTBEAT, 35 * MILLISECOND, 35 * MILLISECOND, 10 * SECOND);
+    assertThat(lostNanos).isEqualTo(20 * MILLISECOND);
+    assertThat(clock.hasOffset(nowNanos)).isFalse();
+    exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 10 * SECOND);
+    assertBoundsContainTrueOffset(5 * MILLISECOND);
+  }
+}
