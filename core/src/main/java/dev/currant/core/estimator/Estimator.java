@@ -69,9 +69,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
     long earliestAckClock = version + ackDelayNanos - 2 * config.clockErrorNanos();
     int estimatedLevel = ReadMark.getEstimatedLevel(previousMark);
     boolean stale =
-        estimatedLevel != 0
-            && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0
-            && ReadMark.getAgeNanos(previousMark, previousVersion + ackDelayNanos) > 0;
+        estimatedLevel != 0 && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0;
     creditOverdrawn |= stale && audit.chargeStaleRead(estimatedLevel);
     return WriteHistory.appendWrite(
         previousVersion, previousHistory, version, Math.max(0, clock - version));

@@ -48,7 +48,8 @@ final class WriteHistory {
     history |= (long) previousClass << CLASS_SHIFT;
     for (int scale = 0; scale < 3; scale++) {
       float mean = hasRate(previousHistory) ? getMeanInterval(previousHistory, scale) : interval;
-      mean += (interval - mean) / (1 << (2 * scale));
+      float weight = 1f / (1 << (2 * scale));
+      mean = mean * (1 - weight) + interval * weight;
       // Truncation shortens the interval, which errs toward a higher rate.
       history |=
           (long) (Float.floatToRawIntBits(Math.max(MIN_INTERVAL_SECONDS, mean)) >>> 16)
