@@ -1,0 +1,57 @@
+package dev.currant.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeploymentTest {
+  @TempDir Path directory;
+
+  @Test
+  void writesFilesThatANodeAccepts() throws IOException {
+    createDeployment(List.of("one.example", " ONE.example"), List.of("[::1]:9000", "two.example"))
+        .writeFiles(directory);
+    NodeConfig config = NodeConfig.readConfig(directory.resolve("east-1.conf"));
+    assertThat(config.getNode().shard()).isEqualTo(1);
+    assertThat(config.getNode().getAddress("west")).hasToString("one.example:7402");
+    assertThat(config.getNode().getPeerAddress("west")).hasToString("one.example:7403");
+    assertThat(config.getTopology().getNode("west-0").getAddress("east")).hasToString("[::1]:9000");
+    assertThat(config.getSettings().getText(Setting.LISTEN_HOST)).isEqualTo("one.example");
+    assertThat(config.getSettings().getText(Setting.ACK_HOLD)).isEqualTo("off");
+    assertThat(config.getSettings().getPath(Setting.DATA_DIRECTORY))
+        .isEqualTo(directory.resolve("data/east-1"));
+  }
+
+  @Test
+  void keepsAnExistingTopology() throws IOException {
+    Deployment deployment = createDeployment(List.of("one.example"), List.of("two.example"));
+    deployment.writeFiles(directory);
+    assertThatThrownBy(() -> deployment.writeFiles(directory))
+        .hasMessageContaining("topology.json exists");
+  }
+
+  @Test
+  void refusesUnequalRegionsAndOverlappingPorts() {
+    assertThatThrownBy(() -> createDeployment(List.of("one.example"), List.of("x", "y")))
+        .hasMessageContaining("region 'east' has 1 hosts and region 'west' has 2");
+    assertThatThrownBy(() -> createDeployment(List.of("x:7000"), List.of("x:7001")))
+        .hasMessageContaining("x:7001 overlaps");
+  }
+
+  private static Deployment createDeployment(List<String> eastHosts, List<String> westHosts) {
+    return new Deployment(
+        new TreeMap<>(Map.of("east", eastHosts, "west", westHosts)),
+        7400,
+        Path.of("data"),
+        Map.of("ACK_HOLD", "off"));
+  }
+}
