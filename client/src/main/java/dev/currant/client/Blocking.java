@@ -8,8 +8,17 @@ import java.util.function.Supplier;
 final class Blocking {
   private Blocking() {}
 
+  /** Refuses to block an I/O thread, which would wait for a reply that only it can read. */
+  static void checkBlockingAllowed() {
+    if (Thread.currentThread() instanceof EventLoop) {
+      throw new IllegalStateException(
+          "blocking call on a client I/O thread; use an asynchronous call or setCallbackExecutor");
+    }
+  }
+
   /** Waits without reacting to interrupts: the call's deadline bounds the wait. */
   static <T> T awaitResult(Supplier<CompletableFuture<T>> call) {
+    checkBlockingAllowed();
     try {
       return call.get().join();
     } catch (CompletionException exception) {

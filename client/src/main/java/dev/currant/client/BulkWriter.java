@@ -22,7 +22,7 @@ public interface BulkWriter extends AutoCloseable {
 
   long getFailedRowCount();
 
-  /** Like {@link #flushRows()}, but an interrupt only sets the thread's interrupt status. */
+  /** Like {@link #flushRows()}, but keeps waiting after an interrupt and then restores it. */
   @Override
   void close();
 }

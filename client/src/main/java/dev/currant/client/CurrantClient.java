@@ -22,7 +22,7 @@ public interface CurrantClient extends Commands, AutoCloseable {
    * @throws CurrantException if no seed answers within the connect timeout
    */
   static CurrantClient connect(ClientConfig config) {
-    throw new UnsupportedOperationException("the transport is not implemented yet");
+    return MultiplexingClient.connect(config);
   }
 
   /** Creates an empty session that is independent of the default session. */

@@ -2,7 +2,6 @@ package dev.currant.client;
 
 import dev.currant.protocol.Limits;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
 /** Options of one call. Immutable: build each combination once and reuse it. */
@@ -13,14 +12,17 @@ public final class RequestOptions {
   private final double confidence;
   private final boolean quorum;
   private final int deadlineMillis;
-  private final byte[] confidenceText;
+  private final byte[] encodedReadArguments;
 
   private RequestOptions(double confidence, boolean quorum, int deadlineMillis) {
     this.confidence = confidence;
     this.quorum = quorum;
     this.deadlineMillis = deadlineMillis;
-    this.confidenceText =
-        BigDecimal.valueOf(confidence).toPlainString().getBytes(StandardCharsets.US_ASCII);
+    String confidenceText = BigDecimal.valueOf(confidence).toPlainString();
+    this.encodedReadArguments =
+        quorum
+            ? RespWriter.encodeArguments("CONFIDENCE", confidenceText, "QUORUM")
+            : RespWriter.encodeArguments("CONFIDENCE", confidenceText);
   }
 
   /** Sets the read confidence: 0 takes the first replica's answer, 1 takes no estimate. */
@@ -58,7 +60,11 @@ public final class RequestOptions {
     return deadlineMillis;
   }
 
-  byte[] getConfidenceText() {
-    return confidenceText;
+  int getReadArgumentCount() {
+    return quorum ? 3 : 2;
+  }
+
+  byte[] getEncodedReadArguments() {
+    return encodedReadArguments;
   }
 }

@@ -1,0 +1,121 @@
+package dev.currant.client;
+
+import dev.currant.protocol.ErrorCode;
+import java.net.ProtocolException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A CMGET for the keys of a batch that belong to one shard. */
+final class BatchRequest extends Request {
+  private static final byte[] CMGET = RespWriter.encodeArguments("CMGET");
+
+  /** The state that a batch's requests share. Each item's outcome has one writing thread. */
+  static final class Batch {
+    final CompletableFuture<BatchResult> future = new CompletableFuture<>();
+    private final byte[][] keys;
+    private final Object[] outcomes;
+    private final AtomicInteger missingItemCount;
+
+    Batch(byte[][] keys) {
+      this.keys = keys;
+      this.outcomes = new Object[keys.length];
+      this.missingItemCount = new AtomicInteger(keys.length);
+    }
+
+    /** Finishes the items at {@code keyIndexes}; those without an outcome get {@code error}. */
+    void finishItems(int[] keyIndexes, @Nullable CurrantException error) {
+      for (int keyIndex : keyIndexes) {
+        if (error != null && outcomes[keyIndex] == null) {
+          outcomes[keyIndex] = error;
+        }
+      }
+      if (missingItemCount.addAndGet(-keyIndexes.length) == 0) {
+        future.complete(new BatchResult(outcomes));
+      }
+    }
+
+    private int countKeyBytes(int[] keyIndexes) {
+      int byteCount = 0;
+      for (int keyIndex : keyIndexes) {
+        byteCount += keys[keyIndex].length;
+      }
+      return byteCount;
+    }
+  }
+
+  private final Batch batch;
+  private final int[] keyIndexes;
+
+  BatchRequest(
+      ShardRouter router,
+      SessionTokens session,
+      RequestOptions options,
+      Batch batch,
+      int[] keyIndexes) {
+    super(router, session, options, batch.countKeyBytes(keyIndexes));
+    this.batch = batch;
+    this.keyIndexes = keyIndexes;
+  }
+
+  @Override
+  CompletableFuture<?> getFuture() {
+    return batch.future;
+  }
+
+  @Override
+  boolean isRead() {
+    return true;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return 2 + keyIndexes.length;
+  }
+
+  @Override
+  void encodeCommand(RespWriter writer) {
+    writer.writeEncoded(CMGET);
+    writer.writeArgument(keyIndexes.length);
+    for (int keyIndex : keyIndexes) {
+      writer.writeArgument(batch.keys[keyIndex]);
+    }
+  }
+
+  /** Keeps each item's first outcome. A refused item stays open for another replica to answer. */
+  @Override
+  @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    reader.expectArray(2);
+    reader.expectArray(keyIndexes.length);
+    Object[] items = new Object[keyIndexes.length];
+    boolean hasNewResult = false;
+    for (int index = 0; index < items.length; index++) {
+      CurrantException error = reader.pollError();
+      if (error == null) {
+        reader.expectArray(4);
+        hasNewResult |= batch.outcomes[keyIndexes[index]] == null;
+      }
+      items[index] = error == null ? reader.readItem() : error;
+    }
+    if (hasNewResult) {
+      reader.readTokenInto(getShardToken());
+    }
+    CurrantException refusal = null;
+    for (int index = 0; index < items.length; index++) {
+      if (batch.outcomes[keyIndexes[index]] != null) {
+        continue;
+      }
+      if (items[index] instanceof CurrantException error && error.getCode() != ErrorCode.ERR) {
+        refusal = error;
+      } else {
+        batch.outcomes[keyIndexes[index]] = items[index];
+      }
+    }
+    return refusal;
+  }
+
+  @Override
+  void completeCall(@Nullable CurrantException error) {
+    batch.finishItems(keyIndexes, error);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.currant.client;
+
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What all threads of one client share. Every field is immutable or thread-safe. */
+final class ClientContext {
+  final ClientConfig config;
+  final MonotonicClock clock = new MonotonicClock();
+
+  /** The topology at connection time. Only {@link #refresher} has current addresses. */
+  final Topology topology;
+
+  final TopologyRefresher refresher;
+
+  /** Counts the nodes whose first connection attempt has neither succeeded nor failed. */
+  final CountDownLatch firstAttemptLatch;
+
+  final LongAdder hedgedReadCount = new LongAdder();
+  final LongAdder failoverCount = new LongAdder();
+  final LongAdder suspicionCount = new LongAdder();
+  final LongAdder openConnectionCount = new LongAdder();
+
+  /** Blocks until a seed returns the topology. */
+  ClientContext(ClientConfig config) {
+    this.config = config;
+    TopologyFetcher fetcher = new TopologyFetcher(config, clock);
+    topology = fetcher.fetchTopology(config.seeds, config.region);
+    refresher = new TopologyRefresher(fetcher, config.seeds, topology);
+    firstAttemptLatch = new CountDownLatch(topology.shards.size() * topology.regions.size());
+  }
+}

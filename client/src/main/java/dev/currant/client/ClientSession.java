@@ -1,0 +1,116 @@
+package dev.currant.client;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Limits;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Validates calls and submits their requests to the shards' I/O threads. Thread-safe. */
+final class ClientSession implements Session {
+  private final Topology topology;
+  private final List<ShardRouter> routers;
+  private final SessionTokens tokens;
+
+  ClientSession(Topology topology, List<ShardRouter> routers) {
+    this.topology = topology;
+    this.routers = routers;
+    this.tokens = new SessionTokens(topology);
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> getAsync(byte[] key, RequestOptions options) {
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return CompletableFuture.failedFuture(createKeySizeError(key));
+    }
+    return submitRequest(new ReadRequest(findRouter(key), tokens, options, key));
+  }
+
+  @Override
+  public CompletableFuture<BatchResult> getBatchAsync(byte[][] keys, RequestOptions options) {
+    if (keys.length > Limits.MAX_KEYS_PER_COMMAND) {
+      return CompletableFuture.failedFuture(
+          createSizeError("batch", keys.length, Limits.MAX_KEYS_PER_COMMAND, "keys"));
+    }
+    if (keys.length == 0) {
+      return CompletableFuture.completedFuture(new BatchResult(new Object[0]));
+    }
+    BatchRequest.Batch batch = new BatchRequest.Batch(keys);
+    // Sorting (shard index, key index) pairs groups the keys at a cost independent of shard count.
+    long[] pairs = new long[keys.length];
+    int pairCount = 0;
+    for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+      if (keys[keyIndex].length > Limits.MAX_KEY_BYTES) {
+        batch.finishItems(new int[] {keyIndex}, createKeySizeError(keys[keyIndex]));
+      } else {
+        pairs[pairCount++] = (long) topology.findShardIndex(keys[keyIndex]) << 32 | keyIndex;
+      }
+    }
+    Arrays.sort(pairs, 0, pairCount);
+    int end = 0;
+    while (end < pairCount) {
+      int start = end;
+      int shardIndex = (int) (pairs[start] >>> 32);
+      while (end < pairCount && pairs[end] >>> 32 == shardIndex) {
+        end++;
+      }
+      int[] keyIndexes = new int[end - start];
+      Arrays.setAll(keyIndexes, index -> (int) pairs[start + index]);
+      ShardRouter router = routers.get(shardIndex);
+      router.loop.submitRequest(new BatchRequest(router, tokens, options, batch, keyIndexes));
+    }
+    return batch.future;
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> setAsync(byte[] key, byte[] value, RequestOptions options) {
+    return submitWrite(key, Objects.requireNonNull(value, "value"), options);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> deleteAsync(byte[] key, RequestOptions options) {
+    return submitWrite(key, null, options);
+  }
+
+  @Override
+  public String exportToken() {
+    return tokens.exportToken();
+  }
+
+  @Override
+  public void importToken(String token) {
+    tokens.importToken(token);
+  }
+
+  private CompletableFuture<WriteResult> submitWrite(
+      byte[] key, byte @Nullable [] value, RequestOptions options) {
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return CompletableFuture.failedFuture(createKeySizeError(key));
+    }
+    if (value != null && value.length > Limits.MAX_VALUE_BYTES) {
+      return CompletableFuture.failedFuture(
+          createSizeError("value", value.length, Limits.MAX_VALUE_BYTES, "bytes"));
+    }
+    return submitRequest(new WriteRequest(findRouter(key), tokens, options, key, value));
+  }
+
+  private ShardRouter findRouter(byte[] key) {
+    return routers.get(topology.findShardIndex(key));
+  }
+
+  private static <T> CompletableFuture<T> submitRequest(SingleKeyRequest<T> request) {
+    request.router.loop.submitRequest(request);
+    return request.getFuture();
+  }
+
+  private static CurrantException createKeySizeError(byte[] key) {
+    return createSizeError("key", key.length, Limits.MAX_KEY_BYTES, "bytes");
+  }
+
+  private static CurrantException createSizeError(String name, int size, int limit, String unit) {
+    return CurrantException.createForCode(
+        ErrorCode.ERR, name + " has " + size + " " + unit + "; the limit is " + limit);
+  }
+}

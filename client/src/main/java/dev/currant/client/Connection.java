@@ -1,0 +1,161 @@
+package dev.currant.client;
+
+import dev.currant.protocol.ErrorCode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+
+/** One TCP connection to a node, with its unanswered requests. Owned by one I/O thread. */
+final class Connection {
+  private static final long PROBE_TAG = 0;
+  private static final byte[] PROBE =
+      RespWriter.encodeCommand("TAG", Long.toString(PROBE_TAG), "PING");
+
+  final InetSocketAddress address;
+  final long openedNanos;
+  final FailureDetector detector = new FailureDetector();
+  final InFlightTable inFlight;
+  final RequestSender sender;
+
+  private final Node node;
+  private final MonotonicClock clock;
+  private final SocketChannel channel;
+  private final SelectionKey key;
+  private final ReplyBuffer replies = new ReplyBuffer();
+  private boolean awaitingAuthReply;
+  private boolean writeBlocked;
+
+  /** Starts to connect without blocking. */
+  Connection(Node node, InetSocketAddress address, EventLoop loop) throws IOException {
+    if (address.isUnresolved()) {
+      throw new UnknownHostException(address.getHostString());
+    }
+    ClientConfig config = loop.context.config;
+    this.node = node;
+    this.address = address;
+    this.clock = loop.context.clock;
+    this.openedNanos = clock.getNanos();
+    this.inFlight = new InFlightTable(config.maxInFlightRequests);
+    this.channel = SocketChannel.open();
+    this.sender = new RequestSender(channel, inFlight, loop.encoder, node.regionBit);
+    try {
+      channel.configureBlocking(false);
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      int operations = channel.connect(address) ? SelectionKey.OP_WRITE : SelectionKey.OP_CONNECT;
+      this.key = channel.register(loop.selector, operations, node);
+    } catch (IOException exception) {
+      channel.close();
+      throw exception;
+    }
+    if (config.password != null) {
+      sender.enqueueControlCommand(RespWriter.encodeCommand("AUTH", config.password));
+      awaitingAuthReply = true;
+    }
+  }
+
+  /** Returns whether the TCP handshake is over, so that commands can be sent. */
+  boolean isEstablished() {
+    return (key.interestOps() & SelectionKey.OP_READ) != 0;
+  }
+
+  void handleReadiness() throws IOException {
+    int readyOperations = key.readyOps();
+    if (!isEstablished()) {
+      if (channel.finishConnect()) {
+        key.interestOps(SelectionKey.OP_READ);
+        sendProbe();
+      }
+      return;
+    }
+    if ((readyOperations & SelectionKey.OP_READ) != 0) {
+      readReplies();
+    }
+    if ((readyOperations & SelectionKey.OP_WRITE) != 0) {
+      writeBlocked = false;
+      node.requestFlush();
+    }
+  }
+
+  void sendProbe() throws IOException {
+    sender.enqueueControlCommand(PROBE);
+    flushCommands();
+    // The clock is read after the system call, so a pause of this process is not charged to it.
+    detector.recordProbeSent(clock.getNanos());
+  }
+
+  void flushCommands() throws IOException {
+    boolean hasRequests = sender.hasQueuedRequests();
+    if (!writeBlocked) {
+      writeBlocked = !sender.flushCommands(clock);
+      key.interestOps(SelectionKey.OP_READ | (writeBlocked ? SelectionKey.OP_WRITE : 0));
+    }
+    if (hasRequests) {
+      detector.recordRequestSent(clock.getNanos());
+    }
+  }
+
+  /** Reads once and handles the complete replies. Returns whether any byte had arrived. */
+  boolean readReplies() throws IOException {
+    if (replies.readFrom(channel) == 0) {
+      return false;
+    }
+    long nowNanos = clock.getNanos();
+    for (RespReader reader = replies.pollReply(); reader != null; reader = replies.pollReply()) {
+      if (awaitingAuthReply) {
+        // After a wrong password, the probe fails with NOAUTH.
+        awaitingAuthReply = false;
+      } else {
+        handleReply(reader, nowNanos);
+      }
+    }
+    detector.recordReceive(nowNanos, inFlight.hasReads());
+    if (sender.hasQueuedRequests()) {
+      node.requestFlush();
+    }
+    return true;
+  }
+
+  void closeChannel() {
+    try {
+      channel.close();
+    } catch (IOException exception) {
+      System.getLogger(Connection.class.getName())
+          .log(System.Logger.Level.DEBUG, "closing the connection failed", exception);
+    }
+  }
+
+  private void handleReply(RespReader reader, long nowNanos) throws IOException {
+    CurrantException connectionError = reader.pollError();
+    if (connectionError != null) {
+      throw new IOException(connectionError.getMessage());
+    }
+    reader.expectArray(2);
+    long tag = reader.readDecimalString();
+    CurrantException error = reader.pollError();
+    if (tag == PROBE_TAG) {
+      if (error != null && error.getCode() == ErrorCode.NOAUTH) {
+        throw new IOException(error.getMessage());
+      }
+      detector.recordProbeReply(nowNanos, error == null || error.getCode() == ErrorCode.BUSY);
+      return;
+    }
+    Request request = inFlight.removeRequest(tag);
+    if (error == null && !request.finished && !request.isCancelled()) {
+      try {
+        error = request.decodeReply(reader);
+      } catch (ProtocolException exception) {
+        // Back in the table, it is handled like the other requests of the failed connection.
+        inFlight.addRequest(request);
+        throw exception;
+      }
+    }
+    if (error != null && error.getCode() == ErrorCode.UNAVAILABLE) {
+      detector.recordRefusal(nowNanos);
+    }
+    request.router.handleReply(request, node, error, nowNanos);
+  }
+}

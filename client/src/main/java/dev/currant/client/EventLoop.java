@@ -1,0 +1,188 @@
+package dev.currant.client;
+
+import dev.currant.protocol.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An I/O thread, which owns some shards with their connections and timers. Each iteration reads
+ * replies, takes all submitted requests, and makes one write system call per connection. Other
+ * threads may call only {@link #submitRequest} and {@link #requestStop}.
+ */
+final class EventLoop extends Thread {
+  private static final long MAX_PAYLOAD_BYTES = 128 << 20;
+
+  /** {@link #usage} holds the request count above this many bits, and the payload bytes below. */
+  private static final int REQUEST_COUNT_SHIFT = 40;
+
+  final ClientContext context;
+  final Selector selector;
+  final TimerWheel timers;
+  final RequestEncoder encoder = new RequestEncoder();
+
+  private final List<ShardRouter> routers = new ArrayList<>();
+  private final ArrayDeque<Node> nodesToFlush = new ArrayDeque<>();
+  private final AtomicReference<@Nullable Request> newestSubmission = new AtomicReference<>();
+  private final AtomicLong usage = new AtomicLong();
+  private final AtomicBoolean needsWakeup = new AtomicBoolean();
+  private volatile boolean stopping;
+
+  EventLoop(ClientContext context, int loopIndex) throws IOException {
+    super("currant-client-io-" + loopIndex);
+    setDaemon(true);
+    this.context = context;
+    this.timers = new TimerWheel(context.clock.getNanos());
+    this.selector = Selector.open();
+  }
+
+  static CurrantException createClosedError(Request request) {
+    boolean mayAppear = !request.isRead() && request.sentMask != 0;
+    return CurrantException.createForCode(
+        mayAppear ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, "the client is closed");
+  }
+
+  /** Assigns a shard to this loop, before it starts. */
+  ShardRouter addShard(int shardIndex) {
+    ShardRouter router = new ShardRouter(shardIndex, this);
+    routers.add(router);
+    return router;
+  }
+
+  void submitRequest(Request request) {
+    long newUsage = usage.addAndGet(getUsage(request));
+    if (newUsage >>> REQUEST_COUNT_SHIFT > context.config.maxInFlightRequests) {
+      rejectRequest(request, context.config.maxInFlightRequests + " requests");
+      return;
+    }
+    if ((newUsage & ((1L << REQUEST_COUNT_SHIFT) - 1)) > MAX_PAYLOAD_BYTES) {
+      rejectRequest(request, MAX_PAYLOAD_BYTES + " bytes of keys and values");
+      return;
+    }
+    do {
+      request.nextRequest = newestSubmission.get();
+    } while (!newestSubmission.compareAndSet(request.nextRequest, request));
+    if (stopping) {
+      failSubmissions();
+    } else if (needsWakeup.get() && needsWakeup.getAndSet(false)) {
+      selector.wakeup();
+    }
+  }
+
+  void requestStop() {
+    stopping = true;
+    selector.wakeup();
+  }
+
+  void scheduleFlush(Node node) {
+    nodesToFlush.add(node);
+  }
+
+  /** Releases the request's share of the bounds and completes its call. */
+  void completeRequest(Request request, @Nullable CurrantException error) {
+    usage.addAndGet(-getUsage(request));
+    Executor executor = context.config.callbackExecutor;
+    if (executor == null) {
+      request.completeCall(error);
+      return;
+    }
+    try {
+      executor.execute(() -> request.completeCall(error));
+    } catch (RejectedExecutionException exception) {
+      request.completeCall(error);
+    }
+  }
+
+  @Override
+  public void run() {
+    try (selector) {
+      try {
+        while (!stopping) {
+          pollSockets();
+          long nowNanos = context.clock.getNanos();
+          timers.expireTimers(nowNanos);
+          startSubmissions(nowNanos);
+          while (!nodesToFlush.isEmpty()) {
+            nodesToFlush.remove().flushCommands();
+          }
+        }
+      } finally {
+        stopping = true;
+        routers.forEach(ShardRouter::closeShard);
+        failSubmissions();
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("the selector failed", exception);
+    }
+  }
+
+  private void pollSockets() throws IOException {
+    // A dependent action may have set the interrupt status, which would make select spin.
+    Thread.interrupted();
+    long timeoutMillis =
+        MonotonicClock.convertToMillis(timers.getNextExpiryNanos() - context.clock.getNanos());
+    needsWakeup.set(true);
+    if (timeoutMillis > 0 && newestSubmission.get() == null && !stopping) {
+      selector.select(this::handleReadiness, timeoutMillis);
+    } else {
+      needsWakeup.set(false);
+      selector.selectNow(this::handleReadiness);
+    }
+    needsWakeup.set(false);
+  }
+
+  private void handleReadiness(SelectionKey key) {
+    needsWakeup.set(false);
+    ((Node) key.attachment()).handleReadiness();
+  }
+
+  private void startSubmissions(long nowNanos) {
+    Request request = takeSubmissions();
+    while (request != null) {
+      Request next = request.nextRequest;
+      request.router.startRequest(request, nowNanos);
+      request = next;
+    }
+  }
+
+  /** Thread-safe, because a caller that races with the stop fails its own submission. */
+  private void failSubmissions() {
+    for (Request request = takeSubmissions(); request != null; request = request.nextRequest) {
+      completeRequest(request, createClosedError(request));
+    }
+  }
+
+  /** Takes the stack of submissions, and returns it as a list with the oldest first. */
+  private @Nullable Request takeSubmissions() {
+    Request oldest = null;
+    Request request = newestSubmission.getAndSet(null);
+    while (request != null) {
+      Request older = request.nextRequest;
+      request.nextRequest = oldest;
+      oldest = request;
+      request = older;
+    }
+    return oldest;
+  }
+
+  private void rejectRequest(Request request, String limit) {
+    completeRequest(
+        request,
+        CurrantException.createForCode(
+            ErrorCode.BUSY, "the client is at its limit of " + limit + " in flight"));
+  }
+
+  private static long getUsage(Request request) {
+    return (1L << REQUEST_COUNT_SHIFT) + request.payloadBytes;
+  }
+}

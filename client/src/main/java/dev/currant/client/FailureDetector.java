@@ -1,0 +1,137 @@
+package dev.currant.client;
+
+import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.MonotonicClock.NEVER;
+
+import java.util.Arrays;
+
+/**
+ * Decides when to probe one connection and when to suspect its node. It does no I/O and is handed
+ * the time. Owned by one I/O thread.
+ *
+ * <p>A slow reply proves nothing, since a read may wait at the gate. So silence first causes a
+ * probe, which a running node answers at once, and only a silent probe causes suspicion. Any
+ * received byte ends the suspicion. See journal/client-failover.md.
+ */
+final class FailureDetector {
+  static final long PROBE_DELAY_NANOS = 2 * NANOS_PER_MILLI;
+  static final long PROBE_TIMEOUT_NANOS = 3 * NANOS_PER_MILLI;
+
+  /** Applies to a node that was suspected too often, which is overloaded rather than frozen. */
+  static final long DAMPED_PROBE_TIMEOUT_NANOS = 40 * NANOS_PER_MILLI;
+
+  static final int SUSPICION_BURST_COUNT = 10;
+  private static final long SUSPICION_REFILL_NANOS = 100 * NANOS_PER_MILLI;
+  private static final long IDLE_PROBE_INTERVAL_NANOS = 1000 * NANOS_PER_MILLI;
+  private static final long SHORT_PROBE_INTERVAL_NANOS = 100 * NANOS_PER_MILLI;
+  private static final int MAX_PROBE_DELAY_SHIFT = 3;
+  private static final int SAMPLE_COUNT = 16;
+  private static final int INITIAL_SAMPLE_COUNT = 3;
+
+  private final long[] roundTripSamples = new long[SAMPLE_COUNT];
+  private long probeReplyCount;
+  private long roundTripNanos;
+  private boolean serving;
+  private long lastReceiveNanos;
+  private long silenceStartNanos = NEVER;
+  private long probeSentNanos = NEVER;
+  private long periodicProbeNanos;
+  private long suspectedNanos = NEVER;
+  private int probeDelayShift;
+
+  /** The time at which the token bucket that limits suspicions will be full again. */
+  private long suspicionRefillNanos;
+
+  FailureDetector() {
+    Arrays.fill(roundTripSamples, NEVER);
+  }
+
+  /** Returns whether the node serves from its own copy and is not suspected. */
+  boolean isHealthy() {
+    return serving && suspectedNanos == NEVER;
+  }
+
+  boolean hasProbeReply() {
+    return probeReplyCount > 0;
+  }
+
+  /** Returns the minimum of the recent probes' round trips. Reads never contribute a sample. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Returns when the current suspicion began, or {@code NEVER}. */
+  long getSuspectedNanos() {
+    return suspectedNanos;
+  }
+
+  /** Returns since when a probe has been unanswered with nothing received, or {@code NEVER}. */
+  long getProbeSilenceStartNanos() {
+    return Math.max(probeSentNanos, lastReceiveNanos);
+  }
+
+  long getProbeDueNanos() {
+    if (probeSentNanos != NEVER) {
+      return NEVER;
+    }
+    if (silenceStartNanos == NEVER) {
+      return periodicProbeNanos;
+    }
+    long delayNanos = roundTripNanos + (PROBE_DELAY_NANOS << probeDelayShift);
+    return Math.min(periodicProbeNanos, silenceStartNanos + delayNanos);
+  }
+
+  long getSuspicionDueNanos() {
+    if (probeSentNanos == NEVER || !isHealthy()) {
+      return NEVER;
+    }
+    long startNanos = getProbeSilenceStartNanos();
+    boolean damped =
+        suspicionRefillNanos - startNanos > (SUSPICION_BURST_COUNT - 1) * SUSPICION_REFILL_NANOS;
+    long timeoutNanos = damped ? DAMPED_PROBE_TIMEOUT_NANOS : PROBE_TIMEOUT_NANOS;
+    return startNanos + roundTripNanos + roundTripNanos / 4 + timeoutNanos;
+  }
+
+  void recordRequestSent(long nowNanos) {
+    silenceStartNanos = Math.min(silenceStartNanos, nowNanos);
+    probeDelayShift = 0;
+  }
+
+  void recordProbeSent(long nowNanos) {
+    probeSentNanos = nowNanos;
+  }
+
+  /** Records received bytes. Silence matters from now on only if reads remain unanswered. */
+  void recordReceive(long nowNanos, boolean hasUnansweredReads) {
+    lastReceiveNanos = nowNanos;
+    silenceStartNanos = hasUnansweredReads ? nowNanos : NEVER;
+    suspectedNanos = NEVER;
+  }
+
+  void recordProbeReply(long nowNanos, boolean nodeServing) {
+    if (probeSentNanos == NEVER) {
+      return;
+    }
+    roundTripSamples[(int) (probeReplyCount++ % SAMPLE_COUNT)] =
+        Math.max(0, nowNanos - probeSentNanos);
+    roundTripNanos = NEVER;
+    for (long sample : roundTripSamples) {
+      roundTripNanos = Math.min(roundTripNanos, sample);
+    }
+    serving = nodeServing;
+    probeSentNanos = NEVER;
+    probeDelayShift = Math.min(MAX_PROBE_DELAY_SHIFT, probeDelayShift + 1);
+    long intervalNanos = serving ? IDLE_PROBE_INTERVAL_NANOS : SHORT_PROBE_INTERVAL_NANOS;
+    periodicProbeNanos = nowNanos + (probeReplyCount < INITIAL_SAMPLE_COUNT ? 0 : intervalNanos);
+  }
+
+  /** Records an UNAVAILABLE reply. A probe then tells whether the node has stopped serving. */
+  void recordRefusal(long nowNanos) {
+    periodicProbeNanos = Math.min(periodicProbeNanos, nowNanos);
+  }
+
+  void recordSuspicion(long nowNanos) {
+    suspectedNanos = nowNanos;
+    suspicionRefillNanos = Math.max(suspicionRefillNanos, nowNanos) + SUSPICION_REFILL_NANOS;
+  }
+}

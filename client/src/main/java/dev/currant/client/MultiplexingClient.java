@@ -1,0 +1,127 @@
+package dev.currant.client;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The implementation of {@link CurrantClient}: starts and stops its threads. */
+final class MultiplexingClient implements CurrantClient {
+  /** How long {@code connect} waits for nodes that neither answer nor refuse. */
+  private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1000;
+
+  private final ClientContext context;
+  private final List<EventLoop> loops = new ArrayList<>();
+  private final List<ShardRouter> routers = new ArrayList<>();
+  private final Thread refresherThread;
+  private final Session defaultSession;
+  private volatile boolean closed;
+
+  private MultiplexingClient(ClientContext context) {
+    this.context = context;
+    refresherThread = new Thread(context.refresher, "currant-client-topology");
+    refresherThread.setDaemon(true);
+    defaultSession = new ClientSession(context.topology, routers);
+  }
+
+  static CurrantClient connect(ClientConfig config) {
+    MultiplexingClient client = new MultiplexingClient(new ClientContext(config));
+    try {
+      client.startThreads();
+      client.context.firstAttemptLatch.await(FIRST_ATTEMPT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (IOException exception) {
+      client.close();
+      throw new UncheckedIOException("cannot open a selector", exception);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+    return client;
+  }
+
+  private void startThreads() throws IOException {
+    int shardCount = context.topology.shards.size();
+    int loopCount = Math.min(context.config.ioThreadCount, shardCount);
+    try {
+      while (loops.size() < loopCount) {
+        loops.add(new EventLoop(context, loops.size()));
+      }
+      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+        routers.add(loops.get(shardIndex % loopCount).addShard(shardIndex));
+      }
+    } finally {
+      // A loop closes its selector when it stops, so it must run even after a failure.
+      loops.forEach(Thread::start);
+    }
+    refresherThread.start();
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> getAsync(byte[] key, RequestOptions options) {
+    return defaultSession.getAsync(key, options);
+  }
+
+  @Override
+  public CompletableFuture<BatchResult> getBatchAsync(byte[][] keys, RequestOptions options) {
+    return defaultSession.getBatchAsync(keys, options);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> setAsync(byte[] key, byte[] value, RequestOptions options) {
+    return defaultSession.setAsync(key, value, options);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> deleteAsync(byte[] key, RequestOptions options) {
+    return defaultSession.deleteAsync(key, options);
+  }
+
+  @Override
+  public Session createSession() {
+    return new ClientSession(context.topology, routers);
+  }
+
+  @Override
+  public String exportToken() {
+    return defaultSession.exportToken();
+  }
+
+  @Override
+  public BulkWriter createBulkWriter(BulkWriter.FailureListener failureListener) {
+    int maxWindowRows = Math.max(1, context.config.maxInFlightRequests / 2);
+    return new WindowedBulkWriter(defaultSession, () -> closed, maxWindowRows, failureListener);
+  }
+
+  @Override
+  public String getRegion() {
+    return context.topology.localRegion;
+  }
+
+  @Override
+  public ClientStatistics getStatistics() {
+    return new ClientStatistics(
+        context.hedgedReadCount.sum(),
+        context.failoverCount.sum(),
+        context.suspicionCount.sum(),
+        context.openConnectionCount.sum());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    refresherThread.interrupt();
+    loops.forEach(EventLoop::requestStop);
+    if (Thread.currentThread() instanceof EventLoop) {
+      return;
+    }
+    try {
+      for (EventLoop loop : loops) {
+        loop.join();
+      }
+      refresherThread.join();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

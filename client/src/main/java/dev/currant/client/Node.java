@@ -1,0 +1,231 @@
+package dev.currant.client;
+
+import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.MonotonicClock.NEVER;
+
+import dev.currant.client.Topology.NodeAddress;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica as the client sees it: keeps a connection open, runs its failure detector, and tells
+ * the router when its health changes. Owned by the shard's I/O thread.
+ */
+final class Node extends TimerWheel.Timer {
+  private static final long MIN_BACKOFF_NANOS = 50 * NANOS_PER_MILLI;
+  private static final long MAX_BACKOFF_NANOS = 800 * NANOS_PER_MILLI;
+
+  /** After this much silence, a new connection recovers sooner than TCP's retransmission. */
+  private static final long MAX_SILENCE_NANOS = 10_000 * NANOS_PER_MILLI;
+
+  final int regionBit;
+
+  private final int regionIndex;
+  private final ShardRouter router;
+  private final EventLoop loop;
+  private final ClientContext context;
+  private @Nullable Connection connection;
+  private String disconnectReason = "connecting";
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private boolean healthy;
+  private boolean flushRequested;
+  private boolean countedAsOpen;
+  private boolean firstAttemptEnded;
+
+  Node(ShardRouter router, EventLoop loop, int regionIndex) {
+    this.router = router;
+    this.loop = loop;
+    this.context = loop.context;
+    this.regionIndex = regionIndex;
+    this.regionBit = 1 << regionIndex;
+  }
+
+  boolean isHealthy() {
+    return healthy;
+  }
+
+  long getRoundTripNanos() {
+    return connection == null ? 0 : connection.detector.getRoundTripNanos();
+  }
+
+  /** Returns when the current suspicion began, or {@code NEVER}. */
+  long getSuspectedNanos() {
+    return connection == null ? NEVER : connection.detector.getSuspectedNanos();
+  }
+
+  String getNodeId() {
+    return getAddress().nodeId();
+  }
+
+  String describeState() {
+    String state;
+    if (connection == null || !connection.detector.hasProbeReply()) {
+      state = "not connected (" + disconnectReason + ")";
+    } else if (healthy) {
+      state = "serving";
+    } else {
+      state = getSuspectedNanos() == NEVER ? "catching up" : "not responding";
+    }
+    return getNodeId() + " is " + state;
+  }
+
+  /** Queues an attempt. The node must be healthy. */
+  void enqueueRequest(Request request) {
+    if (connection != null) {
+      connection.sender.enqueueRequest(request);
+      requestFlush();
+    }
+  }
+
+  /** Makes the event loop call {@link #flushCommands} once, at the end of this iteration. */
+  void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      loop.scheduleFlush(this);
+    }
+  }
+
+  void flushCommands() {
+    flushRequested = false;
+    runOperation(
+        current -> {
+          if (current.isEstablished()) {
+            current.flushCommands();
+          }
+        });
+  }
+
+  void handleReadiness() {
+    runOperation(Connection::handleReadiness);
+  }
+
+  @Override
+  void handleTimer(long nowNanos) {
+    if (connection != null) {
+      runOperation(current -> checkConnection(current, nowNanos));
+      return;
+    }
+    try {
+      connection = new Connection(this, getAddress().socketAddress(), loop);
+      updateState(connection);
+    } catch (IOException exception) {
+      handleFailure(exception);
+    }
+  }
+
+  /** Closes the connection, and leaves its requests to the caller. */
+  void closeConnection() {
+    if (connection != null) {
+      connection.closeChannel();
+      connection.sender.withdrawQueuedRequests();
+      connection = null;
+    }
+    if (countedAsOpen) {
+      countedAsOpen = false;
+      context.openConnectionCount.decrement();
+    }
+    healthy = false;
+  }
+
+  private interface Operation {
+    void applyTo(Connection connection) throws IOException;
+  }
+
+  private void runOperation(Operation operation) {
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    try {
+      operation.applyTo(current);
+      updateState(current);
+    } catch (IOException exception) {
+      handleFailure(exception);
+    }
+  }
+
+  private void checkConnection(Connection current, long nowNanos) throws IOException {
+    FailureDetector detector = current.detector;
+    long silenceLimitNanos = Math.min(detector.getSuspicionDueNanos(), getCloseDueNanos(current));
+    // Reading first keeps a pause of this process from being taken for the node's silence.
+    if (nowNanos >= silenceLimitNanos && !(current.isEstablished() && current.readReplies())) {
+      if (nowNanos >= getCloseDueNanos(current)) {
+        throw new SocketTimeoutException("no reply to PING");
+      }
+      detector.recordSuspicion(nowNanos);
+      context.suspicionCount.increment();
+    }
+    if (!healthy && detector.hasProbeReply()) {
+      context.refresher.requestRefresh();
+      if (!current.address.equals(getAddress().socketAddress())) {
+        throw new IOException("the node's address changed");
+      }
+    }
+    if (current.isEstablished() && nowNanos >= detector.getProbeDueNanos()) {
+      current.sendProbe();
+    }
+  }
+
+  private long getCloseDueNanos(Connection current) {
+    if (!current.detector.hasProbeReply()) {
+      return current.openedNanos + context.config.connectTimeout.toNanos();
+    }
+    long silenceStartNanos = current.detector.getProbeSilenceStartNanos();
+    return silenceStartNanos == NEVER ? NEVER : silenceStartNanos + MAX_SILENCE_NANOS;
+  }
+
+  private void updateState(Connection current) {
+    FailureDetector detector = current.detector;
+    long dueNanos = Math.min(getCloseDueNanos(current), detector.getSuspicionDueNanos());
+    if (current.isEstablished()) {
+      dueNanos = Math.min(dueNanos, detector.getProbeDueNanos());
+    }
+    loop.timers.advanceTimer(this, dueNanos);
+    if (healthy != detector.isHealthy()) {
+      healthy = !healthy;
+      if (!healthy) {
+        current.sender.withdrawQueuedRequests();
+      }
+      router.rerouteRequests();
+    }
+    if (!countedAsOpen && detector.hasProbeReply()) {
+      countedAsOpen = true;
+      context.openConnectionCount.increment();
+      backoffNanos = MIN_BACKOFF_NANOS;
+      endFirstAttempt();
+    }
+  }
+
+  private void handleFailure(IOException exception) {
+    Connection failed = connection;
+    boolean wasHealthy = healthy;
+    closeConnection();
+    disconnectReason = exception.toString();
+    long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+    backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+    loop.timers.scheduleTimer(this, context.clock.getNanos() + delayNanos);
+    context.refresher.requestRefresh();
+    endFirstAttempt();
+    if (failed != null) {
+      for (Request request : failed.inFlight.listRequests()) {
+        router.handleLostAttempt(request, this, disconnectReason);
+      }
+    }
+    if (wasHealthy) {
+      router.rerouteRequests();
+    }
+  }
+
+  private void endFirstAttempt() {
+    if (!firstAttemptEnded) {
+      firstAttemptEnded = true;
+      context.firstAttemptLatch.countDown();
+    }
+  }
+
+  private NodeAddress getAddress() {
+    return context.refresher.getNodeAddress(router.shardIndex, regionIndex);
+  }
+}

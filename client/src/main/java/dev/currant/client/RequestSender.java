@@ -1,0 +1,136 @@
+package dev.currant.client;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/**
+ * The outgoing half of one connection. Requests stay objects until the socket accepts them, so an
+ * unsent one can still expire or move to another replica, and each carries the token and clock of
+ * the moment at which it was sent. Owned by one I/O thread.
+ */
+final class RequestSender {
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+  private static final int MIN_PURGE_SIZE = 1024;
+
+  private final WritableByteChannel channel;
+  private final InFlightTable inFlight;
+  private final RequestEncoder encoder;
+  private final int regionBit;
+  private final ArrayDeque<Request> queuedRequests = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> controlCommands = new ArrayDeque<>(2);
+  private int purgeSize = MIN_PURGE_SIZE;
+
+  /** For each request in the current chunk, its start offset and then its tag. */
+  private int[] chunkEntries = new int[16];
+
+  /** The rest of a command of which the socket accepted only a part. */
+  private ByteBuffer remainder = ByteBuffer.allocate(0);
+
+  RequestSender(
+      WritableByteChannel channel, InFlightTable inFlight, RequestEncoder encoder, int regionBit) {
+    this.channel = channel;
+    this.inFlight = inFlight;
+    this.encoder = encoder;
+    this.regionBit = regionBit;
+  }
+
+  void enqueueRequest(Request request) {
+    if (queuedRequests.size() >= purgeSize) {
+      queuedRequests.removeIf(queued -> queued.finished);
+      purgeSize = Math.max(MIN_PURGE_SIZE, 2 * queuedRequests.size());
+    }
+    request.attemptMask |= regionBit;
+    queuedRequests.add(request);
+  }
+
+  /** Queues an encoded AUTH or probe, ahead of all requests. */
+  void enqueueControlCommand(byte[] command) {
+    controlCommands.add(command);
+  }
+
+  boolean hasQueuedRequests() {
+    return !queuedRequests.isEmpty();
+  }
+
+  /** Takes back the attempts of which no byte was sent. */
+  void withdrawQueuedRequests() {
+    queuedRequests.forEach(request -> request.attemptMask &= ~regionBit);
+    queuedRequests.clear();
+  }
+
+  /** Writes until nothing can be sent. Returns false if the socket's buffer became full. */
+  boolean flushCommands(MonotonicClock clock) throws IOException {
+    while (remainder.hasRemaining()) {
+      int byteCount = writeBytes(remainder.array(), remainder.position(), remainder.limit());
+      if (byteCount == 0) {
+        return false;
+      }
+      remainder.position(remainder.position() + byteCount);
+      if (!remainder.hasRemaining()) {
+        remainder = ByteBuffer.allocate(0);
+      }
+    }
+    while (!controlCommands.isEmpty() || (hasQueuedRequests() && !inFlight.isFull())) {
+      if (!writeChunk(encodeChunk(clock.getNanos()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the number of elements that it stored in {@code chunkEntries}. */
+  private int encodeChunk(long nowNanos) {
+    encoder.startChunk(nowNanos);
+    while (!controlCommands.isEmpty()) {
+      encoder.writer.writeEncoded(controlCommands.remove());
+    }
+    int entryCount = 0;
+    while (encoder.writer.getLength() < CHUNK_BYTES && hasQueuedRequests() && !inFlight.isFull()) {
+      Request request = queuedRequests.remove();
+      if (request.finished || request.deadlineNanos <= nowNanos || request.isCancelled()) {
+        continue;
+      }
+      if (entryCount == chunkEntries.length) {
+        chunkEntries = Arrays.copyOf(chunkEntries, 2 * entryCount);
+      }
+      int tag = inFlight.addRequest(request);
+      chunkEntries[entryCount++] = encoder.writer.getLength();
+      chunkEntries[entryCount++] = tag;
+      request.sentMask |= regionBit;
+      encoder.encodeRequest(request, tag);
+    }
+    return entryCount;
+  }
+
+  /** Makes one system call, and queues again each request of which it sent no byte. */
+  private boolean writeChunk(int entryCount) throws IOException {
+    byte[] chunk = encoder.writer.getBuffer();
+    int end = encoder.writer.getLength();
+    int writtenBytes = 0;
+    try {
+      writtenBytes = writeBytes(chunk, 0, end);
+    } finally {
+      for (int index = entryCount - 2;
+          index >= 0 && chunkEntries[index] >= writtenBytes;
+          index -= 2) {
+        Request request = inFlight.removeRequest(chunkEntries[index + 1]);
+        request.sentMask &= ~regionBit;
+        queuedRequests.addFirst(request);
+        end = chunkEntries[index];
+      }
+    }
+    if (writtenBytes < end) {
+      remainder = ByteBuffer.wrap(Arrays.copyOfRange(chunk, writtenBytes, end));
+    }
+    return writtenBytes == encoder.writer.getLength();
+  }
+
+  /** Limits each call, because the JDK first copies all offered bytes to a direct buffer. */
+  private int writeBytes(byte[] bytes, int start, int end) throws IOException {
+    return channel.write(ByteBuffer.wrap(bytes, start, Math.min(end - start, MAX_WRITE_BYTES)));
+  }
+}

@@ -1,0 +1,247 @@
+package dev.currant.client;
+
+import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.MonotonicClock.NEVER;
+
+import dev.currant.protocol.ErrorCode;
+import java.util.StringJoiner;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replicas for one shard's requests, and decides on failover, hedging and retries.
+ * Owned by the shard's I/O thread. See journal/client-failover.md.
+ *
+ * <p>An active read always has an attempt at the best healthy replica that has not refused it;
+ * earlier attempts keep racing. An active write has at most one attempt.
+ */
+final class ShardRouter {
+  /** Added to the round trip that a quorum read takes, so that such a read is not hedged. */
+  private static final long HEDGE_MARGIN_NANOS = 10 * NANOS_PER_MILLI;
+
+  private static final double MAX_HEDGE_CREDIT = 20;
+
+  /** How long writes wait for a suspected local node. Unlike reads, they cannot race. */
+  private static final long WRITE_GRACE_NANOS = 20 * NANOS_PER_MILLI;
+
+  private static final long RETRY_DELAY_NANOS = 50 * NANOS_PER_MILLI;
+
+  final int shardIndex;
+  final ClientContext context;
+  final EventLoop loop;
+
+  private final Node[] nodes;
+  private final Node localNode;
+  private @Nullable Request oldestRequest;
+  private @Nullable Request newestRequest;
+  private double hedgeCredit;
+
+  ShardRouter(int shardIndex, EventLoop loop) {
+    this.shardIndex = shardIndex;
+    this.loop = loop;
+    this.context = loop.context;
+    this.nodes = new Node[context.topology.regions.size()];
+    for (int regionIndex = 0; regionIndex < nodes.length; regionIndex++) {
+      nodes[regionIndex] = new Node(this, loop, regionIndex);
+      loop.timers.scheduleTimer(nodes[regionIndex], 0);
+    }
+    this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
+  }
+
+  void startRequest(Request request, long nowNanos) {
+    request.nextRequest = null;
+    request.previousRequest = newestRequest;
+    if (newestRequest != null) {
+      newestRequest.nextRequest = request;
+    } else {
+      oldestRequest = request;
+    }
+    newestRequest = request;
+    if (request.isRead()) {
+      hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + context.config.hedgeBudgetRatio);
+    }
+    routeRequest(request, nowNanos);
+  }
+
+  /** Applies a change of a node's health to the active requests. */
+  void rerouteRequests() {
+    long nowNanos = context.clock.getNanos();
+    for (Request request = oldestRequest; request != null; request = request.nextRequest) {
+      routeRequest(request, nowNanos);
+    }
+  }
+
+  /** Handles a node's reply, which was decoded into the request if {@code error} is null. */
+  void handleReply(Request request, Node node, @Nullable CurrantException error, long nowNanos) {
+    if (!endAttempt(request, node)) {
+      return;
+    }
+    if (error == null) {
+      finishRequest(request, null);
+      return;
+    }
+    request.lastError = error;
+    request.refusedMask |= node.regionBit;
+    if (error.getCode() == ErrorCode.UNAVAILABLE) {
+      routeRequest(request, nowNanos);
+    } else if (request.attemptMask == 0
+        && !(request.isRead() && error.getCode() == ErrorCode.BUSY && hedgeRead(request))) {
+      finishRequest(request, error);
+    }
+  }
+
+  /** Handles an attempt that was sent on a connection that has failed. */
+  void handleLostAttempt(Request request, Node node, String reason) {
+    if (!endAttempt(request, node)) {
+      return;
+    }
+    if (request.isRead()) {
+      routeRequest(request, context.clock.getNanos());
+    } else {
+      String detail = "the connection to " + node.getNodeId() + " failed: " + reason;
+      finishRequest(request, CurrantException.createForCode(ErrorCode.UNKNOWN, detail));
+    }
+  }
+
+  void handleRequestTimer(Request request, long nowNanos) {
+    if (nowNanos >= request.deadlineNanos || request.isCancelled()) {
+      finishRequest(request, createTimeoutError(request));
+      return;
+    }
+    if (!hasHealthyAttempt(request)) {
+      request.refusedMask = 0;
+    } else if (nowNanos >= request.hedgeNanos) {
+      hedgeRead(request);
+    }
+    if (nowNanos >= request.hedgeNanos) {
+      request.hedgeNanos = NEVER;
+    }
+    routeRequest(request, nowNanos);
+  }
+
+  /** Closes the connections and fails the active requests. */
+  void closeShard() {
+    for (Node node : nodes) {
+      node.closeConnection();
+    }
+    while (oldestRequest != null) {
+      finishRequest(oldestRequest, EventLoop.createClosedError(oldestRequest));
+    }
+  }
+
+  /** Starts an attempt if the request needs one and a replica can take it, and sets its timer. */
+  private void routeRequest(Request request, long nowNanos) {
+    long retryNanos = NEVER;
+    if (request.isRead() || request.attemptMask == 0) {
+      Node node = selectNode(request.refusedMask);
+      if (!request.isRead() && nowNanos - WRITE_GRACE_NANOS < getLocalSuspectedNanos()) {
+        retryNanos = localNode.getSuspectedNanos() + WRITE_GRACE_NANOS;
+      } else if (node == null && request.refusedMask != 0) {
+        long delayNanos =
+            ThreadLocalRandom.current().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
+        retryNanos = nowNanos + delayNanos;
+      } else if (node != null && (request.attemptMask & node.regionBit) == 0) {
+        startAttempt(request, node, nowNanos);
+      }
+    }
+    loop.timers.advanceTimer(
+        request, Math.min(request.deadlineNanos, Math.min(retryNanos, request.hedgeNanos)));
+  }
+
+  private void startAttempt(Request request, Node node, long nowNanos) {
+    node.enqueueRequest(request);
+    long remoteRoundTripNanos = 0;
+    if (node.regionBit != localNode.regionBit) {
+      context.failoverCount.increment();
+      remoteRoundTripNanos = node.getRoundTripNanos();
+    }
+    Node alternative = request.isRead() ? selectNode(node.regionBit) : null;
+    if (alternative != null) {
+      request.hedgeNanos =
+          nowNanos + remoteRoundTripNanos + alternative.getRoundTripNanos() + HEDGE_MARGIN_NANOS;
+    }
+  }
+
+  /** Starts an attempt at another replica if the budget allows, and returns whether it did. */
+  private boolean hedgeRead(Request request) {
+    Node node = selectNode(request.attemptMask | request.refusedMask);
+    if (node == null || hedgeCredit < 1) {
+      return false;
+    }
+    hedgeCredit--;
+    context.hedgedReadCount.increment();
+    node.enqueueRequest(request);
+    return true;
+  }
+
+  /** Returns the local replica if it is eligible, and otherwise the nearest eligible one. */
+  private @Nullable Node selectNode(int excludedMask) {
+    if (localNode.isHealthy() && (excludedMask & localNode.regionBit) == 0) {
+      return localNode;
+    }
+    Node nearest = null;
+    for (Node node : nodes) {
+      if (node.isHealthy()
+          && (excludedMask & node.regionBit) == 0
+          && (nearest == null || node.getRoundTripNanos() < nearest.getRoundTripNanos())) {
+        nearest = node;
+      }
+    }
+    return nearest;
+  }
+
+  /** Returns when the suspicion of the local node began, or 0 if it is not suspected. */
+  private long getLocalSuspectedNanos() {
+    long suspectedNanos = localNode.getSuspectedNanos();
+    return suspectedNanos == NEVER ? 0 : suspectedNanos;
+  }
+
+  private boolean hasHealthyAttempt(Request request) {
+    return selectNode(~request.attemptMask) != null;
+  }
+
+  /** Returns whether the request is still active. */
+  private static boolean endAttempt(Request request, Node node) {
+    request.attemptMask &= ~node.regionBit;
+    request.sentMask &= ~node.regionBit;
+    return !request.finished;
+  }
+
+  private CurrantException createTimeoutError(Request request) {
+    ErrorCode code = ErrorCode.UNAVAILABLE;
+    if (request.isRead() ? request.attemptMask != 0 : request.sentMask != 0) {
+      code = request.isRead() ? ErrorCode.DEADLINE : ErrorCode.UNKNOWN;
+    }
+    StringJoiner detail = new StringJoiner("; ");
+    detail.add(
+        (code == ErrorCode.UNAVAILABLE ? "no replica accepted the request" : "no reply")
+            + " within the deadline of "
+            + request.options.getDeadlineMillis()
+            + " ms");
+    for (Node node : nodes) {
+      detail.add(node.describeState());
+    }
+    if (request.lastError != null) {
+      detail.add("last reply: " + request.lastError.getMessage());
+    }
+    return CurrantException.createForCode(code, detail.toString());
+  }
+
+  private void finishRequest(Request request, @Nullable CurrantException error) {
+    request.finished = true;
+    if (request.previousRequest != null) {
+      request.previousRequest.nextRequest = request.nextRequest;
+    } else {
+      oldestRequest = request.nextRequest;
+    }
+    if (request.nextRequest != null) {
+      request.nextRequest.previousRequest = request.previousRequest;
+    } else {
+      newestRequest = request.previousRequest;
+    }
+    request.previousRequest = null;
+    request.nextRequest = null;
+    loop.timers.cancelTimer(request);
+    loop.completeRequest(request, error);
+  }
+}

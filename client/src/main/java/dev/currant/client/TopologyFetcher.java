@@ -1,0 +1,99 @@
+package dev.currant.client;
+
+import dev.currant.protocol.ErrorCode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.SocketChannel;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Asks nodes for the topology over short blocking connections, which an interrupt ends. */
+final class TopologyFetcher {
+  private final ClientConfig config;
+  private final MonotonicClock clock;
+
+  TopologyFetcher(ClientConfig config, MonotonicClock clock) {
+    this.config = config;
+    this.clock = clock;
+  }
+
+  /**
+   * Tries {@code addresses} in order, each for its share of the remaining connect timeout.
+   *
+   * @throws CurrantException if none returns a topology; the message gives each one's failure
+   */
+  Topology fetchTopology(List<InetSocketAddress> addresses, @Nullable String region) {
+    long deadlineNanos = clock.getNanos() + config.connectTimeout.toNanos();
+    StringJoiner failures = new StringJoiner("; ", "no seed returned the topology: ", "");
+    ErrorCode code = ErrorCode.UNAVAILABLE;
+    for (int index = 0; index < addresses.size(); index++) {
+      InetSocketAddress address = addresses.get(index);
+      String prefix = address.getHostString() + ":" + address.getPort() + ": ";
+      long nowNanos = clock.getNanos();
+      long timeoutNanos = (deadlineNanos - nowNanos) / (addresses.size() - index);
+      try {
+        return fetchFromNode(address, region, nowNanos + timeoutNanos);
+      } catch (IOException exception) {
+        failures.add(prefix + exception);
+      } catch (CurrantException error) {
+        failures.add(prefix + error.getMessage());
+        code = error.getCode();
+      }
+    }
+    throw CurrantException.createForCode(code, failures.toString());
+  }
+
+  private Topology fetchFromNode(
+      InetSocketAddress address, @Nullable String region, long deadlineNanos) throws IOException {
+    try (SocketChannel channel = SocketChannel.open()) {
+      Socket socket = channel.socket();
+      socket.connect(
+          new InetSocketAddress(address.getHostString(), address.getPort()),
+          getRemainingMillis(deadlineNanos));
+      ReplyBuffer replies = new ReplyBuffer();
+      if (config.password != null) {
+        // The reply is skipped: after a wrong password, TOPOLOGY fails with NOAUTH.
+        socket.getOutputStream().write(RespWriter.encodeCommand("AUTH", config.password));
+        awaitReply(socket, replies, deadlineNanos);
+      }
+      socket
+          .getOutputStream()
+          .write(
+              region == null
+                  ? RespWriter.encodeCommand("TOPOLOGY")
+                  : RespWriter.encodeCommand("TOPOLOGY", region));
+      RespReader reader = awaitReply(socket, replies, deadlineNanos);
+      CurrantException error = reader.pollError();
+      if (error != null) {
+        throw error;
+      }
+      return new Topology(reader);
+    }
+  }
+
+  private RespReader awaitReply(Socket socket, ReplyBuffer replies, long deadlineNanos)
+      throws IOException {
+    // Only the socket's stream honors SO_TIMEOUT; the channel's own read does not.
+    ReadableByteChannel input = Channels.newChannel(socket.getInputStream());
+    RespReader reader = replies.pollReply();
+    while (reader == null) {
+      socket.setSoTimeout(getRemainingMillis(deadlineNanos));
+      replies.readFrom(input);
+      reader = replies.pollReply();
+    }
+    return reader;
+  }
+
+  private int getRemainingMillis(long deadlineNanos) throws SocketTimeoutException {
+    long remainingMillis = MonotonicClock.convertToMillis(deadlineNanos - clock.getNanos());
+    if (remainingMillis <= 0) {
+      throw new SocketTimeoutException("connectTimeout elapsed");
+    }
+    return (int) remainingMillis;
+  }
+}

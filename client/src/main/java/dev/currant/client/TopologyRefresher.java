@@ -1,0 +1,87 @@
+package dev.currant.client;
+
+import dev.currant.client.Topology.NodeAddress;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Fetches the topology again while some node is unreachable or not serving, since it may have been
+ * replaced. It has its own thread, so that name resolution never blocks an I/O thread.
+ */
+final class TopologyRefresher implements Runnable {
+  private static final System.Logger LOGGER = System.getLogger(TopologyRefresher.class.getName());
+  private static final int MIN_DELAY_MILLIS = 500;
+  private static final int MAX_DELAY_MILLIS = 2500;
+  private static final int CANDIDATE_COUNT = 3;
+
+  private final TopologyFetcher fetcher;
+  private final List<InetSocketAddress> seeds;
+  private final BlockingQueue<Boolean> refreshSignal = new ArrayBlockingQueue<>(1);
+  private volatile Topology topology;
+  private long rejectedVersion = -1;
+
+  TopologyRefresher(TopologyFetcher fetcher, List<InetSocketAddress> seeds, Topology topology) {
+    this.fetcher = fetcher;
+    this.seeds = seeds;
+    this.topology = topology;
+  }
+
+  /** Thread-safe. */
+  NodeAddress getNodeAddress(int shardIndex, int regionIndex) {
+    return topology.shards.get(shardIndex).get(regionIndex);
+  }
+
+  /** Thread-safe. Requests that arrive before a refresh starts share it. */
+  void requestRefresh() {
+    refreshSignal.offer(true);
+  }
+
+  /** Runs until interrupted. */
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        refreshSignal.take();
+        // The random delay limits the rate, and spreads out clients that saw the same failure.
+        Thread.sleep(ThreadLocalRandom.current().nextInt(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS));
+        refreshSignal.clear();
+        refreshTopology();
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void refreshTopology() {
+    Topology current = topology;
+    List<InetSocketAddress> candidates = new ArrayList<>();
+    current.shards.forEach(shard -> shard.forEach(node -> candidates.add(node.socketAddress())));
+    Collections.shuffle(candidates);
+    candidates.subList(Math.min(CANDIDATE_COUNT, candidates.size()), candidates.size()).clear();
+    candidates.add(seeds.get(ThreadLocalRandom.current().nextInt(seeds.size())));
+    Topology fetched;
+    try {
+      fetched = fetcher.fetchTopology(candidates, current.localRegion);
+    } catch (CurrantException error) {
+      LOGGER.log(Level.DEBUG, "topology refresh failed", error);
+      return;
+    }
+    if (fetched.hasSameLayout(current)) {
+      topology = fetched.version >= current.version ? fetched : current;
+    } else if (fetched.version != rejectedVersion) {
+      rejectedVersion = fetched.version;
+      LOGGER.log(
+          Level.WARNING,
+          "ignoring topology version {0}: its cluster id, regions or slot map differ from those"
+              + " of version {1}; create a new client to use it",
+          fetched.version,
+          current.version);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.currant.client;
+
+import java.net.ProtocolException;
+import org.jspecify.annotations.Nullable;
+
+/** A CSET, or a CDEL if the value is null. */
+final class WriteRequest extends SingleKeyRequest<WriteResult> {
+  private static final byte[] CSET = RespWriter.encodeArguments("CSET");
+  private static final byte[] CDEL = RespWriter.encodeArguments("CDEL");
+
+  private byte @Nullable [] value;
+
+  WriteRequest(
+      ShardRouter router,
+      SessionTokens session,
+      RequestOptions options,
+      byte[] key,
+      byte @Nullable [] value) {
+    super(router, session, options, key, value == null ? 0 : value.length);
+    this.value = value;
+  }
+
+  @Override
+  boolean isRead() {
+    return false;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return value == null ? 2 : 3;
+  }
+
+  @Override
+  void encodeCommand(RespWriter writer) {
+    writer.writeEncoded(value == null ? CDEL : CSET);
+    writer.writeArgument(key);
+    if (value != null) {
+      writer.writeArgument(value);
+    }
+  }
+
+  @Override
+  @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    reader.expectArray(2);
+    result = new WriteResult(reader.readVersion());
+    reader.readTokenInto(getShardToken());
+    return null;
+  }
+
+  @Override
+  void completeCall(@Nullable CurrantException error) {
+    // A connection may still refer to this finished request; it must not retain the value.
+    if (value != null) {
+      value = new byte[0];
+    }
+    super.completeCall(error);
+  }
+}
