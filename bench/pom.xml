@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>currant-bench</artifactId>
-  <description>Scenarios, the load generator, the history checker and the demo.</description>
+  <description>Scenarios, the load generator, the reports and the demo.</description>
 
   <dependencies>
     <dependency>
@@ -21,6 +21,18 @@
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-history</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-rng-sampling</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
   </dependencies>
 </project>

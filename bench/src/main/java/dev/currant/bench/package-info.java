@@ -1,2 +1,2 @@
-/** Scenarios, the load generator, the history checker and the demo. */
+/** Runs a scenario against real nodes and checks the outcome. See docs/benchmarking.md. */
 package dev.currant.bench;

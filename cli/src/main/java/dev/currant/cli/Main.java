@@ -29,6 +29,8 @@ import picocli.CommandLine.ScopeType;
       // One class per line.
       ServerCommand.class,
       ClusterCommand.class,
+      DemoCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -15,11 +15,19 @@ final class DurabilityCheck {
   private final PagedLongArray acknowledgedVersions = new PagedLongArray();
   private final BitSet verifiedKeys = new BitSet();
 
-  /** Only writes that overlap in time can share a version without breaking the version order. */
-  private final Set<KeyVersion> versionsInFlight = new HashSet<>();
+  /**
+   * The writes in flight, or all writes if the version order does not rule out other duplicates.
+   */
+  private final Set<KeyVersion> comparedVersions = new HashSet<>();
 
   /** For each UNKNOWN write, by id: its key's acknowledged version when the write was sent. */
   private final Map<Integer, Long> unknownWriteFloors = new HashMap<>();
+
+  private final boolean checksVersionOrder;
+
+  DurabilityCheck(boolean checksVersionOrder) {
+    this.checksVersionOrder = checksVersionOrder;
+  }
 
   /** Returns the highest version of the key that has been acknowledged so far. */
   long getAcknowledgedVersion(int keyIndex) {
@@ -33,14 +41,16 @@ final class DurabilityCheck {
     } else if (write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED) {
       checkVersionOrder(write, floorVersion);
       KeyVersion keyVersion = new KeyVersion(write.keyIndex(), write.version());
-      if (!versionsInFlight.add(keyVersion)) {
+      if (!comparedVersions.add(keyVersion)) {
         addDuplicateVersion(keyVersion);
       }
     }
   }
 
   void addAcknowledgement(WriteRecord write) {
-    versionsInFlight.remove(new KeyVersion(write.keyIndex(), write.version()));
+    if (checksVersionOrder) {
+      comparedVersions.remove(new KeyVersion(write.keyIndex(), write.version()));
+    }
     verifiedKeys.clear(write.keyIndex());
     if (write.version() > getAcknowledgedVersion(write.keyIndex())) {
       acknowledgedVersions.setValue(write.keyIndex(), write.version());
@@ -90,7 +100,7 @@ final class DurabilityCheck {
 
   private void checkVersionOrder(Operation operation, long floorVersion) {
     verdict.countCheck();
-    if (operation.version() <= floorVersion) {
+    if (checksVersionOrder && operation.version() <= floorVersion) {
       verdict.addViolation(
           "a write sent after the acknowledgement of version " + floorVersion + " is not higher",
           operation);

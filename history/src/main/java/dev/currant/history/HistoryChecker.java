@@ -21,8 +21,9 @@ public final class HistoryChecker {
   /** Marks a receipt. At equal times sends sort first, so neither operation precedes the other. */
   private static final long RECEIPT_FLAG = 1L << 32;
 
-  private final DurabilityCheck durability = new DurabilityCheck();
-  private final WrittenValuesCheck writtenValues = new WrittenValuesCheck(durability);
+  private final DurabilityCheck durability;
+  private final WrittenValuesCheck writtenValues;
+  private final boolean assumesTiming;
   private final SessionCheck sessions = new SessionCheck();
   private final VerdictBuilder confidence = new VerdictBuilder(Promise.CONFIDENCE);
   private final VerdictBuilder certainReads = new VerdictBuilder(Promise.CERTAIN_READS);
@@ -36,6 +37,20 @@ public final class HistoryChecker {
 
   /** Creates a checker that also reports the key indexes in {@code saleKeys} separately. */
   public HistoryChecker(IntPredicate saleKeys) {
+    this(saleKeys, true);
+  }
+
+  /**
+   * Creates a checker for a history inside or outside the timing assumption.
+   *
+   * @param assumesTiming false if clocks were skewed and links asymmetric at once. The checks that
+   *     rest on clocks are then left out: version order, the stale bound, and certain reads other
+   *     than by quorum.
+   */
+  public HistoryChecker(IntPredicate saleKeys, boolean assumesTiming) {
+    this.assumesTiming = assumesTiming;
+    durability = new DurabilityCheck(assumesTiming);
+    writtenValues = new WrittenValuesCheck(durability);
     staleBound = new StaleBoundCheck(WINDOW_SIZE, saleKeys);
   }
 
@@ -151,9 +166,12 @@ public final class HistoryChecker {
       durability.checkFinalRead(read);
       return;
     }
+    if (!assumesTiming && read.path() != ReadPath.QUORUM) {
+      return;
+    }
     long acknowledgedVersion = durability.getAcknowledgedVersion(read.keyIndex());
     boolean isStale = read.version() < acknowledgedVersion;
-    if (read.mode() == ReadRecord.Mode.DYNAMIC) {
+    if (assumesTiming && read.mode() == ReadRecord.Mode.DYNAMIC) {
       staleBound.addDynamicRead(read, isStale);
     }
     if (read.path() == ReadPath.ESTIMATE) {

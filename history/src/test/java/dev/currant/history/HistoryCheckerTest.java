@@ -228,6 +228,19 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void skipsOnlyClockBasedChecksOutsideTimingAssumption() {
+    addWrite(2, false, ACKNOWLEDGED, 15);
+    addWrite(3, false, ACKNOWLEDGED, 10);
+    addReads(200, 0, 0.999, true, WATERMARK);
+    addReads(1, 0, 0.999, true, QUORUM);
+    HistoryChecker untimedChecker = new HistoryChecker(_ -> false, false);
+    untimedChecker.addOperations(history);
+    assertThat(untimedChecker.finishCheck(1).verdicts())
+        .extracting(Verdict::violationCount)
+        .containsExactly(1L, 0L, 0L, 0L, 0L, 1L);
+  }
+
+  @Test
   void refusesOperationBeforeCheckedHorizon() {
     checker.checkUntil(11);
     assertThatIllegalStateException().isThrownBy(() -> checker.addOperations(history));

@@ -1,0 +1,118 @@
+package dev.currant.bench;
+
+import dev.currant.bench.scenario.Fault;
+import dev.currant.bench.scenario.Scenario;
+import dev.currant.cluster.ClusterSpec;
+import dev.currant.cluster.FileTrees;
+import dev.currant.cluster.LocalCluster;
+import dev.currant.cluster.LocalNode;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster that a run uses: an existing one, or a local one that ends with the run or the JVM.
+ */
+public final class Deployment implements AutoCloseable {
+  private final Path directory;
+  private final Thread shutdownHook = new Thread(this::cleanUp, "bench-cleanup");
+  private final boolean keepsDirectory;
+  private @Nullable Path topologyFile;
+  private volatile @Nullable LocalCluster localCluster;
+
+  private Deployment(@Nullable Path keptDirectory) throws IOException {
+    keepsDirectory = keptDirectory != null;
+    directory = keptDirectory != null ? keptDirectory : Files.createTempDirectory("currant-bench-");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /**
+   * Starts a local cluster.
+   *
+   * @param keptDirectory a new directory that keeps the data and logs, or null for a temporary one
+   */
+  public static Deployment startLocalCluster(ClusterSpec spec, @Nullable Path keptDirectory)
+      throws IOException {
+    if (keptDirectory != null && Files.exists(keptDirectory)) {
+      throw new IllegalArgumentException(keptDirectory + " exists; a run needs a new directory");
+    }
+    Deployment deployment = new Deployment(keptDirectory);
+    try {
+      deployment.localCluster = LocalCluster.startCluster(deployment.directory, spec);
+      return deployment;
+    } catch (IOException | RuntimeException exception) {
+      deployment.close();
+      throw exception;
+    }
+  }
+
+  /** Uses the running cluster of {@code topologyFile}, which must have the scenario's shape. */
+  public static Deployment attachCluster(Path topologyFile, Scenario scenario) throws IOException {
+    Topology topology = TopologyFile.readTopology(topologyFile);
+    ClusterSpec spec = scenario.cluster();
+    if (topology.shards().size() != spec.shardCount()
+        || topology.regions().size() != spec.listRegions().size()) {
+      throw new IllegalArgumentException(
+          "%s has %d shards in %d regions, but the scenario has %d in %d; pass --shards or --rtt-ms"
+              .formatted(
+                  topologyFile,
+                  topology.shards().size(),
+                  topology.regions().size(),
+                  spec.shardCount(),
+                  spec.listRegions().size()));
+    }
+    if (!scenario.faults().stream().allMatch(Fault.Declared.class::isInstance)) {
+      throw new IllegalArgumentException("with --topology, every fault must have kind 'declared'");
+    }
+    Deployment deployment = new Deployment(null);
+    deployment.topologyFile = topologyFile;
+    return deployment;
+  }
+
+  Topology readTopology() {
+    return TopologyFile.readTopology(
+        topologyFile != null ? topologyFile : directory.resolve("topology.json"));
+  }
+
+  @Nullable LocalCluster getLocalCluster() {
+    return localCluster;
+  }
+
+  Path getSnapshotDirectory() {
+    return directory.resolve("snapshots");
+  }
+
+  List<Long> listNodePids() throws IOException {
+    LocalCluster cluster = localCluster;
+    return cluster == null ? List.of() : cluster.getNodes().stream().map(LocalNode::pid).toList();
+  }
+
+  @Override
+  public void close() {
+    cleanUp();
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException _) {
+      // The JVM is shutting down, and the hook has nothing left to do.
+    }
+  }
+
+  private synchronized void cleanUp() {
+    try {
+      // The directory is the authority: a shutdown can come before startCluster has returned.
+      if (LocalCluster.containsCluster(directory)) {
+        LocalCluster.attachCluster(directory).stopCluster();
+      }
+      if (!keepsDirectory) {
+        FileTrees.deleteTree(directory);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot clean up " + directory, exception);
+    }
+  }
+}

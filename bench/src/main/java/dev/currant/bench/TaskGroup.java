@@ -1,0 +1,64 @@
+package dev.currant.bench;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads of one run. It keeps the first failure of any of them, or of a callback. Thread-safe.
+ */
+public final class TaskGroup implements AutoCloseable {
+  /** The body of a thread. It ends when interrupted. */
+  @FunctionalInterface
+  public interface Task {
+    void runTask() throws IOException, InterruptedException;
+  }
+
+  private final ExecutorService executor =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("bench-", 0).factory());
+  private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+  /** Returns a future that completes normally when the task has ended, in whatever way. */
+  public CompletableFuture<Void> startTask(Task task) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            task.runTask();
+          } catch (IOException | InterruptedException | RuntimeException | Error failure) {
+            reportFailure(failure);
+          }
+        },
+        executor);
+  }
+
+  /** Makes an exceptional completion of {@code future} a failure of the run. */
+  public void watchFuture(CompletableFuture<?> future) {
+    var _ =
+        future.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                reportFailure(failure);
+              }
+            });
+  }
+
+  public void throwIfFailed() {
+    Throwable failure = firstFailure.get();
+    if (failure != null) {
+      throw new IllegalStateException("the run failed: " + failure, failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private void reportFailure(Throwable failure) {
+    firstFailure.compareAndSet(null, failure);
+  }
+}

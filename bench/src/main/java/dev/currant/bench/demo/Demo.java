@@ -1,0 +1,131 @@
+package dev.currant.bench.demo;
+
+import dev.currant.bench.BenchmarkRun;
+import dev.currant.bench.Deployment;
+import dev.currant.bench.Measurements;
+import dev.currant.bench.scenario.Overrides;
+import dev.currant.bench.scenario.Scenario;
+import dev.currant.bench.scenario.ScenarioParser;
+import dev.currant.bench.scenario.Traffic;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Runs one scenario under each hold policy, and prints the comparison. */
+public final class Demo {
+  /** The traffic names of the scenario, which differ only in how they read. */
+  static final String FIRST_REPLICA = "first replica";
+
+  static final String QUORUM = "quorum";
+  static final String DYNAMIC = "dynamic";
+  static final String WRITES = "writes";
+
+  private static final int KEY_COUNT_PER_CORE = 10_000;
+  private static final int READ_RATE_PER_CORE = 750;
+  private static final int MAX_CORE_COUNT = 16;
+
+  private static final String INTRODUCTION =
+      """
+      Currant demo: three node processes, one copy of a catalog in each region.
+
+          a ---- 12 ms ---- b ---- 62 ms ---- c          (round trips; a to c is 70 ms)
+
+      A write is saved once two of the three copies have it, so the far region c can be behind.
+      Clients in every region read the same keys in three ways at once:
+
+        first replica   takes the local copy as it is
+        quorum          always asks a second region
+        dynamic         takes the local copy when it is at least 99.9% sure to be current,
+                        and otherwise waits for another region
+
+      A flash sale starts at 8 s, and the node in c is frozen from 18 s to 26 s. The run happens
+      twice: without and with the hold, which delays a write's acknowledgement until c can know of it.
+      """;
+
+  private Demo() {}
+
+  /**
+   * Returns whether both runs kept every promise. Latency depends on the machine and is not judged.
+   */
+  public static boolean runDemo(int basePort, PrintWriter output)
+      throws IOException, InterruptedException {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    Scenario withoutHold = createScenario("off", basePort, coreCount);
+    output.print(INTRODUCTION);
+    output.printf(
+        Locale.ROOT,
+        "The load suits %d cores: up to %,.0f reads/s and %,.0f writes/s. It takes about two minutes.%n",
+        coreCount,
+        withoutHold.traffic().stream().mapToDouble(Traffic::readsPerSecond).sum(),
+        withoutHold.traffic().stream().mapToDouble(Traffic::writesPerSecond).sum());
+    DemoReport report =
+        new DemoReport(
+            runScenario("Run 1 of 2: without the hold (ack_hold=off)", withoutHold, output),
+            runScenario(
+                "Run 2 of 2: with the hold (ack_hold=always)",
+                createScenario("always", basePort, coreCount),
+                output));
+    report.printReport(output);
+    return report.keepsAllPromises();
+  }
+
+  static Scenario createScenario(String ackHold, int basePort, int coreCount) {
+    int scale = Math.min(coreCount, MAX_CORE_COUNT);
+    int readRate = READ_RATE_PER_CORE * scale;
+    StringBuilder text =
+        new StringBuilder(
+            String.format(
+                Locale.ROOT,
+                """
+      cluster: {shards: 1, rtt_ms: [12, 70, 62], base_port: %d, settings: {ack_hold: "%s"}}
+      catalog: {keys: %d}
+      warm_up_s: 12
+      duration_s: 32
+      faults:
+        - {kind: pause, node: c0, start_s: 18, duration_s: 8}
+      traffic:
+        - {name: writes, kind: standard, writes_per_s: %d}
+        - {name: writes, kind: sale, start_s: 8, first_rank: 500, writes_per_s: %d, write_regions: [a, b]}
+      """,
+                basePort,
+                ackHold,
+                KEY_COUNT_PER_CORE * scale,
+                3 * readRate * 3 / 100,
+                Math.min(5000, readRate / 5)));
+    Map<String, String> readers =
+        new TreeMap<>(
+            Map.of(
+                FIRST_REPLICA,
+                "confidence: 0",
+                QUORUM,
+                "quorum: true",
+                DYNAMIC,
+                "confidence: 0.999"));
+    readers.forEach(
+        (name, option) ->
+            text.append(
+                String.format(
+                    Locale.ROOT,
+                    """
+        - {name: %1$s, kind: standard, reads_per_s: %3$d, writes_per_s: 0, %2$s}
+        - {name: %1$s, kind: sale, start_s: 8, first_rank: 500, reads_per_s: %4$d, %2$s}
+      """,
+                    name,
+                    option,
+                    readRate,
+                    readRate / 4)));
+    return ScenarioParser.parseScenario(text.toString(), new Overrides());
+  }
+
+  private static Measurements runScenario(String title, Scenario scenario, PrintWriter output)
+      throws IOException, InterruptedException {
+    output.printf("%n%s%nstarting the cluster%n", title).flush();
+    try (Deployment deployment = Deployment.startLocalCluster(scenario.cluster(), null)) {
+      return new BenchmarkRun(scenario, deployment, new SplittableRandom().nextLong(), output)
+          .runScenario(null);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.currant.bench.demo;
+
+import dev.currant.bench.Measurements;
+import dev.currant.bench.measure.Condition;
+import dev.currant.bench.measure.RequestGroup;
+import dev.currant.bench.measure.RequestRow;
+import dev.currant.bench.measure.RequestSummary;
+import dev.currant.bench.report.TextReport;
+import dev.currant.bench.report.TextTable;
+import dev.currant.history.Promise;
+import dev.currant.history.StaleSeries;
+import dev.currant.history.Verdict;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Prints the demo's two runs side by side, from the far region's point of view. */
+record DemoReport(Measurements withoutHold, Measurements withHold) {
+  private static final int FAR_REGION_INDEX = 2;
+  private static final List<String> READERS =
+      List.of(Demo.FIRST_REPLICA, Demo.QUORUM, Demo.DYNAMIC);
+  private static final RequestSummary NO_REQUESTS =
+      new RequestSummary(0, 0, 0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
+
+  private static final String LEGEND =
+      """
+
+        stale       older than a write that was acknowledged before the read was sent. The column has
+                    the worst run of 100,000 reads; p = 0.999 allows 100.
+        watermark   the local copy answered, and the other regions' heartbeats proved it current
+        estimate    the local copy answered, judged by the key's write history
+        quorum      two regions answered
+        frozen p99  while c's node was frozen, so that its clients had to read from another region
+      """;
+
+  boolean keepsAllPromises() {
+    return withoutHold.history().findBrokenVerdicts().isEmpty()
+        && withHold.history().findBrokenVerdicts().isEmpty();
+  }
+
+  void printReport(PrintWriter output) {
+    TextTable reads =
+        new TextTable(
+            2,
+            "hold",
+            "read",
+            "p50 ms",
+            "p99 ms",
+            "stale",
+            "watermark",
+            "estimate",
+            "quorum",
+            "frozen p99",
+            "errors");
+    TextTable writes = new TextTable(1, "hold", "from a", "from b", "from c");
+    addRows("off", withoutHold, reads, writes);
+    addRows("on", withHold, reads, writes);
+    reads.printTable(output, "Reads in the far region c");
+    output.print(LEGEND);
+    writes.printTable(output, "Writes: p50 / p99 in ms");
+    TextReport.printPromises(withoutHold.history(), "Promises without the hold", output);
+    TextReport.printPromises(withHold.history(), "Promises with the hold", output);
+    printSummary(output);
+    output.flush();
+  }
+
+  private void printSummary(PrintWriter output) {
+    output.printf("%nIn short, for readers in c:%n");
+    output.printf(
+        Locale.ROOT,
+        "  First-replica reads, no hold: p99 %s ms, with %,d stale reads in the worst window.%n",
+        formatReadP99(withoutHold, Demo.FIRST_REPLICA),
+        countWorstStaleReads(withoutHold, Demo.FIRST_REPLICA));
+    output.printf(
+        "  Quorum reads: p99 %s ms, since each one crosses to another region.%n",
+        formatReadP99(withoutHold, Demo.QUORUM));
+    output.printf(
+        Locale.ROOT,
+        "  Dynamic reads, no hold: p99 %s ms and %,d stale. The gate makes the risky keys wait.%n",
+        formatReadP99(withoutHold, Demo.DYNAMIC),
+        countWorstStaleReads(withoutHold, Demo.DYNAMIC));
+    output.printf(
+        Locale.ROOT,
+        "  Dynamic reads with the hold: p99 %s ms and %,d stale. Writes from a take %s ms instead of %s.%n",
+        formatReadP99(withHold, Demo.DYNAMIC),
+        countWorstStaleReads(withHold, Demo.DYNAMIC),
+        TextTable.formatNumber(findWrites(withHold, 0).p50Millis()),
+        TextTable.formatNumber(findWrites(withoutHold, 0).p50Millis()));
+    output.println(
+        keepsAllPromises() ? "Every promise was kept." : "A promise was BROKEN; see above.");
+  }
+
+  private static void addRows(String hold, Measurements run, TextTable reads, TextTable writes) {
+    for (String reader : READERS) {
+      RequestSummary normal = findSummary(run, reader, FAR_REGION_INDEX, Condition.NO_FAULT);
+      RequestSummary frozen =
+          findSummary(run, reader, FAR_REGION_INDEX, Condition.FAULTY_NODE_KEYS);
+      reads.addRow(
+          hold,
+          reader,
+          normal.p50Millis(),
+          normal.p99Millis(),
+          countWorstStaleReads(run, reader),
+          TextTable.formatPercent(normal.countWatermarkItems(), normal.itemCount()),
+          TextTable.formatPercent(normal.estimateItemCount(), normal.itemCount()),
+          TextTable.formatPercent(normal.quorumItemCount(), normal.itemCount()),
+          frozen.p99Millis(),
+          normal.failedRequestCount() + frozen.failedRequestCount());
+    }
+    writes.addRow(
+        hold, formatWriteLatency(run, 0), formatWriteLatency(run, 1), formatWriteLatency(run, 2));
+  }
+
+  /** Quorum reads have no window: their figure is all stale reads that claimed to be certain. */
+  private static long countWorstStaleReads(Measurements run, String reader) {
+    if (reader.equals(Demo.QUORUM)) {
+      return run.history().verdicts().stream()
+          .filter(verdict -> verdict.promise() == Promise.CERTAIN_READS)
+          .mapToLong(Verdict::violationCount)
+          .sum();
+    }
+    Double confidence = reader.equals(Demo.FIRST_REPLICA) ? 0 : 0.999;
+    return run.history().staleSeries().stream()
+        .filter(
+            series ->
+                !series.isSaleKeysOnly()
+                    && confidence.equals(series.confidence())
+                    && Objects.equals(series.regionIndex(), FAR_REGION_INDEX))
+        .mapToLong(StaleSeries::worstStaleCount)
+        .max()
+        .orElse(0);
+  }
+
+  private static String formatReadP99(Measurements run, String reader) {
+    return TextTable.formatNumber(
+        findSummary(run, reader, FAR_REGION_INDEX, Condition.NO_FAULT).p99Millis());
+  }
+
+  private static String formatWriteLatency(Measurements run, int regionIndex) {
+    RequestSummary summary = findWrites(run, regionIndex);
+    return TextTable.formatNumber(summary.p50Millis())
+        + " / "
+        + TextTable.formatNumber(summary.p99Millis());
+  }
+
+  private static RequestSummary findWrites(Measurements run, int regionIndex) {
+    return findSummary(run, Demo.WRITES, regionIndex, Condition.NO_FAULT);
+  }
+
+  private static RequestSummary findSummary(
+      Measurements run, String trafficName, int regionIndex, Condition condition) {
+    var group =
+        new RequestGroup(
+            trafficName,
+            trafficName.equals(Demo.WRITES),
+            regionIndex,
+            condition,
+            RequestGroup.WHOLE_RUN);
+    return run.streamTotals()
+        .filter(row -> row.group().equals(group))
+        .map(RequestRow::summary)
+        .findFirst()
+        .orElse(NO_REQUESTS);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.currant.bench.fault;
+
+import dev.currant.bench.Timeline;
+import dev.currant.bench.measure.FaultPeriod;
+import dev.currant.bench.scenario.Fault;
+import dev.currant.bench.scenario.Scenario;
+import dev.currant.cluster.FileTrees;
+import dev.currant.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/**
+ * Injects faults, undoes them and records their periods. Thread-safe. Faults of one node or link
+ * run one at a time, and at most W-1 nodes of a shard have an old or empty disk, counted until they
+ * serve.
+ */
+final class FaultInjector {
+  /** After the undo, or once the node serves, clients get this long to reconnect. */
+  private static final double SETTLE_SECONDS = 1;
+
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
+
+  private final LocalCluster cluster;
+  private final Path snapshotDirectory;
+  private final List<String> regions;
+  private final int writeQuorum;
+  private final Function<Fault, FaultPeriod> periodStarter;
+  private final CountDownLatch bulkTrafficEnd;
+  private final Map<Object, Semaphore> targetLocks = new ConcurrentHashMap<>();
+  private final Map<Integer, Semaphore> diskLossPermits = new ConcurrentHashMap<>();
+
+  FaultInjector(
+      LocalCluster cluster,
+      Path snapshotDirectory,
+      Scenario scenario,
+      Function<Fault, FaultPeriod> periodStarter,
+      CountDownLatch bulkTrafficEnd) {
+    this.cluster = cluster;
+    this.snapshotDirectory = snapshotDirectory;
+    this.regions = scenario.cluster().listRegions();
+    this.writeQuorum = scenario.getWriteQuorum();
+    this.periodStarter = periodStarter;
+    this.bulkTrafficEnd = bulkTrafficEnd;
+  }
+
+  /** Saves the copy of a node's data directory that a later {@code restore} starts from. */
+  void saveSnapshot(String nodeId) throws IOException {
+    FileTrees.deleteTree(snapshotDirectory.resolve(nodeId));
+    cluster.copyDataDirectory(nodeId, snapshotDirectory.resolve(nodeId));
+  }
+
+  void runNodeFault(Fault.OfNode fault) throws IOException, InterruptedException {
+    String nodeId = regions.get(fault.regionIndex()) + fault.shardIndex();
+    int permitCount = fault.kind() == Fault.Kind.WIPE || fault.kind() == Fault.Kind.RESTORE ? 1 : 0;
+    Semaphore nodeLock = targetLocks.computeIfAbsent(nodeId, _ -> new Semaphore(1));
+    Semaphore permits =
+        diskLossPermits.computeIfAbsent(fault.shardIndex(), _ -> new Semaphore(writeQuorum - 1));
+    nodeLock.acquire();
+    permits.acquire(permitCount);
+    FaultPeriod period = periodStarter.apply(fault);
+    injectNodeFault(fault.kind(), nodeId);
+    Timeline.sleepSeconds(fault.durationSeconds());
+    if (fault.lastsUntilBulkEnds()) {
+      bulkTrafficEnd.await();
+    }
+    period.markUndone();
+    if (fault.kind() == Fault.Kind.PAUSE) {
+      cluster.resumeNode(nodeId);
+    } else {
+      cluster.startNode(nodeId);
+    }
+    cluster.waitUntilServing(List.of(nodeId), RECOVERY_TIMEOUT);
+    period.markServing();
+    endPeriod(period);
+    permits.release(permitCount);
+    nodeLock.release();
+  }
+
+  void runLinkFault(Fault.OfLink fault) throws IOException, InterruptedException {
+    String first = regions.get(fault.regionIndexes().get(0));
+    String second = regions.get(fault.regionIndexes().get(1));
+    Semaphore linkLock = targetLocks.computeIfAbsent(Set.of(first, second), _ -> new Semaphore(1));
+    linkLock.acquire();
+    FaultPeriod period = periodStarter.apply(fault);
+    cluster.setLink(first, second, _ -> fault.settings());
+    Timeline.sleepSeconds(fault.durationSeconds());
+    period.markUndone();
+    cluster.restoreLink(first, second);
+    endPeriod(period);
+    linkLock.release();
+  }
+
+  private void injectNodeFault(Fault.Kind kind, String nodeId) throws IOException {
+    if (kind == Fault.Kind.PAUSE) {
+      cluster.pauseNode(nodeId);
+      return;
+    }
+    cluster.killNode(nodeId);
+    if (kind == Fault.Kind.WIPE) {
+      cluster.wipeNode(nodeId);
+    } else if (kind == Fault.Kind.RESTORE) {
+      cluster.restoreDataDirectory(nodeId, snapshotDirectory.resolve(nodeId));
+    } else if (Files.exists(snapshotDirectory.resolve(nodeId))) {
+      // Later restores then return to disks of varying age.
+      saveSnapshot(nodeId);
+    }
+  }
+
+  private static void endPeriod(FaultPeriod period) throws InterruptedException {
+    Timeline.sleepSeconds(SETTLE_SECONDS);
+    period.markEnded();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.currant.bench.load;
+
+import dev.currant.bench.TaskGroup;
+import dev.currant.client.ReadResult;
+import dev.currant.client.RequestOptions;
+import dev.currant.history.ReadRecord;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closed-loop passes over a range of keys: loading, comparing replicas and the final reads. They
+ * are part of the history, and have their own clients so that measured requests never queue behind
+ * them.
+ */
+public final class BulkOperations {
+  private static final RequestOptions OPTIONS =
+      RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(5));
+  private static final int PAGE_SIZE = 50;
+  private static final int MAX_KEYS_IN_FLIGHT_PER_CORE = 512;
+  private static final long RETRY_DELAY_NANOS = 100_000;
+
+  /** A pass gives up when it has no success for this long. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final ClientSet clients;
+  private final TaskGroup tasks;
+  private final int maxKeysInFlight =
+      MAX_KEYS_IN_FLIGHT_PER_CORE * Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
+  private final AtomicLong savedKeyCount = new AtomicLong();
+
+  public BulkOperations(ClientSet clients, TaskGroup tasks) {
+    this.clients = clients;
+    this.tasks = tasks;
+  }
+
+  /** Returns how many keys {@link #writeKeys} has saved so far. */
+  public long getSavedKeyCount() {
+    return savedKeyCount.get();
+  }
+
+  /** Writes each key until one write of it is acknowledged, taking turns among the regions. */
+  public void writeKeys(int firstKeyIndex, int keyCount, List<Integer> regionIndexes)
+      throws InterruptedException {
+    int failedCount =
+        runSteps(
+            keyCount,
+            maxKeysInFlight,
+            offset -> {
+              RecordingClient client =
+                  clients.getClient(regionIndexes.get(offset % regionIndexes.size()));
+              return client
+                  .sendWrite(client.createUnmeasuredCall(OPTIONS), firstKeyIndex + offset, false)
+                  .thenApply(
+                      version ->
+                          version != RecordingClient.FAILED && savedKeyCount.incrementAndGet() > 0);
+            });
+    if (failedCount > 0) {
+      throw new IllegalStateException(
+          "no bulk write succeeded for 30 s; %d of %d keys are not saved"
+              .formatted(failedCount, keyCount));
+    }
+  }
+
+  /** Reads every key by quorum. The history checker reports the keys that could not be read. */
+  public void sendFinalReads(int keyCount) throws InterruptedException {
+    RequestOptions options = OPTIONS.withQuorum(true);
+    runPages(
+        keyCount,
+        keyIndexes -> {
+          RecordingClient client =
+              clients.getClient(keyIndexes[0] / PAGE_SIZE % clients.getRegionCount());
+          return client
+              .sendRead(client.createUnmeasuredCall(options), keyIndexes, ReadRecord.Mode.FINAL)
+              .thenApply(items -> extractVersions(items) != null);
+        });
+  }
+
+  /**
+   * Reads every key from each region's own replica, and returns the number of pages whose versions
+   * still differ, or cannot be read, after the stall timeout.
+   */
+  public int compareReplicas(int keyCount) throws InterruptedException {
+    RequestOptions options = OPTIONS.withConfidence(0);
+    return runPages(
+        keyCount,
+        keyIndexes -> {
+          CompletableFuture<long @Nullable []> common = readVersions(0, keyIndexes, options);
+          for (int regionIndex = 1; regionIndex < clients.getRegionCount(); regionIndex++) {
+            common =
+                common.<long @Nullable [], long @Nullable []>thenCombine(
+                    readVersions(regionIndex, keyIndexes, options),
+                    (first, second) -> Arrays.equals(first, second) ? first : null);
+          }
+          return common.thenApply(Objects::nonNull);
+        });
+  }
+
+  private CompletableFuture<long @Nullable []> readVersions(
+      int regionIndex, int[] keyIndexes, RequestOptions options) {
+    RecordingClient client = clients.getClient(regionIndex);
+    return client
+        .sendRead(client.createUnmeasuredCall(options), keyIndexes, ReadRecord.Mode.DYNAMIC)
+        .<long @Nullable []>thenApply(BulkOperations::extractVersions);
+  }
+
+  /** Returns null if an item failed. */
+  private static long @Nullable [] extractVersions(@Nullable ReadResult[] items) {
+    long[] versions = new long[items.length];
+    for (int index = 0; index < items.length; index++) {
+      ReadResult item = items[index];
+      if (item == null) {
+        return null;
+      }
+      versions[index] = item.getVersion();
+    }
+    return versions;
+  }
+
+  private int runPages(int keyCount, Function<int[], CompletableFuture<Boolean>> step)
+      throws InterruptedException {
+    return runSteps(
+        Math.ceilDiv(keyCount, PAGE_SIZE),
+        maxKeysInFlight / PAGE_SIZE,
+        pageIndex ->
+            step.apply(
+                IntStream.range(
+                        pageIndex * PAGE_SIZE, Math.min(keyCount, (pageIndex + 1) * PAGE_SIZE))
+                    .toArray()));
+  }
+
+  /** Repeats each step until it succeeds or the pass stalls. Returns how many did not succeed. */
+  private int runSteps(int stepCount, int maxInFlight, IntFunction<CompletableFuture<Boolean>> step)
+      throws InterruptedException {
+    Semaphore permits = new Semaphore(maxInFlight);
+    Queue<Integer> failedSteps = new ConcurrentLinkedQueue<>();
+    AtomicInteger successCount = new AtomicInteger();
+    AtomicLong lastSuccessNanos = new AtomicLong(System.nanoTime());
+    int nextStep = 0;
+    while (successCount.get() < stepCount
+        && System.nanoTime() - lastSuccessNanos.get() < STALL_TIMEOUT_NANOS) {
+      tasks.throwIfFailed();
+      Integer failedStep = failedSteps.poll();
+      if (failedStep != null || nextStep == stepCount) {
+        TimeUnit.NANOSECONDS.sleep(RETRY_DELAY_NANOS);
+      }
+      if (failedStep == null && nextStep == stepCount) {
+        continue;
+      }
+      int stepIndex = failedStep != null ? failedStep : nextStep++;
+      permits.acquire();
+      tasks.watchFuture(
+          step.apply(stepIndex)
+              .whenComplete(
+                  (isSuccess, _) -> {
+                    if (Objects.equals(isSuccess, true)) {
+                      lastSuccessNanos.set(System.nanoTime());
+                      successCount.incrementAndGet();
+                    } else {
+                      failedSteps.add(stepIndex);
+                    }
+                    permits.release();
+                  }));
+    }
+    permits.acquire(maxInFlight);
+    return stepCount - successCount.get();
+  }
+}

@@ -1,0 +1,199 @@
+package dev.currant.bench.load;
+
+import dev.currant.bench.measure.Recorder;
+import dev.currant.bench.measure.RequestSample;
+import dev.currant.client.BatchResult;
+import dev.currant.client.Commands;
+import dev.currant.client.CurrantClient;
+import dev.currant.client.CurrantException;
+import dev.currant.client.ReadResult;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.Session;
+import dev.currant.client.WriteResult;
+import dev.currant.history.Operation;
+import dev.currant.history.ReadRecord;
+import dev.currant.history.WriteRecord;
+import dev.currant.protocol.ReadPath;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** A client in one region that records all that it sends and receives. Thread-safe. */
+final class RecordingClient implements AutoCloseable {
+  /** The version that a failed write completes with. */
+  static final long FAILED = -1;
+
+  /**
+   * The context of one request.
+   *
+   * @param trafficIndex the entry that its latency counts for, or {@link RequestSample#UNMEASURED}
+   */
+  record Call(
+      Commands commands,
+      int sessionId,
+      RequestOptions options,
+      int trafficIndex,
+      long scheduledNanos) {}
+
+  private final CurrantClient client;
+  private final int regionIndex;
+  private final Dataset dataset;
+  private final Recorder recorder;
+
+  RecordingClient(CurrantClient client, int regionIndex, Dataset dataset, Recorder recorder) {
+    this.client = client;
+    this.regionIndex = regionIndex;
+    this.dataset = dataset;
+    this.recorder = recorder;
+  }
+
+  Session createSession() {
+    return client.createSession();
+  }
+
+  /** Returns a call in the client's default session, whose id is the region's index. */
+  Call createCall(RequestOptions options, int trafficIndex, long scheduledNanos) {
+    return new Call(client, regionIndex, options, trafficIndex, scheduledNanos);
+  }
+
+  /** Returns a call without a session or a latency sample. */
+  Call createUnmeasuredCall(RequestOptions options) {
+    return new Call(createSession(), Operation.NO_SESSION, options, RequestSample.UNMEASURED, 0);
+  }
+
+  /** Reads one key or a page. The future holds each item's result, or null for a failed item. */
+  CompletableFuture<@Nullable ReadResult[]> sendRead(
+      Call call, int[] keyIndexes, ReadRecord.Mode mode) {
+    byte[][] keys = new byte[keyIndexes.length][];
+    long mask = 0;
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = dataset.createKey(keyIndexes[index]);
+      mask |= dataset.computeShardMask(keys[index]);
+    }
+    long shardMask = mask;
+    long sentNanos = recorder.startRequest();
+    CompletableFuture<@Nullable ReadResult[]> results =
+        keys.length == 1
+            ? call.commands()
+                .getAsync(keys[0], call.options())
+                .handle((result, _) -> new @Nullable ReadResult[] {result})
+            : call.commands()
+                .getBatchAsync(keys, call.options())
+                .handle((batch, _) -> unpackBatch(batch, keys.length));
+    return results.whenComplete(
+        (items, _) -> recordRead(call, keyIndexes, mode, shardMask, sentNanos, items));
+  }
+
+  /** Writes or deletes one key. The future holds the version, or {@link #FAILED}. */
+  CompletableFuture<Long> sendWrite(Call call, int keyIndex, boolean isDelete) {
+    byte[] key = dataset.createKey(keyIndex);
+    int writeId = dataset.allocateWriteId();
+    long sentNanos = recorder.startRequest();
+    CompletableFuture<WriteResult> reply =
+        isDelete
+            ? call.commands().deleteAsync(key, call.options())
+            : call.commands().setAsync(key, dataset.createValue(keyIndex, writeId), call.options());
+    return reply.handle(
+        (result, failure) -> {
+          long receivedNanos = System.nanoTime();
+          long version = result == null ? FAILED : result.version();
+          var write =
+              new WriteRecord(
+                  sentNanos,
+                  receivedNanos,
+                  keyIndex,
+                  call.sessionId(),
+                  writeId,
+                  isDelete,
+                  classifyOutcome(failure),
+                  version);
+          recorder.addWrite(write);
+          recorder.finishRequest(
+              new RequestSample(
+                  call.trafficIndex(),
+                  regionIndex,
+                  true,
+                  call.scheduledNanos(),
+                  sentNanos,
+                  receivedNanos,
+                  dataset.computeShardMask(key),
+                  1,
+                  result == null ? 1 : 0,
+                  0,
+                  0));
+          return version;
+        });
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void recordRead(
+      Call call,
+      int[] keyIndexes,
+      ReadRecord.Mode mode,
+      long shardMask,
+      long sentNanos,
+      @Nullable ReadResult[] items) {
+    long receivedNanos = System.nanoTime();
+    int failedCount = 0;
+    int estimateCount = 0;
+    int quorumCount = 0;
+    for (int index = 0; index < items.length; index++) {
+      ReadResult item = items[index];
+      if (item == null) {
+        failedCount++;
+        continue;
+      }
+      estimateCount += item.getPath() == ReadPath.ESTIMATE ? 1 : 0;
+      quorumCount += item.getPath() == ReadPath.QUORUM ? 1 : 0;
+      recorder.addRead(
+          new ReadRecord(
+              sentNanos,
+              receivedNanos,
+              keyIndexes[index],
+              call.sessionId(),
+              regionIndex,
+              mode,
+              call.options().getConfidence(),
+              dataset.identifyValue(keyIndexes[index], item.getValue()),
+              item.getVersion(),
+              item.getConfidence(),
+              item.getPath()));
+    }
+    recorder.finishRequest(
+        new RequestSample(
+            call.trafficIndex(),
+            regionIndex,
+            false,
+            call.scheduledNanos(),
+            sentNanos,
+            receivedNanos,
+            shardMask,
+            items.length,
+            failedCount,
+            estimateCount,
+            quorumCount));
+  }
+
+  private static @Nullable ReadResult[] unpackBatch(@Nullable BatchResult batch, int itemCount) {
+    @Nullable ReadResult[] items = new ReadResult[itemCount];
+    for (int index = 0; index < itemCount; index++) {
+      items[index] = batch == null || batch.getError(index) != null ? null : batch.getResult(index);
+    }
+    return items;
+  }
+
+  private static WriteRecord.Outcome classifyOutcome(@Nullable Throwable failure) {
+    if (failure == null) {
+      return WriteRecord.Outcome.ACKNOWLEDGED;
+    }
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    boolean isRejected =
+        cause instanceof CurrantException.UnavailableException
+            || cause instanceof CurrantException.BusyException;
+    return isRejected ? WriteRecord.Outcome.REJECTED : WriteRecord.Outcome.UNKNOWN;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.currant.bench.measure;
+
+import dev.currant.history.HistoryChecker;
+import dev.currant.history.HistoryReport;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drains the recorders into the history checker and the request statistics. The thread that calls
+ * {@link #analyzeUntilDrained} owns both until that call returns.
+ */
+public final class Analyzer {
+  private static final long INTERVAL_MILLIS = 50;
+
+  /** Bounds the recorders' buffers, at about 56 bytes an operation, to a quarter of the heap. */
+  private final long maxBacklogCount =
+      Math.min(Runtime.getRuntime().maxMemory() / 4 / 56, 100_000_000);
+
+  private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
+  private final List<Recorder.Batch> spareBatches = new CopyOnWriteArrayList<>();
+  private final HistoryChecker checker;
+  private volatile @Nullable RequestStatistics statistics;
+  private volatile boolean isDraining;
+
+  public Analyzer(IntPredicate saleKeys) {
+    checker = new HistoryChecker(saleKeys);
+  }
+
+  /** Creates the recorder of one client. Call it before {@link #analyzeUntilDrained}. */
+  public Recorder createRecorder() {
+    spareBatches.add(new Recorder.Batch());
+    recorders.add(new Recorder());
+    return recorders.getLast();
+  }
+
+  /** Sets where latency samples go. Call it before the first measured request. */
+  public void setStatistics(RequestStatistics value) {
+    statistics = value;
+  }
+
+  /** Makes {@link #analyzeUntilDrained} return once no request is in flight. */
+  public void requestDrain() {
+    isDraining = true;
+  }
+
+  public void analyzeUntilDrained() throws InterruptedException {
+    boolean isLastPass = false;
+    while (!isLastPass) {
+      Thread.sleep(INTERVAL_MILLIS);
+      isLastPass = isDraining;
+      long horizonNanos = Long.MAX_VALUE;
+      long backlogCount = 0;
+      for (int index = 0; index < recorders.size(); index++) {
+        Recorder.Batch batch = recorders.get(index).swapBatch(spareBatches.get(index));
+        horizonNanos = Math.min(horizonNanos, batch.horizonNanos);
+        isLastPass &= batch.inFlightCount == 0;
+        backlogCount += batch.operations.getOperationCount();
+        consumeBatch(batch);
+        spareBatches.set(index, batch);
+      }
+      if (backlogCount > maxBacklogCount) {
+        throw new IllegalStateException(
+            "the history checker is %d operations behind; lower the request rates"
+                .formatted(backlogCount));
+      }
+      checker.checkUntil(horizonNanos);
+    }
+  }
+
+  /** Returns the verdicts, after {@link #analyzeUntilDrained} has returned. */
+  public HistoryReport finishCheck() {
+    return checker.finishCheck(0);
+  }
+
+  private void consumeBatch(Recorder.Batch batch) {
+    checker.addOperations(batch.operations);
+    if (!batch.samples.isEmpty()) {
+      Objects.requireNonNull(statistics).addSamples(batch.samples);
+    }
+    batch.operations.clearOperations();
+    batch.samples.clear();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.currant.bench.measure;
+
+import dev.currant.bench.Timeline;
+import dev.currant.bench.scenario.Fault;
+
+/**
+ * One fault, from just before its injection until the cluster has recovered. The injecting thread
+ * sets the times, except {@code localReplyNanos}, which the analyzer's thread sets.
+ */
+public final class FaultPeriod {
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  /**
+   * The times of a fault for the report. One that does not apply, or was not observed, is NaN.
+   *
+   * @param servingAfterSeconds from the undo until the node answered {@code PING}
+   * @param localReplyAfterSeconds from the undo until a read of the node's keys from its region was
+   *     faster than the nearest round trip
+   */
+  public record Summary(
+      String description,
+      double startSeconds,
+      double undoSeconds,
+      double endSeconds,
+      double servingAfterSeconds,
+      double localReplyAfterSeconds) {}
+
+  final Fault fault;
+  final long startNanos = System.nanoTime();
+  volatile long undoNanos = NOT_YET;
+  volatile long endNanos = NOT_YET;
+  volatile long localReplyNanos = NOT_YET;
+  private volatile long servingNanos = NOT_YET;
+  private final String description;
+
+  /** Starts the period of a fault that is not {@link Fault.Drawn}. */
+  public FaultPeriod(Fault fault, String description) {
+    this.fault = fault;
+    this.description = description;
+  }
+
+  public void markUndone() {
+    undoNanos = System.nanoTime();
+  }
+
+  public void markServing() {
+    servingNanos = System.nanoTime();
+  }
+
+  public void markEnded() {
+    endNanos = System.nanoTime();
+  }
+
+  public Summary buildSummary(Timeline timeline) {
+    return new Summary(
+        description,
+        timeline.convertToSeconds(startNanos),
+        timeline.convertToSeconds(undoNanos),
+        timeline.convertToSeconds(endNanos),
+        computeSecondsAfterUndo(servingNanos),
+        computeSecondsAfterUndo(localReplyNanos));
+  }
+
+  boolean overlapsRequest(RequestSample sample) {
+    return sample.receivedNanos() >= startNanos && sample.scheduledNanos() < endNanos;
+  }
+
+  boolean isFaultOfNode(int regionIndex, long shardMask) {
+    return fault instanceof Fault.OfNode node
+        && node.regionIndex() == regionIndex
+        && (shardMask >> node.shardIndex() & 1) != 0;
+  }
+
+  boolean isCutBetween(int firstRegionIndex, int secondRegionIndex) {
+    return fault instanceof Fault.OfLink link
+        && link.settings().cut()
+        && firstRegionIndex != secondRegionIndex
+        && link.regionIndexes().contains(firstRegionIndex)
+        && link.regionIndexes().contains(secondRegionIndex);
+  }
+
+  private double computeSecondsAfterUndo(long timeNanos) {
+    return timeNanos == NOT_YET ? Double.NaN : (timeNanos - undoNanos) / 1e9;
+  }
+}

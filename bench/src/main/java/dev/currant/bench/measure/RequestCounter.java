@@ -1,0 +1,47 @@
+package dev.currant.bench.measure;
+
+import org.HdrHistogram.Histogram;
+
+/** Accumulates a {@link RequestSummary}. One thread owns it. */
+final class RequestCounter {
+  private final Histogram successMicros = new Histogram(2);
+  private long failedRequestCount;
+  private long itemCount;
+  private long failedItemCount;
+  private long estimateItemCount;
+  private long quorumItemCount;
+
+  void addSample(RequestSample sample) {
+    if (sample.failedItemCount() == 0) {
+      successMicros.recordValue(sample.computeLatencyNanos() / 1000);
+    } else {
+      failedRequestCount++;
+    }
+    itemCount += sample.itemCount();
+    failedItemCount += sample.failedItemCount();
+    estimateItemCount += sample.estimateItemCount();
+    quorumItemCount += sample.quorumItemCount();
+  }
+
+  RequestSummary buildSummary() {
+    return new RequestSummary(
+        successMicros.getTotalCount() + failedRequestCount,
+        failedRequestCount,
+        itemCount,
+        failedItemCount,
+        estimateItemCount,
+        quorumItemCount,
+        computePercentileMillis(50),
+        computePercentileMillis(99),
+        computePercentileMillis(99.9),
+        computePercentileMillis(100));
+  }
+
+  private double computePercentileMillis(double percentile) {
+    long successCount = successMicros.getTotalCount();
+    double percentileOfSuccesses = percentile * (successCount + failedRequestCount) / successCount;
+    return percentileOfSuccesses > 100
+        ? Double.POSITIVE_INFINITY
+        : successMicros.getValueAtPercentile(percentileOfSuccesses) / 1000.0;
+  }
+}

@@ -1,0 +1,4 @@
+package dev.currant.bench.measure;
+
+/** The statistics of one group of requests. */
+public record RequestRow(RequestGroup group, RequestSummary summary) {}

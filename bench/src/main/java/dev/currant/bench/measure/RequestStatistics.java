@@ -1,0 +1,116 @@
+package dev.currant.bench.measure;
+
+import dev.currant.bench.Timeline;
+import dev.currant.bench.scenario.Scenario;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** Groups the requests that were scheduled after the warm-up. The analyzer's thread owns it. */
+public final class RequestStatistics {
+  private static final Comparator<RequestGroup> GROUP_ORDER =
+      Comparator.comparing(RequestGroup::condition)
+          .thenComparing(RequestGroup::isWrite)
+          .thenComparing(RequestGroup::trafficName)
+          .thenComparingInt(RequestGroup::regionIndex)
+          .thenComparingInt(RequestGroup::windowIndex);
+
+  private final Scenario scenario;
+  private final Timeline timeline;
+  private final List<FaultPeriod> faultPeriods;
+  private final ConditionClassifier classifier;
+  private final long[] nearestRttNanos;
+  private final Map<RequestGroup, RequestCounter> counters = new HashMap<>();
+  private final Histogram sendDelayMicros = new Histogram(2);
+  private final List<FaultPeriod> overlappingPeriods = new ArrayList<>();
+  private final AtomicLong completedItemCount = new AtomicLong();
+  private final AtomicLong failedItemCount = new AtomicLong();
+
+  /** Creates statistics that read {@code faultPeriods} while another thread appends to it. */
+  public RequestStatistics(Scenario scenario, Timeline timeline, List<FaultPeriod> faultPeriods) {
+    this.scenario = scenario;
+    this.timeline = timeline;
+    this.faultPeriods = faultPeriods;
+    int regionCount = scenario.cluster().listRegions().size();
+    this.classifier = new ConditionClassifier(regionCount, scenario.getWriteQuorum());
+    this.nearestRttNanos =
+        IntStream.range(0, regionCount)
+            .mapToLong(index -> (long) (scenario.findNearestRttMillis(index) * 1e6))
+            .toArray();
+  }
+
+  /** Returns a line about the requests so far, warm-up included. Any thread may call it. */
+  public String describeProgress() {
+    return String.format(
+        Locale.ROOT,
+        "%,d reads and writes, %,d failed",
+        completedItemCount.get(),
+        failedItemCount.get());
+  }
+
+  public List<RequestRow> buildRows() {
+    return counters.entrySet().stream()
+        .map(entry -> new RequestRow(entry.getKey(), entry.getValue().buildSummary()))
+        .sorted(Comparator.comparing(RequestRow::group, GROUP_ORDER))
+        .toList();
+  }
+
+  /** Returns the p99 of the generator's own delay between the scheduled and the actual send. */
+  public double computeSendDelayP99Millis() {
+    return sendDelayMicros.getValueAtPercentile(99) / 1000.0;
+  }
+
+  void addSamples(LongArrayList words) {
+    // Periods that ended minutes ago matter to no request, and a soak has hundreds of them.
+    long cutoffNanos = System.nanoTime() - Duration.ofMinutes(2).toNanos();
+    List<FaultPeriod> recentPeriods =
+        faultPeriods.stream().filter(period -> period.endNanos > cutoffNanos).toList();
+    for (int offset = 0; offset < words.size(); offset += RequestSample.PACKED_WORD_COUNT) {
+      RequestSample sample = RequestSample.unpackSample(words, offset);
+      completedItemCount.addAndGet(sample.itemCount());
+      failedItemCount.addAndGet(sample.failedItemCount());
+      if (sample.scheduledNanos() >= timeline.originNanos()) {
+        addSample(sample, recentPeriods);
+      }
+    }
+  }
+
+  private void addSample(RequestSample sample, List<FaultPeriod> periods) {
+    overlappingPeriods.clear();
+    for (FaultPeriod period : periods) {
+      if (period.overlapsRequest(sample)) {
+        overlappingPeriods.add(period);
+      }
+      if (sample.receivedNanos() < period.localReplyNanos
+          && isLocalReplyAfterUndo(sample, period)) {
+        period.localReplyNanos = sample.receivedNanos();
+      }
+    }
+    Condition condition =
+        classifier.classifyRequest(sample.regionIndex(), sample.shardMask(), overlappingPeriods);
+    String name = scenario.traffic().get(sample.trafficIndex()).name();
+    int windowIndex =
+        (int) (timeline.convertToSeconds(sample.scheduledNanos()) / RequestGroup.WINDOW_SECONDS);
+    for (int index : new int[] {RequestGroup.WHOLE_RUN, windowIndex}) {
+      var group = new RequestGroup(name, sample.isWrite(), sample.regionIndex(), condition, index);
+      counters.computeIfAbsent(group, _ -> new RequestCounter()).addSample(sample);
+    }
+    sendDelayMicros.recordValue((sample.sentNanos() - sample.scheduledNanos()) / 1000);
+  }
+
+  private boolean isLocalReplyAfterUndo(RequestSample sample, FaultPeriod period) {
+    return sample.scheduledNanos() > period.undoNanos
+        && !sample.isWrite()
+        && sample.failedItemCount() == 0
+        && sample.computeLatencyNanos() < nearestRttNanos[sample.regionIndex()]
+        && period.isFaultOfNode(sample.regionIndex(), sample.shardMask());
+  }
+}

@@ -1,0 +1,202 @@
+package dev.currant.bench.report;
+
+import dev.currant.bench.Measurements;
+import dev.currant.bench.measure.Condition;
+import dev.currant.bench.measure.RequestGroup;
+import dev.currant.bench.measure.RequestRow;
+import dev.currant.bench.measure.RequestSummary;
+import dev.currant.bench.scenario.Limit;
+import dev.currant.bench.scenario.Scenario;
+import dev.currant.bench.scenario.Traffic;
+import dev.currant.history.StaleSeries;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Compares measurements with a scenario's limits. */
+public final class LimitChecker {
+  /** One value that a limit applies to, and what its bound adds to the configured one. */
+  private record Observation(String subject, double value, double allowance) {
+    Observation(String subject, double value) {
+      this(subject, value, 0);
+    }
+  }
+
+  private final Scenario scenario;
+  private final Measurements measurements;
+
+  private LimitChecker(Scenario scenario, Measurements measurements) {
+    this.scenario = scenario;
+    this.measurements = measurements;
+  }
+
+  /** Returns one result for each limit that some measurement falls under. */
+  public static List<LimitResult> checkLimits(Scenario scenario, Measurements measurements) {
+    LimitChecker checker = new LimitChecker(scenario, measurements);
+    List<LimitResult> results = new ArrayList<>();
+    scenario
+        .limits()
+        .forEach(
+            (limit, bound) ->
+                checker.listObservations(limit).stream()
+                    .max(
+                        Comparator.comparingDouble(
+                            observation -> computeExcess(limit, bound, observation)))
+                    .map(
+                        worst ->
+                            new LimitResult(
+                                limit.getFieldName(),
+                                worst.subject(),
+                                worst.value(),
+                                bound + worst.allowance(),
+                                computeExcess(limit, bound, worst) <= 0))
+                    .ifPresent(results::add));
+    Integer differingPageCount = measurements.differingPageCount();
+    if (differingPageCount != null) {
+      results.add(
+          new LimitResult(
+              "compare_replicas",
+              "pages that differ",
+              differingPageCount,
+              0,
+              differingPageCount == 0));
+    }
+    return results;
+  }
+
+  /** Is NaN for a value that was never observed, which is the worst and meets no limit. */
+  private static double computeExcess(Limit limit, double bound, Observation observation) {
+    double excess = observation.value() - bound - observation.allowance();
+    return limit.isMinimum() ? -excess : excess;
+  }
+
+  private List<Observation> listObservations(Limit limit) {
+    return switch (limit) {
+      case READ_P99_MS ->
+          selectReads(Condition.NO_FAULT)
+              .map(
+                  row ->
+                      new Observation(describeRow(row), measurements.findWorstWindowP99Millis(row)))
+              .toList();
+      case WRITE_P99_MS ->
+          selectRows(Set.of(Condition.NO_FAULT))
+              .filter(row -> row.group().isWrite())
+              .map(row -> observeP99(row, 0))
+              .toList();
+      case FAULT_READ_P99_MS ->
+          Stream.concat(
+                  selectReads(Condition.FAULTY_NODE_KEYS)
+                      .map(
+                          row ->
+                              observeP99(
+                                  row, scenario.findNearestRttMillis(row.group().regionIndex()))),
+                  selectReads(Condition.OTHER_KEYS).map(row -> observeP99(row, 0)))
+              .toList();
+      case ERROR_PERCENT ->
+          computeErrorPercent(Set.of(Condition.NO_FAULT)).stream()
+              .mapToObj(percent -> new Observation("outside faults", percent))
+              .toList();
+      case MIN_FAULT_SUCCESS_PERCENT ->
+          computeErrorPercent(
+                  Set.of(Condition.FAULTY_NODE_KEYS, Condition.OTHER_KEYS, Condition.DEGRADED))
+              .stream()
+              .mapToObj(
+                  percent -> new Observation("during faults that leave a quorum", 100 - percent))
+              .toList();
+      case STALE_BUDGET_PERCENT ->
+          List.of(
+              new Observation("worst window", 100 * measurements.history().findWorstBudgetShare()));
+      case MIN_WORST_WINDOW_STALE_READS ->
+          List.of(
+              new Observation(
+                  "worst window",
+                  measurements.history().staleSeries().stream()
+                      .filter(series -> !series.isSaleKeysOnly())
+                      .mapToInt(StaleSeries::worstStaleCount)
+                      .max()
+                      .orElse(0)));
+      case MIN_FAR_ESTIMATE_PERCENT -> List.of(observeFarEstimates());
+      case RECOVERY_S ->
+          measurements.faults().stream()
+              .filter(fault -> !Double.isNaN(fault.servingAfterSeconds()))
+              .map(
+                  fault ->
+                      new Observation(
+                          fault.description(),
+                          Math.max(fault.servingAfterSeconds(), fault.localReplyAfterSeconds())))
+              .toList();
+      case MIN_GOODPUT_PERCENT -> List.of(observeGoodput());
+    };
+  }
+
+  private Observation observeFarEstimates() {
+    int regionIndex = scenario.findFarRegionIndex();
+    List<RequestSummary> summaries =
+        selectReads(Condition.NO_FAULT)
+            .filter(row -> row.group().regionIndex() == regionIndex)
+            .map(RequestRow::summary)
+            .toList();
+    return new Observation(
+        "region " + scenario.cluster().listRegions().get(regionIndex),
+        100.0
+            * summaries.stream().mapToLong(RequestSummary::estimateItemCount).sum()
+            / summaries.stream().mapToLong(RequestSummary::itemCount).sum());
+  }
+
+  private Observation observeGoodput() {
+    List<Measurements.Throughput> windows = measurements.computeThroughput();
+    long peak = windows.stream().mapToLong(Measurements.Throughput::goodput).max().orElse(0);
+    if (windows.stream().noneMatch(window -> window.offered() >= 2 * peak)) {
+      return new Observation(
+          "no window offered twice the peak goodput; raise the rates", Double.NaN);
+    }
+    long lowest =
+        windows.stream()
+            .filter(window -> window.offered() > peak)
+            .mapToLong(Measurements.Throughput::goodput)
+            .min()
+            .orElse(0);
+    return new Observation("worst overloaded window", 100.0 * lowest / peak);
+  }
+
+  private OptionalDouble computeErrorPercent(Set<Condition> conditions) {
+    long requestCount = selectRows(conditions).mapToLong(row -> row.summary().requestCount()).sum();
+    long failedCount =
+        selectRows(conditions).mapToLong(row -> row.summary().failedRequestCount()).sum();
+    return requestCount == 0
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(100.0 * failedCount / requestCount);
+  }
+
+  private Stream<RequestRow> selectRows(Set<Condition> conditions) {
+    return measurements.streamTotals().filter(row -> conditions.contains(row.group().condition()));
+  }
+
+  /** Leaves out reads with a token from another region, which may wait for a link by design. */
+  private Stream<RequestRow> selectReads(Condition condition) {
+    Set<String> names =
+        scenario.traffic().stream()
+            .filter(traffic -> traffic.kind() != Traffic.Kind.SESSIONS)
+            .map(Traffic::name)
+            .collect(Collectors.toSet());
+    return selectRows(Set.of(condition))
+        .filter(row -> !row.group().isWrite() && names.contains(row.group().trafficName()));
+  }
+
+  private Observation observeP99(RequestRow row, double allowanceMillis) {
+    return new Observation(describeRow(row), row.summary().p99Millis(), allowanceMillis);
+  }
+
+  private String describeRow(RequestRow row) {
+    RequestGroup group = row.group();
+    return "%s in %s, %s"
+        .formatted(
+            group.trafficName(),
+            scenario.cluster().listRegions().get(group.regionIndex()),
+            group.condition().getLabel());
+  }
+}

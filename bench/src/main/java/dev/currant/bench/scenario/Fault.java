@@ -1,0 +1,67 @@
+package dev.currant.bench.scenario;
+
+import dev.currant.cluster.link.LinkSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A timed fault. Each one is undone after its duration. */
+public sealed interface Fault {
+  double startSeconds();
+
+  double durationSeconds();
+
+  /** The values of a fault's {@code kind} field. */
+  enum Kind {
+    /** SIGKILL, then a start on the same data directory. */
+    KILL,
+    /** SIGSTOP, then SIGCONT. */
+    PAUSE,
+    /** SIGKILL, then a start on an empty data directory. */
+    WIPE,
+    /** SIGKILL, then a start on an earlier copy of the data directory. */
+    RESTORE,
+    LINK,
+    CUT,
+    RANDOM,
+    DECLARED
+  }
+
+  /**
+   * A fault of one node.
+   *
+   * @param lastsUntilBulkEnds whether it also lasts until all bulk traffic has ended
+   */
+  record OfNode(
+      Kind kind,
+      double startSeconds,
+      double durationSeconds,
+      int regionIndex,
+      int shardIndex,
+      boolean lastsUntilBulkEnds)
+      implements Fault {}
+
+  /** Replaces the settings of the link between two regions. */
+  record OfLink(
+      double startSeconds,
+      double durationSeconds,
+      List<Integer> regionIndexes,
+      LinkSettings settings)
+      implements Fault {}
+
+  /** Draws faults of the given kinds in {@code concurrency} independent sequences. */
+  record Drawn(
+      double startSeconds,
+      double durationSeconds,
+      List<Kind> kinds,
+      double meanGapSeconds,
+      double maxFaultSeconds,
+      int concurrency)
+      implements Fault {}
+
+  /**
+   * A period in which something else causes a fault: that of {@code subject}, or an unspecified
+   * one.
+   */
+  record Declared(double startSeconds, double durationSeconds, @Nullable OfNode subject)
+      implements Fault {}
+}

@@ -1,0 +1,111 @@
+package dev.currant.bench.scenario;
+
+import dev.currant.cluster.link.LinkSettings;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Parses the entries of {@code faults}. */
+final class FaultParser {
+  private static final List<Fault.Kind> DRAWN_KINDS =
+      List.of(
+          Fault.Kind.KILL,
+          Fault.Kind.PAUSE,
+          Fault.Kind.WIPE,
+          Fault.Kind.RESTORE,
+          Fault.Kind.LINK,
+          Fault.Kind.CUT);
+
+  private final Scenario base;
+  private final List<String> regions;
+
+  FaultParser(Scenario base) {
+    this.base = base;
+    this.regions = base.cluster().listRegions();
+  }
+
+  Fault parseFault(Fields fields) {
+    Fault.Kind kind = fields.getConstant("kind", List.of(Fault.Kind.values()));
+    double start = ScenarioParser.parseStartSeconds(fields, 0, base);
+    double defaultDuration =
+        switch (kind) {
+          case KILL, WIPE, RESTORE -> 0;
+          case PAUSE, LINK, CUT, RANDOM, DECLARED -> base.durationSeconds() - start;
+        };
+    double duration =
+        fields.getNumber("duration_s", defaultDuration, 0, ScenarioParser.MAX_SECONDS);
+    Fault fault =
+        switch (kind) {
+          case KILL, PAUSE, WIPE, RESTORE ->
+              parseNodeFault(
+                  fields, kind, start, duration, fields.getBoolean("until_bulk_ends", false));
+          case LINK, CUT -> parseLinkFault(fields, kind, start, duration);
+          case RANDOM ->
+              new Fault.Drawn(
+                  start,
+                  duration,
+                  fields
+                      .getWordIndexes(
+                          "kinds", DRAWN_KINDS.stream().map(Fields::formatWord).toList())
+                      .stream()
+                      .map(DRAWN_KINDS::get)
+                      .toList(),
+                  fields.getNumber("mean_gap_s", 10, 0.1, ScenarioParser.MAX_SECONDS),
+                  fields.getNumber("max_fault_s", 10, 0.1, ScenarioParser.MAX_SECONDS),
+                  fields.getInteger("concurrency", 1, 1, 16));
+          case DECLARED ->
+              new Fault.Declared(
+                  start,
+                  duration,
+                  fields.hasField("node")
+                      ? parseNodeFault(fields, kind, start, duration, false)
+                      : null);
+        };
+    fields.rejectUnknownFields();
+    boolean losesDisk =
+        kind == Fault.Kind.WIPE || kind == Fault.Kind.RESTORE || kind == Fault.Kind.RANDOM;
+    if (losesDisk && base.getWriteQuorum() < 2) {
+      throw fields.createError("kind", "needs a write_quorum of at least 2");
+    }
+    return fault;
+  }
+
+  private Fault.OfNode parseNodeFault(
+      Fields fields, Fault.Kind kind, double start, double duration, boolean lastsUntilBulkEnds) {
+    List<String> nodeIds =
+        IntStream.range(0, base.cluster().shardCount())
+            .boxed()
+            .flatMap(shardIndex -> regions.stream().map(region -> region + shardIndex))
+            .toList();
+    int nodeIndex = fields.getWordIndex("node", nodeIds);
+    return new Fault.OfNode(
+        kind,
+        start,
+        duration,
+        nodeIndex % regions.size(),
+        nodeIndex / regions.size(),
+        lastsUntilBulkEnds);
+  }
+
+  private Fault.OfLink parseLinkFault(
+      Fields fields, Fault.Kind kind, double start, double duration) {
+    fields.requireField("regions");
+    List<Integer> pair = fields.getWordIndexes("regions", regions);
+    if (pair.size() != 2) {
+      throw fields.createError("regions", "must name two different regions, as in [a, c]");
+    }
+    LinkSettings link =
+        base.cluster().listDirectedLinks().stream()
+            .filter(
+                directed ->
+                    directed.hasDirection(regions.get(pair.get(0)), regions.get(pair.get(1))))
+            .findFirst()
+            .orElseThrow()
+            .settings();
+    LinkSettings changed =
+        kind == Fault.Kind.CUT
+            ? link.withCut(true)
+            : ScenarioParser.parseImpairments(fields, link)
+                .withRttMs(fields.getNumber("rtt_ms", link.rttMs(), 0, 10_000));
+    return new Fault.OfLink(start, duration, pair, changed);
+  }
+}

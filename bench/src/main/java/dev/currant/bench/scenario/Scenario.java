@@ -1,0 +1,56 @@
+package dev.currant.bench.scenario;
+
+import dev.currant.cluster.ClusterSpec;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * One benchmark run. Times are seconds after the end of the warm-up.
+ *
+ * @param cluster the cluster to start, or the geometry and settings of an existing one
+ * @param durationSeconds the least length of the measurement, which also lasts until every fault
+ *     and bulk load has ended
+ * @param limits the limits that are in force
+ */
+public record Scenario(
+    ClusterSpec cluster,
+    Catalog catalog,
+    double warmUpSeconds,
+    double durationSeconds,
+    List<Traffic> traffic,
+    List<Fault> faults,
+    boolean comparesReplicas,
+    Map<Limit, Double> limits) {
+
+  /** Follows the ports of a default {@code cluster start}, so that both can run at once. */
+  public static final int DEFAULT_BASE_PORT = 8400;
+
+  /** The keys that are written before the warm-up. A key's index is its popularity rank. */
+  public record Catalog(int keyCount, int minValueBytes, int maxValueBytes) {}
+
+  public int getWriteQuorum() {
+    String configured = cluster.settings().getOrDefault("write_quorum", "");
+    return configured.matches("[1-9]")
+        ? Integer.parseInt(configured)
+        : cluster.listRegions().size() / 2 + 1;
+  }
+
+  public double findNearestRttMillis(int regionIndex) {
+    String region = cluster.listRegions().get(regionIndex);
+    return cluster.listDirectedLinks().stream()
+        .filter(link -> link.source().equals(region))
+        .mapToDouble(link -> link.settings().rttMs())
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns the region whose nearest neighbor is farthest away. */
+  public int findFarRegionIndex() {
+    return IntStream.range(0, cluster.listRegions().size())
+        .boxed()
+        .max(Comparator.comparingDouble(this::findNearestRttMillis))
+        .orElseThrow();
+  }
+}

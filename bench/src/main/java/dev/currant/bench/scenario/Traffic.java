@@ -1,0 +1,51 @@
+package dev.currant.bench.scenario;
+
+import java.util.List;
+
+/**
+ * One source of requests.
+ *
+ * @param name labels its rows in the report; sources with one name share their rows
+ * @param readsPerSecond items, not requests, summed over {@code readRegions}
+ * @param confidences each read request draws one of them
+ * @param firstKeyIndex with {@code keyCount}, the range of keys; it may lie past the catalog
+ */
+public record Traffic(
+    Kind kind,
+    String name,
+    Timing timing,
+    double readsPerSecond,
+    double writesPerSecond,
+    List<Integer> readRegions,
+    List<Integer> writeRegions,
+    List<Double> confidences,
+    boolean isQuorum,
+    int pageSize,
+    double deleteShare,
+    int firstKeyIndex,
+    int keyCount) {
+
+  /** How keys are chosen and what is done with them. */
+  public enum Kind {
+    /** Zipf 0.99 reads, half of the items in pages, and Zipf 0.6 writes. */
+    STANDARD,
+    /** Uniform single reads and writes of a few keys, which are reported separately. */
+    SALE,
+    /** One write of each key in the range, in order. */
+    REPRICE,
+    /** Like {@link #REPRICE}, and each acknowledgement triggers a read of its key. */
+    FOLLOWERS,
+    /** Sessions that send each request from a random region, with the previous reply's token. */
+    SESSIONS,
+    /** One write of each key in the range, as fast as the cluster accepts them. */
+    BULK
+  }
+
+  /** Active from start to end, in bursts of {@code burstSeconds} with gaps between them. */
+  public record Timing(
+      double startSeconds, double endSeconds, double burstSeconds, double gapSeconds) {}
+
+  public boolean containsKey(int keyIndex) {
+    return keyIndex >= firstKeyIndex && keyIndex - firstKeyIndex < keyCount;
+  }
+}

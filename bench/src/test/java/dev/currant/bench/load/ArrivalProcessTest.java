@@ -1,0 +1,29 @@
+package dev.currant.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.bench.Timeline;
+import dev.currant.bench.scenario.Traffic;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ArrivalProcessTest {
+  @Test
+  void arrivesAtItsRateOnlyDuringBursts() {
+    int[] countsBySecond = new int[10];
+    var timing = new Traffic.Timing(2, 9, 1, 2);
+    var process =
+        new ArrivalProcess(
+            timing,
+            new Timeline(0),
+            10_000,
+            new SplittableRandom(1),
+            nanos -> countsBySecond[(int) (nanos / 1_000_000_000)]++);
+    while (process.getNextArrivalNanos() != Long.MAX_VALUE) {
+      process.runNextArrival();
+    }
+    assertThat(Arrays.stream(countsBySecond).map(count -> Math.round(count / 1000f)))
+        .containsExactly(0, 0, 10, 0, 0, 10, 0, 0, 10, 0);
+  }
+}

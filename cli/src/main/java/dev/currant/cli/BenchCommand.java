@@ -1,0 +1,191 @@
+package dev.currant.cli;
+
+import dev.currant.bench.BenchmarkRun;
+import dev.currant.bench.Deployment;
+import dev.currant.bench.Measurements;
+import dev.currant.bench.report.BenchmarkResult;
+import dev.currant.bench.report.TextReport;
+import dev.currant.bench.scenario.Overrides;
+import dev.currant.bench.scenario.Scenario;
+import dev.currant.bench.scenario.ScenarioParser;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code currant bench}. */
+@Command(
+    name = "bench",
+    description =
+        "Run a scenario, check its history, and exit with 1 if a promise or limit is broken.")
+final class BenchCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec command;
+
+  @Parameters(
+      paramLabel = "SCENARIO",
+      description = "A YAML file, such as scenarios/standard.yaml.")
+  private Path scenarioFile = Path.of("");
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A server setting, such as ack_hold=off.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--limit",
+      paramLabel = "NAME=VALUE",
+      description = "A limit, such as read_p99_ms=2 or read_p99_ms=off.")
+  private Map<String, String> limits = new LinkedHashMap<>();
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Fixes the keys, the traffic and the random faults. Default: a new seed.")
+  private long seed = new SplittableRandom().nextLong(Long.MAX_VALUE);
+
+  @Option(names = "--duration-s", paramLabel = "S", description = "The length of the measurement.")
+  private @Nullable Double durationSeconds;
+
+  @Option(names = "--warm-up-s", paramLabel = "S", description = "The length of the warm-up.")
+  private @Nullable Double warmUpSeconds;
+
+  @Option(names = "--keys", paramLabel = "N", description = "The size of the catalog.")
+  private @Nullable Integer keyCount;
+
+  @Option(
+      names = "--reads-per-s",
+      paramLabel = "R",
+      description = "Item reads of the first traffic entry.")
+  private @Nullable Double readsPerSecond;
+
+  @Option(
+      names = "--writes-per-s",
+      paramLabel = "R",
+      description = "Writes of the first traffic entry.")
+  private @Nullable Double writesPerSecond;
+
+  @Option(
+      names = "--confidence",
+      paramLabel = "P",
+      split = ",",
+      description = "The p of reads that set none of their own.")
+  private @Nullable List<Double> confidences;
+
+  @Option(names = "--quorum", description = "Read the first traffic entry by quorum.")
+  private @Nullable Boolean isQuorum;
+
+  @Option(names = "--shards", paramLabel = "S", description = "The number of shards.")
+  private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--rtt-ms",
+      paramLabel = "MS",
+      split = ",",
+      description = "The round trips ab,ac,bc.")
+  private @Nullable List<Double> rttMillis;
+
+  @Option(
+      names = "--loss-percent",
+      paramLabel = "L",
+      description = "The packet loss of every link.")
+  private @Nullable Double lossPercent;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first of the cluster's 1,000 ports.")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Keep the nodes' data and logs in this new directory.")
+  private @Nullable Path keptDirectory;
+
+  @Option(
+      names = "--topology",
+      paramLabel = "FILE",
+      description =
+          "Use the running cluster at the addresses in this topology file. The run's keys stay in it.")
+  private @Nullable Path topologyFile;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "Start measuring at this time, such as 2030-01-31T12:00:00Z.")
+  private @Nullable Instant startTime;
+
+  @Option(
+      names = "--json",
+      paramLabel = "FILE",
+      description = "Also write the full result to this file.")
+  private @Nullable Path jsonFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Scenario scenario = ScenarioParser.readScenario(scenarioFile, collectOverrides());
+    validateOptions();
+    PrintWriter output = Objects.requireNonNull(command).commandLine().getOut();
+    output.printf("%s, seed %d%n", scenarioFile, seed).flush();
+    Measurements measurements;
+    try (Deployment deployment =
+        topologyFile == null
+            ? Deployment.startLocalCluster(scenario.cluster(), keptDirectory)
+            : Deployment.attachCluster(topologyFile, scenario)) {
+      measurements = new BenchmarkRun(scenario, deployment, seed, output).runScenario(startTime);
+    }
+    BenchmarkResult result = BenchmarkResult.judgeRun(scenario, measurements);
+    new TextReport(result, output).printReport();
+    if (jsonFile != null) {
+      result.writeJson(jsonFile);
+    }
+    return result.isPassed() ? 0 : 1;
+  }
+
+  private void validateOptions() {
+    if (jsonFile != null
+        && (Files.isDirectory(jsonFile)
+            || !Files.isDirectory(jsonFile.toAbsolutePath().resolveSibling("")))) {
+      throw new IllegalArgumentException(
+          "--json " + jsonFile + " must be a file in an existing directory");
+    }
+    if (topologyFile != null
+        && (keptDirectory != null || basePort != null || lossPercent != null)) {
+      throw new IllegalArgumentException(
+          "--dir, --base-port and --loss-percent configure a local cluster, and exclude --topology");
+    }
+  }
+
+  private Overrides collectOverrides() {
+    Overrides overrides =
+        new Overrides()
+            .setField(Overrides.Section.TOP_LEVEL, "duration_s", durationSeconds)
+            .setField(Overrides.Section.TOP_LEVEL, "warm_up_s", warmUpSeconds)
+            .setField(Overrides.Section.TOP_LEVEL, "confidence", confidences)
+            .setField(Overrides.Section.CATALOG, "keys", keyCount)
+            .setField(Overrides.Section.MAIN_TRAFFIC, "reads_per_s", readsPerSecond)
+            .setField(Overrides.Section.MAIN_TRAFFIC, "writes_per_s", writesPerSecond)
+            .setField(Overrides.Section.MAIN_TRAFFIC, "quorum", isQuorum)
+            .setField(Overrides.Section.CLUSTER, "shards", shardCount)
+            .setField(Overrides.Section.CLUSTER, "rtt_ms", rttMillis)
+            .setField(Overrides.Section.CLUSTER, "loss_percent", lossPercent)
+            .setField(Overrides.Section.CLUSTER, "base_port", basePort);
+    settings.forEach((name, value) -> overrides.setField(Overrides.Section.SETTINGS, name, value));
+    limits.forEach((name, value) -> overrides.setField(Overrides.Section.LIMITS, name, value));
+    return overrides;
+  }
+}
