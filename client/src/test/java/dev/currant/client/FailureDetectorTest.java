@@ -1,0 +1,74 @@
+package dev.currant.client;
+
+import static dev.currant.client.MonotonicClock.NEVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class FailureDetectorTest {
+  private static final long MILLI = MonotonicClock.NANOS_PER_MILLI;
+
+  private static FailureDetector createServingDetector() {
+    FailureDetector detector = new FailureDetector();
+    for (int count = 0; count < 3; count++) {
+      answerProbe(detector, 0, 0);
+    }
+    detector.recordReceive(0, false);
+    return detector;
+  }
+
+  private static void answerProbe(FailureDetector detector, long sentNanos, long roundTripNanos) {
+    detector.recordProbeSent(sentNanos);
+    detector.recordProbeReply(sentNanos + roundTripNanos, true);
+    detector.recordReceive(sentNanos + roundTripNanos, true);
+  }
+
+  @Test
+  void suspectsOnlyAfterSilentProbe() throws Exception {
+    FailureDetector detector = createServingDetector();
+    detector.recordRequestSent(10 * MILLI);
+    assertThat(detector.getProbeDueNanos()).isEqualTo(12 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(NEVER);
+    detector.recordProbeSent(12 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(15 * MILLI);
+    detector.recordSuspicion(15 * MILLI);
+    assertThat(detector.isHealthy()).isFalse();
+    detector.recordReceive(16 * MILLI, false);
+    assertThat(detector.isHealthy()).isTrue();
+  }
+
+  @Test
+  void readWaitingAtTheGateCausesFewProbesAndNoSuspicion() throws Exception {
+    FailureDetector detector = createServingDetector();
+    detector.recordRequestSent(MILLI);
+    int probeCount = 0;
+    while (detector.getProbeDueNanos() < 63 * MILLI) {
+      answerProbe(detector, detector.getProbeDueNanos(), 0);
+      assertThat(detector.getSuspicionDueNanos()).isEqualTo(NEVER);
+      probeCount++;
+    }
+    assertThat(probeCount).isBetween(1, 6);
+  }
+
+  @Test
+  void freezeDoesNotRaiseTheRoundTrip() throws Exception {
+    FailureDetector detector = createServingDetector();
+    answerProbe(detector, MILLI, 8000 * MILLI);
+    assertThat(detector.getRoundTripNanos()).isZero();
+  }
+
+  @Test
+  void repeatedSuspicionsLengthenTheTimeoutTemporarily() throws Exception {
+    FailureDetector detector = createServingDetector();
+    for (int count = 0; count < FailureDetector.SUSPICION_BURST_COUNT; count++) {
+      detector.recordSuspicion(MILLI);
+      detector.recordReceive(MILLI, true);
+    }
+    detector.recordProbeSent(2 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(42 * MILLI);
+    detector.recordReceive(200 * MILLI, true);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(203 * MILLI);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.currant.client;
+
+import static dev.currant.client.FakeNode.encodeArray;
+import static dev.currant.client.FakeNode.encodeBulk;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Slots;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** One {@link FakeNode} per region, named r0, r1 and so on. Each serves all shards. */
+final class FakeCluster implements AutoCloseable {
+  static final String CLUSTER_ID = "test-cluster";
+  static final RequestOptions LONG_DEADLINE =
+      RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(30));
+
+  final int regionCount;
+  final List<FakeNode> nodes = new CopyOnWriteArrayList<>();
+  volatile String password;
+
+  private final int shardCount;
+  private final List<CurrantClient> clients = new ArrayList<>();
+
+  FakeCluster(int regionCount, int shardCount) throws IOException {
+    this.regionCount = regionCount;
+    this.shardCount = shardCount;
+    for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
+      nodes.add(new FakeNode(this, regionIndex));
+    }
+  }
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the timeout").isNegative();
+      Thread.sleep(2);
+    }
+  }
+
+  static ErrorCode awaitErrorCode(CompletableFuture<?> future) {
+    Throwable failure = catchThrowable(() -> future.get(20, TimeUnit.SECONDS));
+    assertThat(failure).hasCauseInstanceOf(CurrantException.class);
+    return ((CurrantException) failure.getCause()).getCode();
+  }
+
+  static String formatToken(long... regionClocks) {
+    SessionToken token = new SessionToken(CLUSTER_ID, regionClocks.length);
+    for (int regionIndex = 0; regionIndex < regionClocks.length; regionIndex++) {
+      token.mergeClock(regionIndex, regionClocks[regionIndex]);
+    }
+    return new String(token.encodeText(), US_ASCII);
+  }
+
+  FakeNode getNode(int regionIndex) {
+    return nodes.get(regionIndex);
+  }
+
+  /** Returns a configuration for a client in r0 that does not hedge. */
+  ClientConfig.Builder createConfig() {
+    return ClientConfig.createBuilder()
+        .addSeed("127.0.0.1:" + getNode(0).getPort())
+        .setConnectTimeout(Duration.ofSeconds(20))
+        .setHedgeBudgetRatio(0);
+  }
+
+  CurrantClient connectClient() throws InterruptedException {
+    return connectClient(createConfig());
+  }
+
+  CurrantClient connectClient(ClientConfig.Builder config) throws InterruptedException {
+    CurrantClient client = CurrantClient.connect(config.build());
+    clients.add(client);
+    long nodeCount = (long) regionCount * shardCount;
+    waitUntil(() -> client.getStatistics().openConnectionCount() == nodeCount);
+    return client;
+  }
+
+  String encodeTopology(String viewerRegion) {
+    String[] regions = new String[regionCount];
+    for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
+      regions[regionIndex] = encodeBulk("r" + regionIndex);
+    }
+    String[] shards = new String[shardCount];
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      String[] replicas = new String[regionCount];
+      for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
+        replicas[regionIndex] =
+            encodeArray(
+                encodeBulk("r" + regionIndex + "s" + shardIndex),
+                regions[regionIndex],
+                encodeBulk("127.0.0.1"),
+                ":" + getNode(regionIndex).getPort() + "\r\n");
+      }
+      String range =
+          encodeArray(
+              ":" + shardIndex * Slots.SLOT_COUNT / shardCount + "\r\n",
+              ":" + ((shardIndex + 1) * Slots.SLOT_COUNT / shardCount - 1) + "\r\n");
+      shards[shardIndex] = encodeArray(encodeArray(range), encodeArray(replicas));
+    }
+    return encodeArray(
+        encodeBulk(CLUSTER_ID),
+        ":1\r\n",
+        encodeBulk(viewerRegion),
+        encodeArray(regions),
+        encodeArray(shards));
+  }
+
+  @Override
+  public void close() throws IOException {
+    clients.forEach(CurrantClient::close);
+    for (FakeNode node : nodes) {
+      node.close();
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.currant.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Versions;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A scripted RESP server. It answers PING, AUTH and TOPOLOGY, and hands other commands over. */
+final class FakeNode implements AutoCloseable {
+  final BlockingQueue<Command> commands = new LinkedBlockingQueue<>();
+  volatile Consumer<Command> handler = commands::add;
+  volatile String pingReply = "+PONG\r\n";
+  volatile long pingDelayMillis;
+
+  private final FakeCluster cluster;
+  private final int regionIndex;
+  private final ServerSocket listener = new ServerSocket();
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private volatile CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
+
+  /** A tagged command that the test has yet to answer. */
+  final class Command {
+    final List<String> arguments;
+    private final Socket socket;
+    private final String tag;
+
+    Command(Socket socket, List<String> taggedArguments) {
+      this.socket = socket;
+      this.tag = taggedArguments.get(1);
+      this.arguments = taggedArguments.subList(2, taggedArguments.size());
+    }
+
+    String getKey() {
+      return arguments.get(1);
+    }
+
+    String getOption(String name) {
+      return arguments.get(arguments.indexOf(name) + 1);
+    }
+
+    void replyRaw(String reply) {
+      writeText(socket, encodeArray(encodeBulk(tag), reply));
+    }
+
+    void replyError(String message) {
+      replyRaw("-" + message + "\r\n");
+    }
+
+    /** Replies to CGET. The version is also this region's clock in the token. */
+    void replyValue(String value, long version) {
+      replyRaw("*5\r\n" + encodeItemFields(value, version) + encodeToken(version));
+    }
+
+    void replyItems(long clock, String... items) {
+      replyRaw(encodeArray(encodeArray(items), encodeToken(clock)));
+    }
+
+    void replySaved(long version) {
+      replyRaw(encodeArray(encodeBulk(Versions.formatVersion(version)), encodeToken(version)));
+    }
+
+    private String encodeToken(long clock) {
+      SessionToken token = new SessionToken(FakeCluster.CLUSTER_ID, cluster.regionCount);
+      token.mergeClock(regionIndex, clock);
+      return encodeBulk(new String(token.encodeText(), ISO_8859_1));
+    }
+  }
+
+  FakeNode(FakeCluster cluster, int regionIndex) throws IOException {
+    this.cluster = cluster;
+    this.regionIndex = regionIndex;
+    listener.setReceiveBufferSize(64 << 10);
+    listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 2000);
+    startThread(this::acceptConnections);
+  }
+
+  static String encodeBulk(String text) {
+    return text == null ? "$-1\r\n" : "$" + text.length() + "\r\n" + text + "\r\n";
+  }
+
+  static String encodeArray(String... elements) {
+    return "*" + elements.length + "\r\n" + String.join("", elements);
+  }
+
+  static String encodeItem(String value, long version) {
+    return "*4\r\n" + encodeItemFields(value, version);
+  }
+
+  private static String encodeItemFields(String value, long version) {
+    return encodeBulk(value)
+        + encodeBulk(Versions.formatVersion(version))
+        + encodeBulk("0.9995")
+        + encodeBulk("estimate");
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  Command takeCommand() throws InterruptedException {
+    Command command = commands.poll(20, TimeUnit.SECONDS);
+    assertThat(command).as("a command at the node in region %d", regionIndex).isNotNull();
+    return command;
+  }
+
+  /** Stops reading and answering, like SIGSTOP: the sockets stay open. */
+  void freezeNode() {
+    resumed = new CompletableFuture<>();
+  }
+
+  void resumeNode() {
+    resumed.complete(null);
+  }
+
+  void dropConnections() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    dropConnections();
+    resumeNode();
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket socket = listener.accept();
+        socket.setTcpNoDelay(true);
+        sockets.add(socket);
+        startThread(() -> serveConnection(socket));
+      }
+    } catch (IOException exception) {
+      // The listener was closed.
+    }
+  }
+
+  private void serveConnection(Socket socket) {
+    try (socket) {
+      InputStream input = new BufferedInputStream(socket.getInputStream());
+      boolean authenticated = cluster.password == null;
+      while (true) {
+        List<String> arguments = readCommand(input);
+        resumed.join();
+        if (arguments.get(0).equals("AUTH")) {
+          authenticated = arguments.get(1).equals(cluster.password);
+          writeText(socket, authenticated ? "+OK\r\n" : "-WRONGPASS invalid password\r\n");
+        } else if (!authenticated) {
+          writeText(socket, "-NOAUTH authentication required\r\n");
+        } else if (arguments.get(0).equals("TOPOLOGY")) {
+          String region = arguments.size() > 1 ? arguments.get(1) : "r" + regionIndex;
+          writeText(socket, cluster.encodeTopology(region));
+        } else if (arguments.get(2).equals("PING")) {
+          Command ping = new Command(socket, arguments);
+          if (pingDelayMillis > 0) {
+            Thread.sleep(pingDelayMillis);
+          }
+          ping.replyRaw(pingReply);
+        } else {
+          handler.accept(new Command(socket, arguments));
+        }
+      }
+    } catch (IOException | UncheckedIOException | InterruptedException exception) {
+      // The connection was closed.
+    }
+  }
+
+  private static List<String> readCommand(InputStream input) throws IOException {
+    List<String> arguments = new ArrayList<>();
+    for (int remaining = readHeader(input); remaining > 0; remaining--) {
+      arguments.add(new String(input.readNBytes(readHeader(input)), ISO_8859_1));
+      input.skipNBytes(2);
+    }
+    return arguments;
+  }
+
+  private static int readHeader(InputStream input) throws IOException {
+    input.skipNBytes(1);
+    int number = 0;
+    for (int digit = input.read(); digit >= '0'; digit = input.read()) {
+      number = number * 10 + digit - '0';
+    }
+    input.skipNBytes(1);
+    return number;
+  }
+
+  private static void writeText(Socket socket, String text) {
+    synchronized (socket) {
+      try {
+        socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
+  private static void startThread(Runnable task) {
+    Thread thread = new Thread(task, "fake-node");
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
