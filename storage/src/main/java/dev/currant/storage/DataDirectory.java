@@ -1,0 +1,140 @@
+package dev.currant.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.currant.storage.io.DurableFiles;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The layout of a node's data directory, held under an exclusive lock. */
+final class DataDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String FORMAT_VERSION = "1";
+  private static final String IDENTITY_FILE = "identity";
+  private static final String LOCK_FILE = "lock";
+  private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
+      Set.of(LOCK_FILE, IDENTITY_FILE + DurableFiles.TEMPORARY_SUFFIX, "lost+found");
+
+  private final Path root;
+  private final FileChannel lockChannel;
+
+  DataDirectory(Path root, NodeIdentity identity) throws IOException {
+    this.root = root;
+    if (Files.exists(root) && !Files.isDirectory(root)) {
+      throw createRefusal("is not a directory");
+    }
+    DurableFiles.createDirectory(root);
+    if (!Files.exists(root.resolve(IDENTITY_FILE))) {
+      requireEmpty();
+    }
+    lockChannel = FileChannel.open(root.resolve(LOCK_FILE), CREATE, WRITE);
+    try {
+      acquireLock();
+      verifyOrWriteIdentity(identity);
+    } catch (IOException error) {
+      lockChannel.close();
+      throw error;
+    }
+  }
+
+  Path getLogDirectory() {
+    return root.resolve("log");
+  }
+
+  Path getDatabaseDirectory() {
+    return root.resolve("rows");
+  }
+
+  Path getImportDirectory() {
+    return root.resolve("import");
+  }
+
+  /** This file exists from the detection of damage in the database until its quarantine. */
+  Path getDamageReportFile() {
+    return getDatabaseDirectory().resolve("DAMAGED");
+  }
+
+  /** Keeps a damaged directory, which may hold the last copy of a row, for the operator. */
+  void quarantineDirectory(Path directory) throws IOException {
+    int number = 1;
+    Path target;
+    do {
+      target = root.resolve(directory.getFileName() + "-" + number++ + ".damaged");
+    } while (Files.exists(target));
+    DurableFiles.renameFile(directory, target);
+    LOG.warn("Moved {} to {}. Delete it once this node serves again.", directory, target);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private void requireEmpty() throws IOException {
+    for (Path path : DurableFiles.listFiles(root, "")) {
+      if (!NAMES_IN_EMPTY_DIRECTORY.contains(String.valueOf(path.getFileName()))) {
+        throw createRefusal("has no identity file but is not empty: it holds " + path);
+      }
+    }
+  }
+
+  private void acquireLock() throws IOException {
+    boolean acquired;
+    try {
+      acquired = lockChannel.tryLock() != null;
+    } catch (OverlappingFileLockException error) {
+      acquired = false;
+    }
+    if (!acquired) {
+      throw createRefusal("is in use by another node");
+    }
+  }
+
+  private void verifyOrWriteIdentity(NodeIdentity identity) throws IOException {
+    Map<String, String> expected = new LinkedHashMap<>();
+    expected.put("format_version", FORMAT_VERSION);
+    expected.put("cluster_id", identity.clusterId());
+    expected.put("node_id", identity.nodeId());
+    expected.put("replica_count", Integer.toString(identity.replicaCount()));
+    expected.put("write_quorum", Integer.toString(identity.writeQuorum()));
+    expected.put("slot_map_hash", Long.toHexString(identity.slotMapHash()));
+    Path path = root.resolve(IDENTITY_FILE);
+    Properties stored = new Properties();
+    if (!Files.exists(path)) {
+      expected.forEach(stored::setProperty);
+      ByteArrayOutputStream content = new ByteArrayOutputStream();
+      stored.store(content, "Currant data directory. Do not edit.");
+      DurableFiles.writeFileAtomically(path, content.toByteArray());
+      return;
+    }
+    try (InputStream input = Files.newInputStream(path)) {
+      stored.load(input);
+    } catch (IllegalArgumentException error) {
+      throw createRefusal("has a malformed identity file: " + error.getMessage());
+    }
+    for (Map.Entry<String, String> field : expected.entrySet()) {
+      String storedValue = stored.getProperty(field.getKey(), "(none)");
+      if (!storedValue.equals(field.getValue())) {
+        throw createRefusal(
+            "has %s %s, but this node has %s"
+                .formatted(field.getKey(), storedValue, field.getValue()));
+      }
+    }
+  }
+
+  private DirectoryRefusedException createRefusal(String reason) {
+    return new DirectoryRefusedException("data_directory " + root + " " + reason);
+  }
+}

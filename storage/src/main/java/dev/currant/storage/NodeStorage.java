@@ -1,0 +1,206 @@
+package dev.currant.storage;
+
+import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.RecoveredState;
+import dev.currant.core.spi.ReplicaLog;
+import dev.currant.core.spi.RowStore;
+import dev.currant.storage.cache.RowPrefetcher;
+import dev.currant.storage.io.StorageThreads;
+import dev.currant.storage.log.CompletenessMarker;
+import dev.currant.storage.log.FileFlusher;
+import dev.currant.storage.log.LogRecovery;
+import dev.currant.storage.log.WriteAheadLog;
+import dev.currant.storage.peer.PeerNetwork;
+import dev.currant.storage.peer.PeerServices;
+import dev.currant.storage.peer.ReplicaAccess;
+import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.CorruptDatabaseException;
+import dev.currant.storage.rows.RowDatabase;
+import dev.currant.storage.rows.ScanPage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Everything that one incarnation of a replica keeps on disk. Thread-safe. */
+public final class NodeStorage implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
+
+  /** Closed from the most recently added. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private final CachedRowStore rowStore;
+  private final RecoveredState recoveredState;
+  private final WriteAheadLog log;
+  private final PeerServices peerServices;
+
+  NodeStorage(
+      StorageOptions options,
+      NodeIdentity identity,
+      Consumer<IOException> failureListener,
+      FileFlusher flusher)
+      throws IOException {
+    try {
+      DataDirectory directory = addResource(new DataDirectory(options.dataDirectory(), identity));
+      CompletenessMarker marker =
+          addResource(
+              new CompletenessMarker(
+                  options.markerDirectory(), identity.clusterId(), identity.nodeId()));
+      FailureHandler failures =
+          new FailureHandler(marker, directory.getDamageReportFile(), failureListener);
+      RowDatabase database = addResource(openDatabase(directory, failures));
+      StorageThreads threads = new StorageThreads(failures);
+      rowStore =
+          addResource(
+              new CachedRowStore(database, options.cacheBytes(), options.hugePages(), threads));
+      resources.push(() -> stopThreads(threads, database));
+      LogRecovery.RecoveredLog recovered =
+          new LogRecovery(directory.getLogDirectory(), rowStore, marker)
+              .recoverLog(directory::quarantineDirectory);
+      recoveredState = recovered.getState();
+      WriteAheadLog.Settings settings =
+          new WriteAheadLog.Settings(
+              directory.getLogDirectory(), options.logRetentionBytes(), flusher);
+      log = new WriteAheadLog(settings, recovered, rowStore, marker, failures);
+      resources.push(() -> closeLog(failures, threads, database));
+      peerServices =
+          addResource(
+              new PeerServices(
+                  rowStore, log, directory.getImportDirectory(), options.repairRowsPerSecond()));
+      failures.attachLog(log);
+      log.startThreads();
+      rowStore.startWarmingCache();
+    } catch (IOException | RuntimeException error) {
+      close();
+      throw error;
+    }
+  }
+
+  /**
+   * Opens the data directory, creating it if needed, and recovers from a crash or damage.
+   *
+   * @param failureListener called at most once, on any thread, when the disk fails. No batch is
+   *     acknowledged afterwards. It must not block; another thread closes and reopens the storage.
+   * @throws DirectoryRefusedException if trying again cannot help
+   */
+  public static NodeStorage open(
+      StorageOptions options, NodeIdentity identity, Consumer<IOException> failureListener)
+      throws IOException {
+    try {
+      return new NodeStorage(options, identity, failureListener, FileFlusher.FDATASYNC);
+    } catch (CorruptDatabaseException error) {
+      // The failed attempt left a damage report, so this one starts with an empty database.
+      return new NodeStorage(options, identity, failureListener, FileFlusher.FDATASYNC);
+    }
+  }
+
+  public RecoveredState getRecoveredState() {
+    return recoveredState;
+  }
+
+  public ReplicaLog getLog() {
+    return log;
+  }
+
+  public RowStore getRowStore() {
+    return rowStore;
+  }
+
+  /** Creates the prefetcher of one reader thread. */
+  public RowPrefetcher createPrefetcher() {
+    return rowStore.createPrefetcher();
+  }
+
+  public CatchUpSource createCatchUpSource(PeerNetwork network) {
+    return peerServices.createCatchUpSource(network);
+  }
+
+  /** Starts to serve peers as a donor, whatever the replica's state, and to repair drift. */
+  public void startPeerServices(PeerNetwork network, ReplicaAccess replica) throws IOException {
+    peerServices.startServices(network, replica);
+  }
+
+  /**
+   * Returns the visible rows among about {@code rowLimit} stored ones. Waits for the disk. A full
+   * scan returns every row that exists throughout it exactly once, even if it changes replica.
+   *
+   * @param cursor {@code (long) firstSlot << 32}, or the previous page's next cursor
+   * @param endSlot the first slot not to scan
+   */
+  public ScanPage scanRows(long cursor, int endSlot, int rowLimit) throws IOException {
+    return rowStore.getScanner().scanRows(cursor, endSlot, rowLimit);
+  }
+
+  /** Reads every row. Replicas with the same keys, versions and values return the same text. */
+  public String computeDigest() throws IOException {
+    return rowStore.getScanner().computeDigest();
+  }
+
+  /** Returns an upper estimate: it counts deleted rows and versions not yet compacted away. */
+  public long estimateRowCount() throws IOException {
+    return rowStore.getDatabase().estimateRowCount();
+  }
+
+  /** Returns figures named as {@code INFO} shows them. Does not wait for the disk. */
+  public SequencedMap<String, String> describeStatus() {
+    SequencedMap<String, String> status = new LinkedHashMap<>();
+    rowStore.describeStatus(status);
+    log.describeStatus(status);
+    peerServices.describeStatus(status);
+    return status;
+  }
+
+  /** Stop the replica first. Reads, loads and scans that are in progress fail or miss. */
+  @Override
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception error) {
+        LOG.warn("Closing the storage failed in part; the next start recovers from the log", error);
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private static RowDatabase openDatabase(DataDirectory directory, FailureHandler failures)
+      throws IOException {
+    if (!Files.exists(directory.getDamageReportFile())) {
+      try {
+        return RowDatabase.openDatabase(directory.getDatabaseDirectory(), failures);
+      } catch (CorruptDatabaseException error) {
+        LOG.error("The database is damaged: {}", error.getMessage());
+      }
+    }
+    directory.quarantineDirectory(directory.getDatabaseDirectory());
+    return RowDatabase.openDatabase(directory.getDatabaseDirectory(), failures);
+  }
+
+  private void closeLog(FailureHandler failures, StorageThreads threads, RowDatabase database)
+      throws IOException {
+    log.requestStop();
+    try {
+      if (!failures.hasFailed()) {
+        log.writeCheckpoint();
+      }
+    } finally {
+      stopThreads(threads, database);
+      log.closeLog();
+    }
+  }
+
+  private static void stopThreads(StorageThreads threads, RowDatabase database) {
+    threads.requestStop();
+    database.beginClose();
+    threads.awaitThreads();
+  }
+}

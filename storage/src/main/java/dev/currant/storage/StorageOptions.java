@@ -1,0 +1,74 @@
+package dev.currant.storage;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.currant.storage.cache.RowCache;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The storage settings of one node.
+ *
+ * @param markerDirectory holds the proof that the data directory is not an old copy; it must never
+ *     be copied or restored, and a node must always use the same one
+ * @param cacheBytes the most memory that the row cache uses
+ * @param logRetentionBytes how much log to keep for peers that were briefly down
+ * @param hugePages whether to ask the kernel for transparent huge pages for the row cache
+ * @param repairRowsPerSecond the pace of the comparison with peers; 0 turns it off
+ */
+public record StorageOptions(
+    Path dataDirectory,
+    Path markerDirectory,
+    long cacheBytes,
+    long logRetentionBytes,
+    boolean hugePages,
+    int repairRowsPerSecond) {
+  public static final long DEFAULT_LOG_RETENTION_BYTES = 1L << 30;
+  public static final int DEFAULT_REPAIR_ROWS_PER_SECOND = 10_000;
+
+  private static final long MIN_LOG_RETENTION_BYTES = 1L << 20;
+
+  public StorageOptions {
+    requireRange("cache_bytes", cacheBytes, RowCache.MIN_SIZE_BYTES, RowCache.MAX_SIZE_BYTES);
+    requireRange("log_retention_bytes", logRetentionBytes, MIN_LOG_RETENTION_BYTES, 1L << 40);
+    requireRange("repair_rows_per_second", repairRowsPerSecond, 0, Integer.MAX_VALUE);
+    if (markerDirectory
+        .toAbsolutePath()
+        .normalize()
+        .startsWith(dataDirectory.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException(
+          "marker_directory " + markerDirectory + " must be outside data_directory");
+    }
+  }
+
+  public static StorageOptions createDefault(Path dataDirectory) {
+    return new StorageOptions(
+        dataDirectory,
+        getDefaultMarkerDirectory(),
+        getDefaultCacheBytes(),
+        DEFAULT_LOG_RETENTION_BYTES,
+        true,
+        DEFAULT_REPAIR_ROWS_PER_SECOND);
+  }
+
+  /** Does not depend on the environment, so that every way of starting a node finds its marker. */
+  public static Path getDefaultMarkerDirectory() {
+    Path sharedMemory = Path.of("/dev/shm");
+    Path parent = Files.isWritable(sharedMemory) ? sharedMemory : Path.of("/tmp");
+    return parent.resolve("currant-" + System.getProperty("user.name"));
+  }
+
+  /** Returns a sixteenth of the machine's memory, within 64 MiB to 8 GiB. */
+  public static long getDefaultCacheBytes() {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(memoryBytes / 16, 64L << 20, 8L << 30);
+  }
+
+  private static void requireRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          name + " must be from " + minimum + " to " + maximum + ", but is " + value);
+    }
+  }
+}

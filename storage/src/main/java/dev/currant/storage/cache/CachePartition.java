@@ -1,0 +1,254 @@
+package dev.currant.storage.cache;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowStore.HistoryUpdater;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** One hash partition of the cache. Writers hold its monitor; readers take no lock. */
+final class CachePartition {
+  static final int HANDLE_BITS = CacheRecords.STAMP_BITS + CacheIndex.RECORD_BITS;
+
+  private static final int INDEX_DIVISOR = 16;
+  private static final int MAX_READ_ATTEMPTS = 16;
+
+  /** Below this, huge pages would multiply the resident size of a small node. */
+  private static final int HUGE_PAGE_THRESHOLD_BYTES = 512 << 10;
+
+  private final MemorySegment memory;
+  private final MemorySegment recordMemory;
+  private final CacheRecords records;
+  private final CacheIndex index;
+  private final UncachedKeys uncachedKeys;
+  private final EvictionPolicy policy;
+  private boolean awaitsHugePages;
+  private boolean closed;
+
+  CachePartition(
+      long sizeBytes,
+      boolean hugePages,
+      long hashSeed,
+      AtomicLong changeSequence,
+      long maxVersion) {
+    long tableBytes = sizeBytes / INDEX_DIVISOR & -NativeMemory.PAGE_BYTES;
+    long recordBytes = (sizeBytes - tableBytes) & -NativeMemory.PAGE_BYTES;
+    memory =
+        NativeMemory.allocateMemory(
+            2 * tableBytes + recordBytes + CacheRecords.MAX_TORN_RECORD_BYTES);
+    recordMemory = memory.asSlice(2 * tableBytes);
+    records = new CacheRecords(recordMemory);
+    index = new CacheIndex(memory.asSlice(0, 2 * tableBytes));
+    uncachedKeys = new UncachedKeys(changeSequence, maxVersion);
+    policy = new EvictionPolicy(records, index, uncachedKeys, hashSeed, recordBytes);
+    awaitsHugePages = hugePages;
+  }
+
+  /** Takes no lock. Sets the low {@link #HANDLE_BITS} of {@link Row#cacheHandle}. */
+  boolean readRow(int hash, byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
+    for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
+      long epoch = policy.getReuseEpoch();
+      int cellCount = index.getCellCount();
+      int position = CacheIndex.getHomePosition(hash, cellCount);
+      long cell;
+      while (!refersToKey(cell = index.getCell(position), hash, keyBuffer, keyOffset, keyLength)) {
+        if (cell == CacheIndex.EMPTY_CELL) {
+          return false;
+        }
+        position = CacheIndex.getNextPosition(position, cellCount);
+      }
+      long record = CacheIndex.getRecord(cell);
+      int stamp = records.copyRow(record, row);
+      if (stamp != 0 && epoch == policy.getReuseEpoch()) {
+        row.cacheHandle = packHandle(record, stamp);
+        index.countRead(position, cell);
+        return true;
+      }
+      Thread.onSpinWait();
+    }
+    return false;
+  }
+
+  /** Takes no lock. */
+  void writeReadMark(long handle, long version, int readMark) {
+    long record = CacheIndex.getRecord(handle >>> CacheRecords.STAMP_BITS);
+    int stamp = (int) handle & ((1 << CacheRecords.STAMP_BITS) - 1);
+    records.writeReadMark(record, stamp, version, readMark);
+  }
+
+  /** Takes no lock. The caller must use the result. */
+  long touchCell(int hash) {
+    return index.getCell(CacheIndex.getHomePosition(hash, index.getCellCount()));
+  }
+
+  /** Takes no lock. Returns the first record with {@code hash}, or the unused address 0. */
+  long findLikelyRecord(int hash) {
+    int cellCount = index.getCellCount();
+    int position = CacheIndex.getHomePosition(hash, cellCount);
+    long cell;
+    while ((cell = index.getCell(position)) != CacheIndex.EMPTY_CELL
+        && CacheIndex.getHash(cell) != hash) {
+      position = CacheIndex.getNextPosition(position, cellCount);
+    }
+    return CacheIndex.getRecord(cell);
+  }
+
+  /** Takes no lock. The caller must use the result. */
+  long touchRecord(long record) {
+    return records.touchRecord(record);
+  }
+
+  synchronized void installRow(
+      int hash, Entry entry, HistoryUpdater updater, Consumer<Entry> diskWriter) {
+    if (closed) {
+      return;
+    }
+    int position = findKey(hash, entry.getKey());
+    if (position == CacheIndex.NOT_FOUND) {
+      diskWriter.accept(entry);
+      long history = updater.updateHistory(0, 0, 0, entry.getVersion());
+      if (!uncachedKeys.isNewerThanAll(entry.getVersion()) || !addRow(hash, entry, history)) {
+        uncachedKeys.noteChange(hash, entry.getVersion());
+      }
+    } else if (entry.getVersion() > records.getVersion(getRecord(position))) {
+      diskWriter.accept(entry);
+      replaceRow(position, entry, updater);
+    }
+  }
+
+  /** Caches a row from a disk read that began at {@code sequence}, unless it may be outdated. */
+  synchronized void fillRow(int hash, Entry entry, long sequence) {
+    if (!closed
+        && uncachedKeys.isUnchangedSince(hash, sequence)
+        && findKey(hash, entry.getKey()) == CacheIndex.NOT_FOUND) {
+      addRow(hash, entry, 0);
+    }
+  }
+
+  /** False means that the key is not cached. Does not count as a read for admission. */
+  synchronized boolean readRowLocked(int hash, byte[] key, Row row) {
+    int position = findKey(hash, key);
+    if (position == CacheIndex.NOT_FOUND) {
+      return false;
+    }
+    long record = getRecord(position);
+    row.cacheHandle = packHandle(record, records.copyRow(record, row));
+    return true;
+  }
+
+  synchronized boolean hasRoom() {
+    return policy.hasRoom();
+  }
+
+  synchronized int getRowCount() {
+    return index.getRowCount();
+  }
+
+  synchronized long getUsedBytes() {
+    return policy.getLiveBytes() + (long) index.getCellCount() * Long.BYTES;
+  }
+
+  synchronized void beginImport(long maxVersion) {
+    uncachedKeys.beginImport(maxVersion);
+  }
+
+  /** Evicts the rows of {@code slots} in steps, between which other writers proceed. */
+  void endImport(BitSet slots) {
+    for (RecordQueue queue : policy.getQueues()) {
+      for (long position = 0; position >= 0; ) {
+        synchronized (this) {
+          position = closed ? -1 : policy.evictSlots(queue, position, slots);
+        }
+      }
+    }
+    synchronized (this) {
+      uncachedKeys.endImport();
+    }
+  }
+
+  /** Returns the memory to the kernel. Concurrent and later reads miss. */
+  synchronized void closePartition() {
+    closed = true;
+    index.releaseTable();
+    policy.advanceReuseEpoch();
+    NativeMemory.releasePages(recordMemory);
+  }
+
+  private static long packHandle(long record, int stamp) {
+    return (record >>> 3) << CacheRecords.STAMP_BITS | stamp;
+  }
+
+  private boolean refersToKey(long cell, int hash, byte[] keyBuffer, int keyOffset, int keyLength) {
+    return CacheIndex.getHash(cell) == hash
+        && cell != CacheIndex.EMPTY_CELL
+        && records.hasKey(CacheIndex.getRecord(cell), keyBuffer, keyOffset, keyLength);
+  }
+
+  private int findKey(int hash, byte[] key) {
+    int cellCount = index.getCellCount();
+    int position = CacheIndex.getHomePosition(hash, cellCount);
+    for (long cell; (cell = index.getCell(position)) != CacheIndex.EMPTY_CELL; ) {
+      if (refersToKey(cell, hash, key, 0, key.length)) {
+        return position;
+      }
+      position = CacheIndex.getNextPosition(position, cellCount);
+    }
+    return CacheIndex.NOT_FOUND;
+  }
+
+  private long getRecord(int position) {
+    return CacheIndex.getRecord(index.getCell(position));
+  }
+
+  private boolean addRow(int hash, Entry entry, long history) {
+    int sizeBytes = CacheRecords.computeSize(entry);
+    if (!policy.canHold(sizeBytes)) {
+      return false;
+    }
+    if (awaitsHugePages && policy.getLiveBytes() > HUGE_PAGE_THRESHOLD_BYTES) {
+      awaitsHugePages = false;
+      NativeMemory.requestHugePages(memory);
+    }
+    long record = policy.allocateRecord(sizeBytes, false);
+    records.createRecord(record, entry, history, 0);
+    index.addCell(CacheIndex.packCell(hash, 0, record));
+    return true;
+  }
+
+  private void replaceRow(int position, Entry entry, HistoryUpdater updater) {
+    long cell = index.getCell(position);
+    int hash = CacheIndex.getHash(cell);
+    long oldRecord = CacheIndex.getRecord(cell);
+    int readMark = records.getReadMark(oldRecord);
+    long history =
+        updater.updateHistory(
+            records.getVersion(oldRecord),
+            records.getHistory(oldRecord),
+            readMark,
+            entry.getVersion());
+    int sizeBytes = CacheRecords.computeSize(entry);
+    int oldSizeBytes = records.getSize(oldRecord);
+    if (sizeBytes <= oldSizeBytes && sizeBytes > oldSizeBytes / 4) {
+      records.updateRecord(oldRecord, entry, history);
+      return;
+    }
+    if (!policy.canHold(sizeBytes)) {
+      policy.evictRow(position);
+      uncachedKeys.noteChange(hash, entry.getVersion());
+      return;
+    }
+    long record = policy.allocateRecord(sizeBytes, policy.isAdmitted(oldRecord));
+    records.createRecord(record, entry, history, readMark);
+    long newCell = CacheIndex.packCell(hash, CacheIndex.getReadCount(cell), record);
+    // The allocation may have moved or evicted the old record.
+    int currentPosition = findKey(hash, entry.getKey());
+    if (currentPosition == CacheIndex.NOT_FOUND) {
+      index.addCell(newCell);
+    } else {
+      policy.releaseRecord(getRecord(currentPosition));
+      index.setCell(currentPosition, newCell);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.currant.storage.cache;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The layout of cached rows in one partition's memory. A record is a 32-byte header, the key and
+ * the value, padded to 8 bytes. Its stamp is a sequence lock: odd while the record is rewritten.
+ * Methods that write require the partition's lock, except {@link #writeReadMark}.
+ */
+final class CacheRecords {
+  static final int HEADER_BYTES = 32;
+
+  /** Stamps fit in a cache handle, and the top bit keeps them distinct from zeroed memory. */
+  static final int STAMP_BITS = 29;
+
+  /** The longest record that a torn header can describe. */
+  static final int MAX_TORN_RECORD_BYTES = (2 << 20) + NativeMemory.PAGE_BYTES;
+
+  private static final int STAMP_TOP_BIT = 1 << (STAMP_BITS - 1);
+  private static final int STAMP_AND_MARK_OFFSET = 0;
+  private static final int VERSION_OFFSET = 8;
+  private static final int HISTORY_OFFSET = 16;
+  private static final int LENGTHS_OFFSET = 24;
+  private static final int SIZE_AND_SLOT_OFFSET = 28;
+  private static final int KEY_LENGTH_BITS = 11;
+  private static final int KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1;
+  private static final int SLOT_BITS = 14;
+  private static final VarHandle MEMORY_WORD = JAVA_LONG.varHandle();
+  private static final VarHandle ARRAY_WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  private final MemorySegment memory;
+
+  CacheRecords(MemorySegment memory) {
+    this.memory = memory;
+  }
+
+  static int computeSize(Entry entry) {
+    byte[] value = entry.getValue();
+    return (HEADER_BYTES + entry.getKey().length + (value == null ? 0 : value.length) + 7) & ~7;
+  }
+
+  long getVersion(long record) {
+    return memory.get(JAVA_LONG, record + VERSION_OFFSET);
+  }
+
+  long getHistory(long record) {
+    return memory.get(JAVA_LONG, record + HISTORY_OFFSET);
+  }
+
+  int getReadMark(long record) {
+    return (int) (memory.get(JAVA_LONG, record + STAMP_AND_MARK_OFFSET) >>> 32);
+  }
+
+  int getSize(long record) {
+    return memory.get(JAVA_INT, record + SIZE_AND_SLOT_OFFSET) >>> SLOT_BITS << 3;
+  }
+
+  int getSlot(long record) {
+    return memory.get(JAVA_INT, record + SIZE_AND_SLOT_OFFSET) & ((1 << SLOT_BITS) - 1);
+  }
+
+  /** Copies the key to the start of {@code target} and returns its length. */
+  int copyKey(long record, byte[] target) {
+    int keyLength = memory.get(JAVA_INT, record + LENGTHS_OFFSET) & KEY_LENGTH_MASK;
+    MemorySegment.copy(memory, JAVA_BYTE, record + HEADER_BYTES, target, 0, keyLength);
+    return keyLength;
+  }
+
+  boolean hasKey(long record, byte[] keyBuffer, int keyOffset, int keyLength) {
+    if ((memory.get(JAVA_INT, record + LENGTHS_OFFSET) & KEY_LENGTH_MASK) != keyLength) {
+      return false;
+    }
+    long keyStart = record + HEADER_BYTES;
+    int index = 0;
+    for (; index + Long.BYTES <= keyLength; index += Long.BYTES) {
+      long expectedWord = (long) ARRAY_WORD.get(keyBuffer, keyOffset + index);
+      if (memory.get(JAVA_LONG, keyStart + index) != expectedWord) {
+        return false;
+      }
+    }
+    for (; index < keyLength; index++) {
+      if (memory.get(JAVA_BYTE, keyStart + index) != keyBuffer[keyOffset + index]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the stamp under which {@code row} was copied, or 0 if a writer interfered. */
+  int copyRow(long record, Row row) {
+    long stampAndMark = (long) MEMORY_WORD.getAcquire(memory, record + STAMP_AND_MARK_OFFSET);
+    row.readMark = (int) (stampAndMark >>> 32);
+    row.version = getVersion(record);
+    row.writeHistory = getHistory(record);
+    int lengths = memory.get(JAVA_INT, record + LENGTHS_OFFSET);
+    int valueLength = (lengths >>> KEY_LENGTH_BITS) - 1;
+    if (valueLength == Row.NO_VALUE) {
+      row.valueLength = Row.NO_VALUE;
+    } else {
+      long valueStart = record + HEADER_BYTES + (lengths & KEY_LENGTH_MASK);
+      byte[] target = row.reserveValue(valueLength);
+      MemorySegment.copy(memory, JAVA_BYTE, valueStart, target, 0, valueLength);
+    }
+    VarHandle.acquireFence();
+    int stamp = (int) stampAndMark;
+    int finalStamp = (int) (long) MEMORY_WORD.getAcquire(memory, record + STAMP_AND_MARK_OFFSET);
+    return stamp == finalStamp && (stamp & 1) == 0 ? stamp : 0;
+  }
+
+  /** Loads the first cache lines of a record. The caller must use the result. */
+  long touchRecord(long record) {
+    return memory.get(JAVA_LONG, record)
+        + memory.get(JAVA_LONG, record + 64)
+        + memory.get(JAVA_LONG, record + 128)
+        + memory.get(JAVA_LONG, record + 192)
+        + memory.get(JAVA_LONG, record + 256);
+  }
+
+  /** Writes a record that no index entry refers to yet. */
+  void createRecord(long record, Entry entry, long history, int readMark) {
+    byte[] key = entry.getKey();
+    int sizeAndSlot = computeSize(entry) >>> 3 << SLOT_BITS | entry.getSlot();
+    memory.set(JAVA_INT, record + SIZE_AND_SLOT_OFFSET, sizeAndSlot);
+    MemorySegment.copy(key, 0, memory, JAVA_BYTE, record + HEADER_BYTES, key.length);
+    writeContent(record, entry, history);
+    int stamp = normalizeStamp(ThreadLocalRandom.current().nextInt());
+    memory.set(JAVA_LONG, record + STAMP_AND_MARK_OFFSET, packStampAndMark(stamp, readMark));
+  }
+
+  /** Replaces the content of a record that is large enough for {@code entry}. */
+  void updateRecord(long record, Entry entry, long history) {
+    long previous = (long) MEMORY_WORD.getAndAdd(memory, record + STAMP_AND_MARK_OFFSET, 1L);
+    VarHandle.storeStoreFence();
+    writeContent(record, entry, history);
+    long next = packStampAndMark(normalizeStamp((int) previous + 2), (int) (previous >>> 32));
+    MEMORY_WORD.setRelease(memory, record + STAMP_AND_MARK_OFFSET, next);
+  }
+
+  void copyRecord(long source, long target, int sizeBytes) {
+    MemorySegment.copy(memory, source, memory, target, sizeBytes);
+  }
+
+  /** Writes only if the record still has the random {@code stamp} and {@code version}. */
+  void writeReadMark(long record, int stamp, long version, int readMark) {
+    long current = (long) MEMORY_WORD.getAcquire(memory, record + STAMP_AND_MARK_OFFSET);
+    if ((int) current == stamp && getVersion(record) == version) {
+      long next = packStampAndMark(stamp, readMark);
+      MEMORY_WORD.compareAndSet(memory, record + STAMP_AND_MARK_OFFSET, current, next);
+    }
+  }
+
+  private void writeContent(long record, Entry entry, long history) {
+    int keyLength = entry.getKey().length;
+    byte[] value = entry.getValue();
+    int encodedLength = value == null ? 0 : value.length + 1;
+    memory.set(JAVA_LONG, record + VERSION_OFFSET, entry.getVersion());
+    memory.set(JAVA_LONG, record + HISTORY_OFFSET, history);
+    memory.set(JAVA_INT, record + LENGTHS_OFFSET, encodedLength << KEY_LENGTH_BITS | keyLength);
+    if (value != null) {
+      long valueStart = record + HEADER_BYTES + keyLength;
+      MemorySegment.copy(value, 0, memory, JAVA_BYTE, valueStart, value.length);
+    }
+  }
+
+  private static int normalizeStamp(int stamp) {
+    return (stamp & (STAMP_TOP_BIT - 2)) | STAMP_TOP_BIT;
+  }
+
+  private static long packStampAndMark(int stamp, int readMark) {
+    return (long) readMark << 32 | Integer.toUnsignedLong(stamp);
+  }
+}

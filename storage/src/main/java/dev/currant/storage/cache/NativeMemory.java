@@ -1,0 +1,70 @@
+package dev.currant.storage.cache;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/** Zeroed native memory whose pages become resident on first use, unlike {@link Arena}'s. */
+final class NativeMemory {
+  /** A multiple of the base page size on every supported platform. */
+  static final int PAGE_BYTES = 64 << 10;
+
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  private static final MethodHandle CALLOC =
+      findFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE = findFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
+  private static final MethodHandle MADVISE =
+      findFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+
+  private NativeMemory() {}
+
+  /** The memory is freed once unreachable, so a late reader can never touch an unmapped page. */
+  static MemorySegment allocateMemory(long sizeBytes) {
+    long paddedBytes = sizeBytes + HUGE_PAGE_BYTES;
+    MemorySegment pointer = (MemorySegment) callFunction(CALLOC, paddedBytes, 1L);
+    if (pointer.address() == 0) {
+      throw new IllegalStateException("cannot reserve " + paddedBytes + " bytes for cache_bytes");
+    }
+    return pointer
+        .reinterpret(paddedBytes, Arena.ofAuto(), address -> callFunction(FREE, address))
+        .asSlice(-pointer.address() & (HUGE_PAGE_BYTES - 1), sizeBytes);
+  }
+
+  /** Zeroes a page-aligned range and, on Linux, returns its pages to the kernel. */
+  static void releasePages(MemorySegment range) {
+    if (!adviseKernel(range, MADV_DONTNEED)) {
+      range.fill((byte) 0);
+    }
+  }
+
+  /** Has no effect where transparent huge pages are unavailable. */
+  static void requestHugePages(MemorySegment range) {
+    adviseKernel(range, MADV_HUGEPAGE);
+  }
+
+  private static boolean adviseKernel(MemorySegment range, int advice) {
+    return IS_LINUX && (int) callFunction(MADVISE, range, range.byteSize(), advice) == 0;
+  }
+
+  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+
+  private static Object callFunction(MethodHandle function, Object... arguments) {
+    try {
+      return function.invokeWithArguments(arguments);
+    } catch (Throwable error) {
+      throw new IllegalStateException("native call " + function + " failed", error);
+    }
+  }
+}

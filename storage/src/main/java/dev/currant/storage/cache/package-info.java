@@ -1,0 +1,2 @@
+/** The off-heap row cache. */
+package dev.currant.storage.cache;

@@ -1,0 +1,126 @@
+package dev.currant.storage.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.currant.storage.io.DurableFiles;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The clock of the last acknowledged batch, in a memory-mapped file outside the data directory. It
+ * survives the process but not the kernel, so a log that ends at this clock is not an old copy.
+ * Thread-safe.
+ */
+public final class CompletenessMarker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CompletenessMarker.class);
+  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final int BOOT_ID_OFFSET = 0;
+  private static final int LAST_CLOCK_OFFSET = 8;
+  private static final int HIGHEST_CLOCK_OFFSET = 16;
+  private static final int FILE_BYTES = 24;
+
+  private final Arena arena = Arena.ofShared();
+  private final MemorySegment memory;
+  private boolean writable = true;
+
+  /** If the marker cannot be kept safely, logs why and proves nothing. */
+  public CompletenessMarker(Path directory, String clusterId, String nodeId) {
+    String name = clusterId.length() + ":" + clusterId + ":" + nodeId;
+    Path path = directory.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + ".marker");
+    MemorySegment mapped;
+    try {
+      createPrivateDirectory(directory);
+      mapped = mapFile(path, arena);
+    } catch (IOException | UnsupportedOperationException error) {
+      LOG.warn(
+          "Cannot keep a marker in marker_directory {}, so each restart needs more peers: {}",
+          directory,
+          error.toString());
+      mapped = arena.allocate(FILE_BYTES, Long.BYTES);
+    }
+    memory = mapped;
+  }
+
+  /** Returns the clock of the last acknowledged batch, or 0 if it is unknown. */
+  synchronized long getLastClock() {
+    return memory.get(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET);
+  }
+
+  /** Returns the highest clock ever recorded, which outlives the proof. */
+  synchronized long getHighestClock() {
+    return memory.get(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET);
+  }
+
+  /** A {@code clock} of 0 proves nothing. */
+  synchronized void recordClock(long clock) {
+    if (writable) {
+      memory.set(ValueLayout.JAVA_LONG, HIGHEST_CLOCK_OFFSET, Math.max(clock, getHighestClock()));
+      memory.set(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET, clock);
+    }
+  }
+
+  /** Makes the next start treat the disk as incomplete, whatever is recorded afterwards. */
+  public synchronized void withdrawProof() {
+    recordClock(0);
+    writable = false;
+  }
+
+  @Override
+  public synchronized void close() {
+    writable = false;
+    arena.close();
+  }
+
+  private static MemorySegment mapFile(Path path, Arena arena) throws IOException {
+    UUID bootId = UUID.fromString(Files.readString(BOOT_ID_PATH).strip());
+    long bootHash = bootId.getMostSignificantBits() ^ bootId.getLeastSignificantBits();
+    try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
+      if (channel.size() != FILE_BYTES) {
+        // Allocates the block now: a store to a sparse page of a full file system raises SIGBUS.
+        DurableFiles.writeFully(channel.truncate(0), ByteBuffer.allocate(FILE_BYTES), 0);
+      }
+      MemorySegment memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, arena);
+      if (memory.get(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET) != bootHash) {
+        memory.set(ValueLayout.JAVA_LONG, LAST_CLOCK_OFFSET, 0);
+        memory.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, bootHash);
+      }
+      return memory;
+    }
+  }
+
+  private static void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    PosixFileAttributes attributes =
+        Files.readAttributes(directory, PosixFileAttributes.class, NOFOLLOW_LINKS);
+    // The owner of a new file identifies this process's user even where that user has no name.
+    Path probe = Files.createTempFile(directory, "owner", null);
+    try {
+      if (!attributes.isDirectory()
+          || !attributes.owner().equals(Files.getOwner(probe))
+          || attributes.permissions().contains(PosixFilePermission.GROUP_WRITE)
+          || attributes.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {
+        throw new IOException("it is a symbolic link, or another user can write to it");
+      }
+    } finally {
+      Files.delete(probe);
+    }
+  }
+}

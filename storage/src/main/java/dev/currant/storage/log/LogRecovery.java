@@ -1,0 +1,196 @@
+package dev.currant.storage.log;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.RecoveredState;
+import dev.currant.storage.io.DurableFiles;
+import dev.currant.storage.io.EntryCodec;
+import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.Metadata;
+import dev.currant.storage.rows.RowDatabase;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Brings the row store up to date with the log, and decides what the disk may claim. */
+public final class LogRecovery {
+  /** Moves a damaged directory to where nothing reads or deletes it. */
+  public interface Quarantine {
+    void quarantineDirectory(Path directory) throws IOException;
+  }
+
+  /** The outcome: the replica's state, and the log that {@link WriteAheadLog} continues. */
+  public static final class RecoveredLog {
+    private final RecoveredState state;
+    private final LogScan scan;
+
+    private RecoveredLog(RecoveredState state, LogScan scan) {
+      this.state = state;
+      this.scan = scan;
+    }
+
+    public RecoveredState getState() {
+      return state;
+    }
+
+    LogScan getScan() {
+      return scan;
+    }
+  }
+
+  private record EntryId(ByteBuffer key, long version) {
+    EntryId(Entry entry) {
+      this(ByteBuffer.wrap(entry.getKey()), entry.getVersion());
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
+  /** Distinguishes a database that belongs to the log from a newly created one. */
+  private static final long INITIAL_CHECKPOINT_CLOCK = 1;
+
+  private final Path directory;
+  private final Path replacementDirectory;
+  private final CachedRowStore rowStore;
+  private final RowDatabase database;
+  private final CompletenessMarker marker;
+
+  public LogRecovery(Path directory, CachedRowStore rowStore, CompletenessMarker marker) {
+    this.directory = directory;
+    this.replacementDirectory = directory.resolveSibling(directory.getFileName() + ".new");
+    this.rowStore = rowStore;
+    this.database = rowStore.getDatabase();
+    this.marker = marker;
+  }
+
+  /** Safe to interrupt at any step and run again. */
+  public RecoveredLog recoverLog(Quarantine quarantine) throws IOException {
+    if (!Files.exists(directory) && Files.exists(replacementDirectory)) {
+      DurableFiles.renameFile(replacementDirectory, directory);
+    }
+    DurableFiles.createDirectory(directory);
+    LogScan scan = new LogScan(directory);
+    long checkpointClock = database.readNumber(Metadata.CHECKPOINT_CLOCK);
+    String damage = findDamage(scan, checkpointClock);
+    boolean diskComplete = damage == null && isProvenComplete(scan);
+    marker.recordClock(diskComplete ? scan.getLastClock() : 0);
+
+    BatchHeader trustedBatch = scan.getLastBatchBeforeDamage();
+    List<Entry> pendingEntries = replayLog(scan, checkpointClock, trustedBatch);
+    long visibleThrough =
+        Math.max(
+            isDatabaseBehindLog(scan, checkpointClock) ? 0 : trustedBatch.visibleThrough(),
+            database.readNumber(Metadata.CHECKPOINT_VISIBLE_THROUGH));
+    long clock =
+        Math.max(
+            Math.max(scan.getLastClock(), marker.getHighestClock()),
+            Math.max(
+                checkpointClock == INITIAL_CHECKPOINT_CLOCK ? 0 : checkpointClock,
+                database.readNumber(Metadata.MAX_VERSION)));
+    if (damage != null) {
+      LOG.error("The disk is damaged and this node will catch up from its peers: {}", damage);
+      clock++;
+      replaceLog(
+          new LogBatch(clock, visibleThrough, clock, false, pendingEntries, List.of()), quarantine);
+      scan = new LogScan(directory);
+    } else if (!scan.getSegments().isEmpty()) {
+      // A killed process can leave its last record written but not flushed.
+      DurableFiles.syncPath(scan.getSegments().getLast().path());
+    }
+    if (damage != null || checkpointClock == 0) {
+      database.raiseNumber(
+          Metadata.CHECKPOINT_CLOCK, Math.max(INITIAL_CHECKPOINT_CLOCK, scan.getLastClock()));
+      database.flushMemtables();
+    }
+    return new RecoveredLog(
+        new RecoveredState(clock, visibleThrough, diskComplete, pendingEntries), scan);
+  }
+
+  private static @Nullable String findDamage(LogScan scan, long checkpointClock) {
+    if (isDatabaseBehindLog(scan, checkpointClock)) {
+      return "the database lacks rows that the log no longer holds";
+    }
+    if (scan.getDamage() == null
+        && checkpointClock > Math.max(INITIAL_CHECKPOINT_CLOCK, scan.getLastClock())) {
+      return "the log ends before the database's checkpoint at clock " + checkpointClock;
+    }
+    return scan.getDamage();
+  }
+
+  private static boolean isDatabaseBehindLog(LogScan scan, long checkpointClock) {
+    return checkpointClock == 0
+        ? scan.getLastClock() > 0
+        : checkpointClock < scan.getDeletedThrough();
+  }
+
+  /** The marker lags by one batch if the process died between the flush and the marker's update. */
+  private boolean isProvenComplete(LogScan scan) {
+    long markerClock = marker.getLastClock();
+    return markerClock != 0
+        && (markerClock == scan.getLastClock() || markerClock == scan.getPreviousClock())
+        && scan.getLastBatch().diskComplete();
+  }
+
+  /** Installs the saved entries after the checkpoint, and returns the entries still pending. */
+  private List<Entry> replayLog(LogScan scan, long checkpointClock, BatchHeader trustedBatch)
+      throws IOException {
+    long firstClock = Math.min(checkpointClock + 1, trustedBatch.oldestPendingClock());
+    Map<EntryId, Entry> pendingEntries = new LinkedHashMap<>();
+    List<Segment> segments = scan.getSegments();
+    for (int index = 0; index < segments.size(); index++) {
+      if (index + 1 < segments.size() && segments.get(index + 1).previousClock() < firstClock) {
+        continue;
+      }
+      long salt = segments.get(index).salt();
+      try (SegmentReader reader = new SegmentReader(segments.get(index).path())) {
+        for (LogRecord record; (record = reader.searchRecord(salt)) != null; ) {
+          long clock = record.getHeader().clock();
+          if (clock >= trustedBatch.oldestPendingClock()) {
+            for (Entry entry : EntryCodec.readEntries(record.getPendingEntries())) {
+              pendingEntries.put(new EntryId(entry), entry);
+            }
+          }
+          if (clock >= firstClock) {
+            installEntries(EntryCodec.readEntries(record.getSavedEntries()), pendingEntries);
+          }
+        }
+      }
+    }
+    return List.copyOf(pendingEntries.values());
+  }
+
+  private void installEntries(List<Entry> entries, Map<EntryId, Entry> pendingEntries)
+      throws IOException {
+    for (Entry entry : entries) {
+      rowStore.installRow(entry, (previousVersion, history, readMark, version) -> 0);
+      if (!pendingEntries.isEmpty()) {
+        pendingEntries.remove(new EntryId(entry));
+      }
+    }
+    if (rowStore.isBacklogged()) {
+      rowStore.writeInstalledRows();
+    }
+  }
+
+  /** Replaces the log by one that holds only {@code batch} and can replay nothing earlier. */
+  private void replaceLog(LogBatch batch, Quarantine quarantine) throws IOException {
+    rowStore.writeInstalledRows();
+    database.flushMemtables();
+    DurableFiles.deleteDirectory(replacementDirectory);
+    DurableFiles.createDirectory(replacementDirectory);
+    try (SegmentWriter writer =
+        new SegmentWriter(replacementDirectory, 0, batch.clock() - 1, null)) {
+      writer.writeBatch(batch);
+      writer.flushRecords(FileFlusher.FDATASYNC);
+    }
+    quarantine.quarantineDirectory(directory);
+    DurableFiles.renameFile(replacementDirectory, directory);
+  }
+}

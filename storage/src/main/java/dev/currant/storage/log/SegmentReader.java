@@ -1,0 +1,83 @@
+package dev.currant.storage.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the valid records of one segment file in order. One thread owns it. */
+final class SegmentReader implements AutoCloseable {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private final FileChannel channel;
+  private final long fileBytes;
+  private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).limit(0);
+  private long bufferOffset;
+  private long offset = Segment.HEADER_BYTES;
+
+  SegmentReader(Path path) throws IOException {
+    channel = FileChannel.open(path);
+    fileBytes = channel.size();
+  }
+
+  /** Returns null if the header is damaged. */
+  @Nullable Segment readHeader(Path path) throws IOException {
+    return Segment.decodeHeader(path, readBytes(0, Segment.HEADER_BYTES));
+  }
+
+  /** Returns the next record, or null, without advancing, if no valid record starts here. */
+  @Nullable LogRecord readRecord(long salt) throws IOException {
+    ByteBuffer header = readBytes(offset, LogRecord.HEADER_BYTES);
+    if (header.remaining() < LogRecord.HEADER_BYTES || header.getLong(0) != salt) {
+      return null;
+    }
+    int sizeBytes = header.getInt(LogRecord.SIZE_OFFSET);
+    if (sizeBytes < LogRecord.HEADER_BYTES || sizeBytes > fileBytes - offset) {
+      return null;
+    }
+    LogRecord record = new LogRecord(readBytes(offset, sizeBytes));
+    if (record.bytes().remaining() < sizeBytes || !record.hasValidChecksum()) {
+      return null;
+    }
+    offset += LogRecord.alignSize(sizeBytes);
+    return record;
+  }
+
+  /** Skips invalid bytes, and returns the first valid record after them, if any. */
+  @Nullable LogRecord searchRecord(long salt) throws IOException {
+    while (offset + LogRecord.HEADER_BYTES <= fileBytes) {
+      LogRecord record = readRecord(salt);
+      if (record != null) {
+        return record;
+      }
+      ByteBuffer bytes = readBytes(offset, BUFFER_BYTES / 4);
+      int index = LogRecord.ALIGNMENT_BYTES;
+      while (index + Long.BYTES <= bytes.limit() && bytes.getLong(index) != salt) {
+        index += LogRecord.ALIGNMENT_BYTES;
+      }
+      offset += index;
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  /** Returns fewer than {@code length} bytes only at the end of the file. */
+  private ByteBuffer readBytes(long start, int length) throws IOException {
+    if (start < bufferOffset || start + length > bufferOffset + buffer.limit()) {
+      buffer = length > buffer.capacity() ? ByteBuffer.allocate(length) : buffer.clear();
+      bufferOffset = start;
+      int readCount = 0;
+      while (buffer.position() < length && readCount >= 0) {
+        readCount = channel.read(buffer, start + buffer.position());
+      }
+      buffer.flip();
+    }
+    int index = (int) (start - bufferOffset);
+    return buffer.slice(index, Math.min(length, buffer.limit() - index));
+  }
+}

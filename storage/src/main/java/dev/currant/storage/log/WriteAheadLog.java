@@ -1,0 +1,199 @@
+package dev.currant.storage.log;
+
+import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.ReplicaLog;
+import dev.currant.storage.io.StorageThreads;
+import dev.currant.storage.rows.CachedRowStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends batches with one flush each. The log thread owns the active segment; the methods are
+ * thread-safe.
+ */
+public final class WriteAheadLog implements ReplicaLog {
+  /** The parts of a node's configuration that concern the log. */
+  public record Settings(Path directory, long retentionBytes, FileFlusher flusher) {}
+
+  private record Submission(LogBatch batch, Runnable onDurable) {}
+
+  private static final long MAINTENANCE_INTERVAL_NANOS = 100_000_000;
+
+  private final Settings settings;
+  private final CompletenessMarker marker;
+  private final Consumer<IOException> failureListener;
+  private final StorageThreads threads;
+  private final LogIndex index;
+  private final SpareSegments spares;
+  private final LogRetention retention;
+  private final AtomicReference<@Nullable Submission> submission = new AtomicReference<>();
+  private final Semaphore batchSignal = new Semaphore(0);
+  private final Semaphore spareSignal = new Semaphore(1);
+  private SegmentWriter writer;
+  private long lastClock;
+  private final LongAdder flushCount = new LongAdder();
+  private final LongAdder flushNanos = new LongAdder();
+
+  public WriteAheadLog(
+      Settings settings,
+      LogRecovery.RecoveredLog recovered,
+      CachedRowStore rowStore,
+      CompletenessMarker marker,
+      Consumer<IOException> failureListener)
+      throws IOException {
+    this.settings = settings;
+    this.marker = marker;
+    this.failureListener = failureListener;
+    threads = new StorageThreads(failureListener);
+    LogScan scan = recovered.getScan();
+    List<Segment> segments = scan.getSegments();
+    lastClock = scan.getLastClock();
+    index =
+        new LogIndex(
+            segments,
+            new BatchHeader(
+                lastClock,
+                recovered.getState().visibleThrough(),
+                scan.getLastBatch().oldestPendingClock(),
+                recovered.getState().diskComplete()));
+    spares = new SpareSegments(settings.directory(), settings.retentionBytes());
+    retention = new LogRetention(index, spares, rowStore, settings.retentionBytes());
+    // A new segment leaves a torn tail behind, and never rewrites a block that holds old votes.
+    long sequence = segments.isEmpty() ? 0 : segments.getLast().sequence() + 1;
+    writer = new SegmentWriter(settings.directory(), sequence, lastClock, null);
+    index.addSegment(writer.getSegment());
+  }
+
+  public void startThreads() {
+    threads.startThread("log", this::runLogLoop);
+    threads.startThread("log-spares", this::runSpareLoop);
+    threads.startThread("log-retention", this::runRetentionLoop);
+  }
+
+  @Override
+  public void appendBatch(LogBatch batch, Runnable onDurable) {
+    if (!submission.compareAndSet(null, new Submission(batch, onDurable))) {
+      throw new IllegalStateException("batch " + batch.clock() + " overlaps a batch in flight");
+    }
+    index.noteBatchSubmitted();
+    batchSignal.release();
+  }
+
+  public LogReplay openReplay() {
+    return new LogReplay(index, failureListener);
+  }
+
+  /** Returns a durable {@code visibleThrough} all of whose rows are installed. */
+  public long getInstalledThrough() {
+    return index.getView().installedBatch().visibleThrough();
+  }
+
+  /** Keeps the batches after {@code clock} for a while; call it again to keep them longer. */
+  public void pinLog(long clock) {
+    retention.pinLog(clock);
+  }
+
+  /** Flushes the installed rows, so that the next start has nothing to replay. */
+  public void writeCheckpoint() throws IOException {
+    retention.writeCheckpoint();
+  }
+
+  public void describeStatus(Map<String, String> status) {
+    LogIndex.View view = index.getView();
+    status.put("log_bytes", Long.toString(view.getBytesAfter(0)));
+    status.put("log_segments", Integer.toString(view.segments().size()));
+    status.put("log_flushes", Long.toString(flushCount.sum()));
+    status.put("log_flush_micros", Long.toString(flushNanos.sum() / 1000));
+  }
+
+  /** Acknowledges no further batch. Does not wait. */
+  public void requestStop() {
+    threads.requestStop();
+    batchSignal.release();
+    spareSignal.release();
+  }
+
+  /** Waits for the threads after {@link #requestStop}, and closes the active segment. */
+  public void closeLog() throws IOException {
+    threads.awaitThreads();
+    writer.close();
+  }
+
+  private void runLogLoop() throws IOException {
+    while (true) {
+      batchSignal.acquireUninterruptibly();
+      Submission current = submission.get();
+      if (current == null || threads.isStopping()) {
+        return;
+      }
+      writeBatch(current.batch());
+      if (threads.isStopping()) {
+        return;
+      }
+      submission.set(null);
+      current.onDurable().run();
+    }
+  }
+
+  private void writeBatch(LogBatch batch) throws IOException {
+    if (batch.clock() <= lastClock) {
+      throw new IllegalArgumentException(
+          "batch clock " + batch.clock() + " does not exceed the last clock " + lastClock);
+    }
+    long startNanos = System.nanoTime();
+    try {
+      if (writer.isFull() && spares.isReady(writer.getWrittenBytes())) {
+        startSegment();
+      }
+      writer.writeBatch(batch);
+      flushRecords();
+    } catch (IOException error) {
+      throw new IOException(
+          "cannot write the log in " + settings.directory() + ": " + error, error);
+    }
+    lastClock = batch.clock();
+    marker.recordClock(lastClock);
+    index.noteBatchDurable(BatchHeader.fromBatch(batch), writer.getWrittenBytes());
+    flushCount.increment();
+    flushNanos.add(System.nanoTime() - startNanos);
+  }
+
+  private void flushRecords() throws IOException {
+    try {
+      writer.flushRecords(settings.flusher());
+    } catch (IOException error) {
+      // The page cache may now show bytes that the disk does not hold.
+      marker.withdrawProof();
+      throw error;
+    }
+  }
+
+  private void startSegment() throws IOException {
+    writer.close();
+    long sequence = writer.getSegment().sequence() + 1;
+    writer = new SegmentWriter(settings.directory(), sequence, lastClock, spares.takeSpare());
+    index.addSegment(writer.getSegment());
+    spareSignal.release();
+  }
+
+  private void runSpareLoop() throws IOException {
+    for (spareSignal.acquireUninterruptibly();
+        !threads.isStopping();
+        spareSignal.acquireUninterruptibly()) {
+      spares.prepareSpare();
+    }
+  }
+
+  private void runRetentionLoop() throws IOException {
+    while (threads.sleepUnlessStopping(MAINTENANCE_INTERVAL_NANOS)) {
+      retention.trimLog();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The write-ahead log and its recovery. */
+package dev.currant.storage.log;

@@ -1,0 +1,29 @@
+package dev.currant.storage.peer;
+
+import dev.currant.storage.cache.KeyHash;
+import java.nio.ByteBuffer;
+
+/**
+ * The rows that one step of drift repair compares.
+ *
+ * @param settledClock a key with a higher version on either replica is left out
+ */
+record DigestRange(long startPosition, long endPosition, long settledClock, long hashSeed) {
+  static DigestRange readRange(ByteBuffer source) {
+    return new DigestRange(source.getLong(), source.getLong(), source.getLong(), source.getLong());
+  }
+
+  /** A digest is the sum of these over its rows. */
+  static long hashVersion(long keyHash, long version) {
+    return KeyHash.combineHash(keyHash, version);
+  }
+
+  /** Returns a frame that starts with this range and has room for {@code numberCount} more. */
+  ByteBuffer startFrame(int numberCount) {
+    return FrameConnection.allocateFrame((4 + numberCount) * Long.BYTES)
+        .putLong(startPosition)
+        .putLong(endPosition)
+        .putLong(settledClock)
+        .putLong(hashSeed);
+  }
+}

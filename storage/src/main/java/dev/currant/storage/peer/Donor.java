@@ -1,0 +1,189 @@
+package dev.currant.storage.peer;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Slots;
+import dev.currant.storage.io.EntryCodec;
+import dev.currant.storage.log.LogReplay;
+import dev.currant.storage.log.WriteAheadLog;
+import dev.currant.storage.peer.FrameConnection.Frame;
+import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.ImportProgress;
+import dev.currant.storage.rows.RowCodec;
+import dev.currant.storage.rows.RowDatabase;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.List;
+
+/** Answers the requests of peers that catch up or compare rows. Thread-safe. */
+final class Donor {
+  /** A shorter replay is faster than any snapshot. See journal/catch-up.md. */
+  private static final long MIN_SNAPSHOT_REPLAY_BYTES = 128L << 20;
+
+  private static final int SNAPSHOT_SPEED_RATIO = 8;
+  private static final int ROWS_PER_PIN_RENEWAL = 1024;
+  private static final int MAX_UNSETTLED_KEY_COUNT = 100_000;
+
+  private final CachedRowStore rowStore;
+  private final WriteAheadLog log;
+  private final ImportProgress importProgress;
+  private final ReplicaAccess replica;
+
+  /** Identifies this incarnation's log, in which a peer may resume an interrupted replay. */
+  private final long resumeId = new SecureRandom().nextLong();
+
+  Donor(
+      CachedRowStore rowStore,
+      WriteAheadLog log,
+      ImportProgress importProgress,
+      ReplicaAccess replica) {
+    this.rowStore = rowStore;
+    this.log = log;
+    this.importProgress = importProgress;
+    this.replica = replica;
+  }
+
+  void answerRequest(Frame request, FrameConnection connection) throws IOException {
+    ByteBuffer payload = request.payload();
+    switch (request.type()) {
+      case REPLAY_REQUEST -> sendReplay(payload, connection);
+      case SNAPSHOT_REQUEST -> sendSnapshot(payload.getLong(), payload.getLong(), connection);
+      case DIGEST_REQUEST -> sendDigest(readRange(payload), payload, connection);
+      case REPAIR_REQUEST -> sendNewerRows(readRange(payload), payload, connection);
+      default -> throw new ProtocolException(request.type() + " is not a request");
+    }
+  }
+
+  private void sendReplay(ByteBuffer request, FrameConnection connection) throws IOException {
+    long sinceClock = request.getLong();
+    boolean resumes = request.getLong() == resumeId;
+    long resumeClock = request.getLong();
+    boolean acceptsFasterSnapshot = request.getLong() != 0;
+    long startClock = resumes ? Math.max(sinceClock, resumeClock) : sinceClock;
+    LogReplay replay = log.openReplay();
+    // Past visibleThrough this disk claims nothing, so no replay can fall short of a claim there.
+    long requiredClock =
+        Math.min(
+            Math.max(replay.getDeletedThrough(), importProgress.getMinimumClock()),
+            replay.getVisibleThrough());
+    RowDatabase database = rowStore.getDatabase();
+    long storeBytes = database.getSizeBytes();
+    long maxReplayBytes = Math.max(MIN_SNAPSHOT_REPLAY_BYTES, storeBytes / SNAPSHOT_SPEED_RATIO);
+    if (acceptsFasterSnapshot && replay.getBytesAfter(startClock) > maxReplayBytes) {
+      long clock = Math.min(replay.findClockWithin(maxReplayBytes), log.getInstalledThrough());
+      requiredClock = Math.max(requiredClock, clock);
+    }
+    if (sinceClock < requiredClock) {
+      log.pinLog(requiredClock);
+      connection.sendNumbers(
+          FrameType.SNAPSHOT_REQUIRED,
+          requiredClock,
+          RowCodec.getSlot(database.findFirstPosition()),
+          RowCodec.getSlot(database.findLastPosition()),
+          storeBytes);
+      return;
+    }
+    connection.sendNumbers(FrameType.REPLAY_START, resumeId, replay.getBytesAfter(startClock));
+    RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES);
+    log.pinLog(startClock);
+    replay.visitBatches(
+        startClock,
+        (clock, entries) -> {
+          log.pinLog(clock);
+          sender.addBatch(clock, entries);
+        });
+    sender.finishRows(replay.getVisibleThrough());
+  }
+
+  private void sendSnapshot(long firstSlot, long endSlot, FrameConnection connection)
+      throws IOException {
+    if (firstSlot < 0 || firstSlot >= endSlot || endSlot > Slots.SLOT_COUNT) {
+      throw new ProtocolException("invalid slot range " + firstSlot + " to " + endSlot);
+    }
+    long visibleThrough = log.getInstalledThrough();
+    log.pinLog(visibleThrough);
+    connection.sendNumbers(FrameType.SNAPSHOT_START, visibleThrough);
+    RowSender sender = new RowSender(connection, replica, FrameType.ROWS);
+    long[] rowCount = {0};
+    rowStore
+        .getScanner()
+        .visitRows(
+            RowCodec.getSlotPosition((int) firstSlot),
+            RowCodec.getSlotPosition((int) endSlot),
+            row -> {
+              if (++rowCount[0] % ROWS_PER_PIN_RENEWAL == 0) {
+                log.pinLog(visibleThrough);
+              }
+              row.writeRow(sender.reserveRow(row.getSizeBytes()));
+              return true;
+            });
+    sender.finishRows(0);
+  }
+
+  private void sendDigest(DigestRange range, ByteBuffer request, FrameConnection connection)
+      throws IOException {
+    LongSet excludedKeys = new LongOpenHashSet();
+    while (request.hasRemaining()) {
+      excludedKeys.add(request.getLong());
+    }
+    long[] digest = {0};
+    LongArrayList unsettledKeys = new LongArrayList();
+    visitRange(
+        range,
+        row -> {
+          long keyHash = row.hashKey(range.hashSeed());
+          if (row.getVersion() > range.settledClock()) {
+            unsettledKeys.add(keyHash);
+          } else if (!excludedKeys.contains(keyHash)) {
+            digest[0] += DigestRange.hashVersion(keyHash, row.getVersion());
+          }
+          if (unsettledKeys.size() > MAX_UNSETTLED_KEY_COUNT) {
+            throw new IOException("over " + MAX_UNSETTLED_KEY_COUNT + " rows are not settled");
+          }
+          return true;
+        });
+    unsettledKeys.add(0, digest[0]);
+    connection.sendNumbers(FrameType.DIGEST, unsettledKeys.toLongArray());
+  }
+
+  private void sendNewerRows(DigestRange range, ByteBuffer request, FrameConnection connection)
+      throws IOException {
+    Long2LongMap peerVersions = new Long2LongOpenHashMap();
+    while (request.hasRemaining()) {
+      peerVersions.put(request.getLong(), request.getLong());
+    }
+    RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES);
+    visitRange(
+        range,
+        row -> {
+          long version = row.getVersion();
+          if (version <= range.settledClock()
+              && version > peerVersions.get(row.hashKey(range.hashSeed()))) {
+            Entry entry = row.toEntry();
+            EntryCodec.writeEntry(entry, sender.reserveRow(EntryCodec.computeSize(List.of(entry))));
+          }
+          return true;
+        });
+    sender.finishRows(0);
+  }
+
+  private void visitRange(DigestRange range, RowDatabase.RowVisitor visitor) throws IOException {
+    rowStore.getScanner().visitRows(range.startPosition(), range.endPosition(), visitor);
+  }
+
+  private static DigestRange readRange(ByteBuffer request) throws ProtocolException {
+    DigestRange range = DigestRange.readRange(request);
+    if (range.startPosition() < 0
+        || range.startPosition() > range.endPosition()
+        || range.endPosition() > RowCodec.END_POSITION) {
+      throw new ProtocolException("invalid " + range);
+    }
+    return range;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.currant.storage.peer;
+
+import dev.currant.storage.io.StorageThreads;
+import dev.currant.storage.log.WriteAheadLog;
+import dev.currant.storage.rows.RowCodec;
+import dev.currant.storage.rows.RowScanner;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the rows with each peer, one range at a time, and pulls those of which the peer has a
+ * higher version. Peers do the same, which repairs the other direction. One thread per peer.
+ */
+final class DriftRepair implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DriftRepair.class);
+
+  /** Rows this much older than {@code visibleThrough} have reached every healthy replica. */
+  private static final long SETTLING_NANOS = 5_000_000_000L;
+
+  private static final long RETRY_DELAY_NANOS = 1_000_000_000L;
+  private static final long PASS_DELAY_NANOS = 5_000_000_000L;
+  private static final int MAX_RANGE_ROW_COUNT = 16_384;
+  private static final int MAX_RANGE_BYTES = 8 << 20;
+
+  /** Paces large values by their size. */
+  private static final int BYTES_PER_PACED_ROW = 512;
+
+  private final PeerNetwork network;
+  private final RowScanner scanner;
+  private final WriteAheadLog log;
+  private final ReplicaAccess replica;
+  private final StorageThreads threads;
+  private final OpenConnections connections;
+  private final LongAdder comparedRowCount = new LongAdder();
+  private final LongAdder mismatchCount = new LongAdder();
+  private final LongAdder repairedRowCount = new LongAdder();
+  private final LongAdder passCount = new LongAdder();
+
+  DriftRepair(
+      PeerNetwork network,
+      RowScanner scanner,
+      WriteAheadLog log,
+      ReplicaAccess replica,
+      StorageThreads threads) {
+    this.network = network;
+    this.scanner = scanner;
+    this.log = log;
+    this.replica = replica;
+    this.threads = threads;
+    connections = new OpenConnections(network);
+  }
+
+  void startRepair(int rowsPerSecond) {
+    int replicaCount = network.addresses().size();
+    for (int index = 0; index < replicaCount; index++) {
+      int peerIndex = index;
+      if (peerIndex != network.localIndex()) {
+        int peerRate = Math.ceilDiv(rowsPerSecond, replicaCount - 1);
+        threads.startThread("drift-repair", () -> runRepairLoop(peerIndex, peerRate));
+      }
+    }
+  }
+
+  void describeStatus(Map<String, String> status) {
+    status.put("repair_passes", Long.toString(passCount.sum()));
+    status.put("repair_compared_rows", Long.toString(comparedRowCount.sum()));
+    status.put("repair_mismatched_ranges", Long.toString(mismatchCount.sum()));
+    status.put("repair_repaired_rows", Long.toString(repairedRowCount.sum()));
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+
+  private void runRepairLoop(int peerIndex, int rowsPerSecond) throws IOException {
+    long position = 0;
+    long delayNanos = RETRY_DELAY_NANOS;
+    while (threads.sleepUnlessStopping(delayNanos)) {
+      delayNanos = RETRY_DELAY_NANOS;
+      if (!replica.isServing()) {
+        continue;
+      }
+      try {
+        LocalRange local = new LocalRange(position, Math.min(rowsPerSecond, MAX_RANGE_ROW_COUNT));
+        repairRange(peerIndex, local);
+        delayNanos = local.getPacedRowCount() * 1_000_000_000L / rowsPerSecond;
+        position = local.range.endPosition() % RowCodec.END_POSITION;
+        if (position == 0) {
+          passCount.increment();
+          delayNanos += PASS_DELAY_NANOS;
+        }
+      } catch (IOException | RuntimeException error) {
+        LOG.debug("The comparison with replica {} failed and is repeated", peerIndex, error);
+      }
+    }
+  }
+
+  private void repairRange(int peerIndex, LocalRange local) throws IOException {
+    FrameConnection connection = connections.connectToPeer(peerIndex);
+    try {
+      if (!matchesPeer(connection, local)) {
+        mismatchCount.increment();
+        pullNewerRows(connection, peerIndex, local);
+      }
+      comparedRowCount.add(local.versions.size());
+    } finally {
+      connections.closeConnection(connection);
+    }
+  }
+
+  /** Both sides leave out each key that is unsettled on either, so live writes never differ. */
+  private static boolean matchesPeer(FrameConnection connection, LocalRange local)
+      throws IOException {
+    Long2LongMap settledVersions = new Long2LongOpenHashMap();
+    LongArrayList unsettledKeys = new LongArrayList();
+    for (Long2LongMap.Entry row : local.versions.long2LongEntrySet()) {
+      if (row.getLongValue() > local.range.settledClock()) {
+        unsettledKeys.add(row.getLongKey());
+      } else {
+        settledVersions.put(row.getLongKey(), row.getLongValue());
+      }
+    }
+    ByteBuffer request = local.range.startFrame(unsettledKeys.size());
+    for (long keyHash : unsettledKeys.toLongArray()) {
+      request.putLong(keyHash);
+    }
+    connection.sendFrame(FrameType.DIGEST_REQUEST, request);
+    ByteBuffer reply = connection.receiveFrame().requireType(FrameType.DIGEST);
+    long peerDigest = reply.getLong();
+    while (reply.hasRemaining()) {
+      settledVersions.remove(reply.getLong());
+    }
+    long digest = 0;
+    for (Long2LongMap.Entry row : settledVersions.long2LongEntrySet()) {
+      digest += DigestRange.hashVersion(row.getLongKey(), row.getLongValue());
+    }
+    return digest == peerDigest;
+  }
+
+  private void pullNewerRows(FrameConnection connection, int peerIndex, LocalRange local)
+      throws IOException {
+    ByteBuffer request = local.range.startFrame(2 * local.versions.size());
+    for (Long2LongMap.Entry row : local.versions.long2LongEntrySet()) {
+      request.putLong(row.getLongKey()).putLong(row.getLongValue());
+    }
+    connection.sendFrame(FrameType.REPAIR_REQUEST, request);
+    EntryReceiver.receiveEntries(
+        connection,
+        connections,
+        (delivery, onAccepted) -> {
+          int rowCount = delivery.entries().size();
+          LOG.warn("Repairing {} rows of which replica {} has newer versions", rowCount, peerIndex);
+          repairedRowCount.add(rowCount);
+          replica.repairRows(delivery.entries(), delivery.donorClock(), onAccepted);
+        });
+  }
+
+  /** The versions of the local rows in one range, by key hash. */
+  private final class LocalRange {
+    private final Long2LongMap versions = new Long2LongOpenHashMap();
+    private final DigestRange range;
+    private long sizeBytes;
+
+    LocalRange(long startPosition, int rowLimit) throws IOException {
+      long settledClock = log.getInstalledThrough() - SETTLING_NANOS;
+      long hashSeed = ThreadLocalRandom.current().nextLong();
+      long endPosition =
+          scanner.visitPage(
+              startPosition,
+              RowCodec.END_POSITION,
+              rowLimit,
+              MAX_RANGE_BYTES,
+              row -> {
+                versions.put(row.hashKey(hashSeed), row.getVersion());
+                sizeBytes += row.getSizeBytes();
+              });
+      range = new DigestRange(startPosition, endPosition, settledClock, hashSeed);
+    }
+
+    long getPacedRowCount() {
+      return Math.max(versions.size(), sizeBytes / BYTES_PER_PACED_ROW);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.currant.storage.peer;
+
+/** The messages of a bulk connection. The ordinals are part of the protocol. */
+enum FrameType {
+  /** Donor: still working. */
+  HEARTBEAT,
+
+  /** Donor: a UTF-8 reason; the connection ends. */
+  ERROR,
+
+  /** Since clock, resume id, resume clock, and whether a faster snapshot is acceptable. */
+  REPLAY_REQUEST,
+
+  /** Donor: resume id, approximate size. {@link #ENTRIES} and {@link #END} follow. */
+  REPLAY_START,
+
+  /** Donor: the clock that every slot needs, first and last slot in use, approximate size. */
+  SNAPSHOT_REQUIRED,
+
+  /** First slot, end slot. {@link #SNAPSHOT_START}, {@link #ROWS} and {@link #END} answer it. */
+  SNAPSHOT_REQUEST,
+
+  /** Donor: the clock by which the rows include every saved entry. */
+  SNAPSHOT_START,
+
+  /** A {@link DigestRange}, then hashes of keys to leave out. {@link #DIGEST} answers it. */
+  DIGEST_REQUEST,
+
+  /** Donor: the digest, then hashes of further keys that it left out. */
+  DIGEST,
+
+  /** A {@link DigestRange}, then key hashes with versions. {@link #ENTRIES} answer it. */
+  REPAIR_REQUEST,
+
+  /** Donor: its clock, the last batch sent in full, and encoded entries. */
+  ENTRIES,
+
+  /** Donor: its clock and stored rows. */
+  ROWS,
+
+  /** Donor: its clock and, after a replay, its {@code visibleThrough}. */
+  END
+}

@@ -1,0 +1,60 @@
+package dev.currant.storage.peer;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Connections that another thread may have to close, to unblock their users. Thread-safe. */
+final class OpenConnections implements AutoCloseable {
+  private final PeerNetwork network;
+  private final Set<FrameConnection> connections = new HashSet<>();
+  private volatile boolean closed;
+
+  OpenConnections(PeerNetwork network) {
+    this.network = network;
+  }
+
+  FrameConnection connectToPeer(int replicaIndex) throws IOException {
+    FrameConnection connection = addSocket(network.sockets().createSocket());
+    try {
+      connection.connectToPeer(network, replicaIndex);
+      return connection;
+    } catch (IOException error) {
+      closeConnection(connection);
+      throw error;
+    }
+  }
+
+  synchronized FrameConnection addSocket(Socket socket) throws IOException {
+    if (closed) {
+      socket.close();
+    }
+    requireOpen();
+    FrameConnection connection = new FrameConnection(socket, network.fingerprint());
+    connections.add(connection);
+    return connection;
+  }
+
+  synchronized List<FrameConnection> getConnections() {
+    return List.copyOf(connections);
+  }
+
+  synchronized void closeConnection(FrameConnection connection) {
+    connections.remove(connection);
+    connection.close();
+  }
+
+  void requireOpen() throws IOException {
+    if (closed) {
+      throw new IOException("the transfer was cancelled");
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    getConnections().forEach(this::closeConnection);
+  }
+}

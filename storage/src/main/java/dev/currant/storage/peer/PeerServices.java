@@ -1,0 +1,90 @@
+package dev.currant.storage.peer;
+
+import dev.currant.core.spi.CatchUpSource;
+import dev.currant.storage.io.DurableFiles;
+import dev.currant.storage.io.StorageThreads;
+import dev.currant.storage.log.WriteAheadLog;
+import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.ImportProgress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Owns the threads and sockets of catch-up, the donor and drift repair. Thread-safe. */
+public final class PeerServices implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerServices.class);
+
+  private final WriteAheadLog log;
+  private final SnapshotImport.Target target;
+  private final int repairRowsPerSecond;
+  private final StorageThreads threads =
+      new StorageThreads(error -> LOG.error("A transfer between replicas failed", error));
+  private volatile @Nullable TcpCatchUpSource catchUpSource;
+  private volatile @Nullable DonorServer donorServer;
+  private volatile @Nullable DriftRepair driftRepair;
+
+  public PeerServices(
+      CachedRowStore rowStore, WriteAheadLog log, Path importDirectory, int repairRowsPerSecond)
+      throws IOException {
+    this.log = log;
+    this.repairRowsPerSecond = repairRowsPerSecond;
+    DurableFiles.deleteDirectory(importDirectory);
+    ImportProgress importProgress = new ImportProgress(rowStore.getDatabase());
+    target =
+        new SnapshotImport.Target(rowStore, importProgress, importDirectory, new CatchUpProgress());
+  }
+
+  public synchronized CatchUpSource createCatchUpSource(PeerNetwork network) {
+    if (catchUpSource != null) {
+      throw new IllegalStateException("the catch-up source was already created");
+    }
+    TcpCatchUpSource source = new TcpCatchUpSource(network, target, threads);
+    catchUpSource = source;
+    return source;
+  }
+
+  public synchronized void startServices(PeerNetwork network, ReplicaAccess replica)
+      throws IOException {
+    if (donorServer != null || threads.isStopping()) {
+      throw new IllegalStateException("the peer services were already started or closed");
+    }
+    Donor donor = new Donor(target.rowStore(), log, target.importProgress(), replica);
+    DonorServer server = new DonorServer(network, donor, threads);
+    donorServer = server;
+    server.startServer();
+    if (repairRowsPerSecond > 0) {
+      DriftRepair repair =
+          new DriftRepair(network, target.rowStore().getScanner(), log, replica, threads);
+      driftRepair = repair;
+      repair.startRepair(repairRowsPerSecond);
+    }
+  }
+
+  public void describeStatus(Map<String, String> status) {
+    target.progress().describeStatus(status);
+    if (driftRepair != null) {
+      driftRepair.describeStatus(status);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    threads.requestStop();
+    try {
+      if (catchUpSource != null) {
+        catchUpSource.close();
+      }
+      if (driftRepair != null) {
+        driftRepair.close();
+      }
+      if (donorServer != null) {
+        donorServer.close();
+      }
+    } finally {
+      threads.awaitThreads();
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.currant.storage.peer;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import javax.net.ServerSocketFactory;
+import javax.net.SocketFactory;
+
+/**
+ * Creates the sockets of bulk transfers. For TLS, return an {@code SSLSocket} and an {@code
+ * SSLServerSocket}; the handshake then runs within the usual timeouts.
+ */
+public interface PeerSockets {
+  PeerSockets PLAIN =
+      new PeerSockets() {
+        @Override
+        public Socket createSocket() throws IOException {
+          return SocketFactory.getDefault().createSocket();
+        }
+
+        @Override
+        public ServerSocket createServerSocket() throws IOException {
+          return ServerSocketFactory.getDefault().createServerSocket();
+        }
+      };
+
+  /** Returns an unconnected socket. */
+  Socket createSocket() throws IOException;
+
+  /** Returns an unbound server socket. */
+  ServerSocket createServerSocket() throws IOException;
+}

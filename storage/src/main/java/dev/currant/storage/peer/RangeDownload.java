@@ -1,0 +1,109 @@
+package dev.currant.storage.peer;
+
+import dev.currant.storage.peer.FrameConnection.Frame;
+import dev.currant.storage.peer.SnapshotPlan.SlotRange;
+import dev.currant.storage.rows.RowCodec;
+import dev.currant.storage.rows.RowDatabase;
+import dev.currant.storage.rows.SnapshotFileWriter;
+import dev.currant.storage.rows.StoredRow;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one slot range of a snapshot to sorted files of whole slots. One thread owns it. */
+final class RangeDownload implements AutoCloseable {
+  /**
+   * A part of a snapshot that is ready for import.
+   *
+   * @param file null if the slots have no rows
+   */
+  record Chunk(@Nullable Path file, SlotRange slots, long visibleThrough, long donorClock) {}
+
+  /** What the downloads of one snapshot share. */
+  record Destination(
+      RowDatabase database,
+      Path directory,
+      SnapshotPlan plan,
+      CatchUpProgress progress,
+      Consumer<Chunk> chunkConsumer) {}
+
+  private static final long FILE_BYTES = 64L << 20;
+
+  private final Destination destination;
+  private final SlotRange range;
+  private final StoredRow row = new StoredRow();
+  private @Nullable SnapshotFileWriter writer;
+  private long fileBytes;
+  private int chunkFirstSlot;
+  private int currentSlot;
+  private long visibleThrough;
+  private long donorClock;
+
+  RangeDownload(Destination destination, SlotRange range) {
+    this.destination = destination;
+    this.range = range;
+    chunkFirstSlot = range.firstSlot();
+    currentSlot = range.firstSlot();
+  }
+
+  void downloadRange(FrameConnection connection) throws IOException {
+    connection.sendNumbers(FrameType.SNAPSHOT_REQUEST, range.firstSlot(), range.endSlot());
+    visibleThrough = connection.receiveFrame().requireType(FrameType.SNAPSHOT_START).getLong();
+    Frame frame;
+    while ((frame = connection.receiveFrame()).type() != FrameType.END) {
+      writeRows(frame.requireType(FrameType.ROWS));
+    }
+    donorClock = Math.max(donorClock, frame.payload().getLong());
+    finishChunk(range.endSlot());
+    reportProgress(currentSlot, range.endSlot(), 0, 0);
+  }
+
+  @Override
+  public void close() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
+  }
+
+  private void writeRows(ByteBuffer payload) throws IOException {
+    donorClock = Math.max(donorClock, payload.getLong());
+    int startSlot = currentSlot;
+    int rowCount = 0;
+    for (; payload.hasRemaining(); rowCount++) {
+      row.readRow(payload);
+      int slot = RowCodec.getSlot(row.getPosition());
+      if (slot < currentSlot || slot >= range.endSlot()) {
+        throw new ProtocolException("a row of slot " + slot + " is out of order in " + range);
+      }
+      if (slot > currentSlot && fileBytes >= FILE_BYTES) {
+        finishChunk(slot);
+      }
+      currentSlot = slot;
+      if (writer == null) {
+        Path path = destination.directory().resolve(chunkFirstSlot + ".sst");
+        writer = destination.database().createFileWriter(path);
+      }
+      writer.addRow(row);
+      fileBytes += row.getSizeBytes();
+    }
+    reportProgress(startSlot, currentSlot, rowCount, payload.limit());
+  }
+
+  private void finishChunk(int endSlot) throws IOException {
+    Path file = writer == null ? null : writer.finishFile();
+    close();
+    SlotRange slots = new SlotRange(chunkFirstSlot, endSlot);
+    destination.chunkConsumer().accept(new Chunk(file, slots, visibleThrough, donorClock));
+    chunkFirstSlot = endSlot;
+    fileBytes = 0;
+  }
+
+  private void reportProgress(int startSlot, int endSlot, int rowCount, int sizeBytes) {
+    int slotCount = destination.plan().countUsedSlots(startSlot, endSlot);
+    destination.progress().addProgress(slotCount, rowCount, sizeBytes);
+  }
+}

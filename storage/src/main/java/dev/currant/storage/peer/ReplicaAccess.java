@@ -1,0 +1,18 @@
+package dev.currant.storage.peer;
+
+import dev.currant.core.spi.Entry;
+import java.util.List;
+
+/** What the donor and drift repair need from the running replica. Called on any thread. */
+public interface ReplicaAccess {
+  /** Returns the replica's hybrid clock, which covers every installed row. */
+  long getClock();
+
+  boolean isServing();
+
+  /** While this is true, bulk transfers to peers run at a fraction of their speed. */
+  boolean isReadLatencyHigh();
+
+  /** Passes the arguments to {@code Replica.repairRows} on the replica thread. */
+  void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted);
+}

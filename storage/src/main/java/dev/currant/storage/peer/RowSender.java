@@ -1,0 +1,71 @@
+package dev.currant.storage.peer;
+
+import dev.currant.storage.io.EntryCodec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.locks.LockSupport;
+
+/** Packs rows into frames, and paces them by the donor's read latency. One thread owns it. */
+final class RowSender {
+  private static final int FRAME_BYTES = 128 << 10;
+
+  /** A transfer never stops altogether, or a busy donor could never restore redundancy. */
+  private static final long PACING_PAUSE_NANOS = 4_000_000;
+
+  private final FrameConnection connection;
+  private final ReplicaAccess replica;
+  private final FrameType type;
+  private ByteBuffer frame = FrameConnection.allocateFrame(FRAME_BYTES);
+  private final int payloadStart = frame.position();
+  private final int rowsStart;
+  private long completedClock;
+
+  RowSender(FrameConnection connection, ReplicaAccess replica, FrameType type) {
+    this.connection = connection;
+    this.replica = replica;
+    this.type = type;
+    rowsStart = payloadStart + (type == FrameType.ENTRIES ? 2 : 1) * Long.BYTES;
+    frame.position(rowsStart);
+  }
+
+  /** Returns the buffer to which the caller writes one row of {@code sizeBytes}. */
+  ByteBuffer reserveRow(int sizeBytes) throws IOException {
+    if (frame.position() + sizeBytes > FRAME_BYTES) {
+      sendRows();
+    }
+    if (frame.remaining() < sizeBytes) {
+      frame = ByteBuffer.allocate(rowsStart + sizeBytes).position(rowsStart);
+    }
+    return frame;
+  }
+
+  /** Adds all the encoded saved entries of the log batch with {@code clock}. */
+  void addBatch(long clock, ByteBuffer entries) throws IOException {
+    while (entries.hasRemaining()) {
+      int sizeBytes = EntryCodec.peekSize(entries);
+      reserveRow(sizeBytes).put(entries.slice(entries.position(), sizeBytes));
+      entries.position(entries.position() + sizeBytes);
+    }
+    completedClock = clock;
+  }
+
+  void finishRows(long visibleThrough) throws IOException {
+    sendRows();
+    connection.sendNumbers(FrameType.END, replica.getClock(), visibleThrough);
+  }
+
+  private void sendRows() throws IOException {
+    if (frame.position() == rowsStart) {
+      return;
+    }
+    frame.putLong(payloadStart, replica.getClock());
+    if (type == FrameType.ENTRIES) {
+      frame.putLong(payloadStart + Long.BYTES, completedClock);
+    }
+    connection.sendFrame(type, frame);
+    frame.position(rowsStart);
+    if (replica.isReadLatencyHigh()) {
+      LockSupport.parkNanos(PACING_PAUSE_NANOS);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.currant.storage.peer;
+
+import dev.currant.protocol.Slots;
+import dev.currant.storage.io.DurableFiles;
+import dev.currant.storage.io.StorageThreads;
+import dev.currant.storage.peer.RangeDownload.Chunk;
+import dev.currant.storage.peer.SnapshotPlan.SlotRange;
+import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.ImportProgress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Downloads the slots that a snapshot plan requires, over several connections, and imports the
+ * finished files from the calling thread.
+ */
+final class SnapshotImport {
+  /** The local node's side of every import. */
+  record Target(
+      CachedRowStore rowStore,
+      ImportProgress importProgress,
+      Path directory,
+      CatchUpProgress progress) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotImport.class);
+
+  /** Each import flushes the memtable, so files are imported in groups. */
+  private static final long IMPORT_INTERVAL_NANOS = 3_000_000_000L;
+
+  private final Target target;
+  private final OpenConnections connections;
+  private final int donorIndex;
+  private final LongConsumer donorClockObserver;
+  private final Queue<SlotRange> waitingRanges = new ConcurrentLinkedQueue<>();
+  private final Queue<Chunk> finishedChunks = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<@Nullable IOException> firstFailure = new AtomicReference<>();
+  private final AtomicInteger runningThreadCount = new AtomicInteger();
+  private final StorageThreads threads = new StorageThreads(this::recordFailure);
+
+  SnapshotImport(
+      Target target, OpenConnections connections, int donorIndex, LongConsumer donorClockObserver) {
+    this.target = target;
+    this.connections = connections;
+    this.donorIndex = donorIndex;
+    this.donorClockObserver = donorClockObserver;
+  }
+
+  /** After a failure, the chunks that had arrived are imported, and are not fetched again. */
+  void importSnapshot(SnapshotPlan plan) throws IOException {
+    waitingRanges.addAll(
+        plan.splitSlots(target.importProgress().findSlotsBefore(plan.requiredClock())));
+    int usedSlotCount = plan.countUsedSlots(0, Slots.SLOT_COUNT);
+    int missingSlotCount =
+        waitingRanges.stream()
+            .mapToInt(range -> plan.countUsedSlots(range.firstSlot(), range.endSlot()))
+            .sum();
+    LOG.info(
+        "Importing a snapshot of {} of {} slots from replica {}, which holds about {} MB",
+        missingSlotCount,
+        usedSlotCount,
+        donorIndex,
+        plan.sizeBytes() / 1_000_000);
+    target
+        .progress()
+        .startPhase("snapshot", donorIndex, (long) usedSlotCount - missingSlotCount, usedSlotCount);
+    DurableFiles.createDirectory(target.directory());
+    try {
+      startDownloads(plan);
+      while (threads.sleepUnlessStopping(IMPORT_INTERVAL_NANOS)) {
+        importFinishedChunks();
+      }
+      importFinishedChunks();
+    } catch (IOException | RuntimeException error) {
+      connections.close();
+      throw error;
+    } finally {
+      threads.awaitThreads();
+      DurableFiles.deleteDirectory(target.directory());
+    }
+    IOException failure = firstFailure.get();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void startDownloads(SnapshotPlan plan) {
+    RangeDownload.Destination destination =
+        new RangeDownload.Destination(
+            target.rowStore().getDatabase(),
+            target.directory(),
+            plan,
+            target.progress(),
+            finishedChunks::add);
+    int threadCount =
+        Math.min(
+            waitingRanges.size(), Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8));
+    runningThreadCount.set(threadCount + 1);
+    for (int index = 0; index < threadCount; index++) {
+      threads.startThread("snapshot-download", () -> downloadRanges(destination));
+    }
+    noteThreadEnd();
+  }
+
+  private void downloadRanges(RangeDownload.Destination destination) {
+    try (FrameConnection connection = connections.connectToPeer(donorIndex)) {
+      for (SlotRange range;
+          firstFailure.get() == null && (range = waitingRanges.poll()) != null; ) {
+        try (RangeDownload download = new RangeDownload(destination, range)) {
+          download.downloadRange(connection);
+        }
+      }
+    } catch (IOException error) {
+      recordFailure(error);
+    } catch (RuntimeException | Error error) {
+      recordFailure(new IOException("the download failed: " + error, error));
+    } finally {
+      noteThreadEnd();
+    }
+  }
+
+  private void noteThreadEnd() {
+    if (runningThreadCount.decrementAndGet() == 0) {
+      threads.requestStop();
+    }
+  }
+
+  private void recordFailure(IOException failure) {
+    firstFailure.compareAndSet(null, failure);
+  }
+
+  private void importFinishedChunks() throws IOException {
+    List<Path> files = new ArrayList<>();
+    BitSet slots = new BitSet();
+    long[] clocks = new long[Slots.SLOT_COUNT];
+    long donorClock = 0;
+    for (Chunk chunk; (chunk = finishedChunks.poll()) != null; ) {
+      SlotRange range = chunk.slots();
+      slots.set(range.firstSlot(), range.endSlot());
+      Arrays.fill(clocks, range.firstSlot(), range.endSlot(), chunk.visibleThrough());
+      donorClock = Math.max(donorClock, chunk.donorClock());
+      if (chunk.file() != null) {
+        files.add(chunk.file());
+      }
+    }
+    if (slots.isEmpty()) {
+      return;
+    }
+    donorClockObserver.accept(donorClock);
+    // A cancelled fetch's listener may have ignored the clock.
+    connections.requireOpen();
+    if (!files.isEmpty()) {
+      target.rowStore().importFiles(files, slots, donorClock);
+    }
+    target.importProgress().raiseClocks(clocks);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.currant.storage.peer;
+
+import dev.currant.core.spi.CatchUpSource;
+import dev.currant.storage.io.StorageThreads;
+import dev.currant.storage.peer.FrameConnection.Frame;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs each fetch on a thread of its own. Thread-safe. */
+final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
+  /** The replica accepted the donor's batches after {@code sinceClock} up to {@code lastClock}. */
+  private record ResumePoint(long resumeId, long sinceClock, long lastClock) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(TcpCatchUpSource.class);
+  private static final ResumePoint NO_RESUME_POINT = new ResumePoint(0, 0, 0);
+  private static final int MAX_SNAPSHOT_COUNT = 3;
+
+  private final PeerNetwork network;
+  private final SnapshotImport.Target target;
+  private final StorageThreads threads;
+  private final Set<OpenConnections> runningFetches = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, ResumePoint> resumePoints = new ConcurrentHashMap<>();
+
+  /** Makes a fetch wait for a cancelled one that is still importing files. */
+  private final Object fetchLock = new Object();
+
+  TcpCatchUpSource(PeerNetwork network, SnapshotImport.Target target, StorageThreads threads) {
+    this.network = network;
+    this.target = target;
+    this.threads = threads;
+  }
+
+  @Override
+  public Fetch startFetch(int donorIndex, long sinceClock, Listener listener) {
+    OpenConnections connections = new OpenConnections(network);
+    runningFetches.add(connections);
+    threads.startThread("catch-up", () -> runFetch(connections, donorIndex, sinceClock, listener));
+    return connections::close;
+  }
+
+  @Override
+  public void close() {
+    runningFetches.forEach(OpenConnections::close);
+  }
+
+  private void runFetch(
+      OpenConnections connections, int donorIndex, long sinceClock, Listener listener) {
+    long visibleThrough;
+    try (connections) {
+      synchronized (fetchLock) {
+        try {
+          visibleThrough = fetchRows(connections, donorIndex, sinceClock, listener);
+        } finally {
+          target.progress().finishFetch();
+        }
+      }
+    } catch (IOException | RuntimeException error) {
+      LOG.debug("The fetch from replica {} failed", donorIndex, error);
+      listener.failFetch(network.addresses().get(donorIndex) + ": " + error);
+      return;
+    } finally {
+      runningFetches.remove(connections);
+    }
+    listener.completeFetch(visibleThrough);
+  }
+
+  /** Returns the donor's {@code visibleThrough}. */
+  private long fetchRows(
+      OpenConnections connections, int donorIndex, long sinceClock, Listener listener)
+      throws IOException {
+    for (int snapshotCount = 0; snapshotCount <= MAX_SNAPSHOT_COUNT; snapshotCount++) {
+      long startClock = Math.max(sinceClock, target.importProgress().getMinimumClock());
+      ResumePoint resumePoint = resumePoints.getOrDefault(donorIndex, NO_RESUME_POINT);
+      SnapshotPlan plan;
+      try (FrameConnection connection = connections.connectToPeer(donorIndex)) {
+        connection.sendNumbers(
+            FrameType.REPLAY_REQUEST,
+            startClock,
+            resumePoint.resumeId(),
+            resumePoint.sinceClock() <= startClock ? resumePoint.lastClock() : 0,
+            snapshotCount == 0 ? 1 : 0);
+        Frame reply = connection.receiveFrame();
+        if (reply.type() != FrameType.SNAPSHOT_REQUIRED) {
+          ByteBuffer payload = reply.requireType(FrameType.REPLAY_START);
+          ResumePoint start = new ResumePoint(payload.getLong(), startClock, startClock);
+          target.progress().startPhase("replay", donorIndex, 0, payload.getLong());
+          EntryReceiver.StreamEnd end =
+              EntryReceiver.receiveEntries(
+                  connection, connections, createReplayConsumer(donorIndex, start, listener));
+          listener.observeDonorClock(end.donorClock());
+          if (snapshotCount > 0) {
+            target.rowStore().startWarmingCache();
+          }
+          return end.visibleThrough();
+        }
+        plan = SnapshotPlan.readPlan(reply.payload());
+      }
+      new SnapshotImport(target, connections, donorIndex, listener::observeDonorClock)
+          .importSnapshot(plan);
+    }
+    throw new IOException("the donor's log does not reach back to any of its snapshots");
+  }
+
+  private EntryReceiver.EntryConsumer createReplayConsumer(
+      int donorIndex, ResumePoint start, Listener listener) {
+    return (delivery, onAccepted) -> {
+      listener.observeDonorClock(delivery.donorClock());
+      target
+          .progress()
+          .addProgress(delivery.sizeBytes(), delivery.entries().size(), delivery.sizeBytes());
+      ResumePoint reached =
+          new ResumePoint(start.resumeId(), start.sinceClock(), delivery.completedClock());
+      listener.deliverRows(
+          delivery.entries(),
+          () -> {
+            resumePoints.put(donorIndex, reached);
+            onAccepted.run();
+          });
+    };
+  }
+}

@@ -1,0 +1,121 @@
+package dev.currant.storage.rows;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowStore;
+import dev.currant.storage.cache.RowCache;
+import dev.currant.storage.cache.RowPrefetcher;
+import dev.currant.storage.io.StorageThreads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The visible rows: the cache in front of the unwritten rows and the database. Thread-safe. */
+public final class CachedRowStore implements RowStore, AutoCloseable {
+  private final RowDatabase database;
+  private final RowCache cache;
+  private final UnwrittenRows unwrittenRows;
+  private final Consumer<Entry> diskWriter;
+  private final RowLoader loader;
+  private final RowScanner scanner;
+  private final CacheWarmer warmer;
+  private final Object importLock = new Object();
+
+  /** The caller stops {@code threads} and closes {@code database}. */
+  public CachedRowStore(
+      RowDatabase database, long cacheBytes, boolean hugePages, StorageThreads threads)
+      throws IOException {
+    this.database = database;
+    cache = new RowCache(cacheBytes, hugePages, database.readNumber(Metadata.MAX_VERSION));
+    unwrittenRows = new UnwrittenRows(database);
+    diskWriter = unwrittenRows::addRow;
+    loader = new RowLoader(cache, unwrittenRows, database);
+    scanner = new RowScanner(database, unwrittenRows);
+    warmer = new CacheWarmer(cache, scanner, threads);
+    threads.startThread("row-writer", () -> unwrittenRows.runWriteLoop(threads));
+  }
+
+  @Override
+  public void installRow(Entry entry, HistoryUpdater historyUpdater) {
+    cache.installRow(entry, historyUpdater, diskWriter);
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return unwrittenRows.isBacklogged();
+  }
+
+  @Override
+  public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
+    return cache.readRow(keyBuffer, keyOffset, keyLength, row);
+  }
+
+  @Override
+  public void loadRow(byte[] key, Consumer<@Nullable Row> callback) {
+    loader.loadRow(key, callback);
+  }
+
+  @Override
+  public void writeReadMark(Row row, int readMark) {
+    cache.writeReadMark(row, readMark);
+  }
+
+  public RowPrefetcher createPrefetcher() {
+    return cache.createPrefetcher();
+  }
+
+  public RowScanner getScanner() {
+    return scanner;
+  }
+
+  public RowDatabase getDatabase() {
+    return database;
+  }
+
+  /** Returns once the database has every row installed before the call. */
+  public void writeInstalledRows() throws IOException {
+    unwrittenRows.writeRows();
+  }
+
+  /**
+   * Makes the rows of {@code files} visible and durable.
+   *
+   * @param slots includes the slot of every row
+   * @param maxVersion at least the version of every row
+   */
+  public void importFiles(List<Path> files, BitSet slots, long maxVersion) throws IOException {
+    synchronized (importLock) {
+      warmer.stopPass();
+      database.raiseNumber(Metadata.MAX_VERSION, maxVersion);
+      database.flushMemtables();
+      cache.beginImport(maxVersion);
+      try {
+        database.ingestFiles(files);
+      } finally {
+        cache.endImport(slots);
+      }
+    }
+  }
+
+  public void startWarmingCache() {
+    warmer.startPass();
+  }
+
+  public void describeStatus(Map<String, String> status) {
+    status.put("cache_rows", Long.toString(cache.getRowCount()));
+    status.put("cache_used_bytes", Long.toString(cache.getUsedBytes()));
+    status.put("cache_warming", warmer.isWarming() ? "1" : "0");
+    status.put("cache_disk_reads", Long.toString(loader.getDiskReadCount()));
+    status.put("store_unwritten_bytes", Long.toString(unwrittenRows.getSizeBytes()));
+  }
+
+  @Override
+  public void close() {
+    loader.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,30 @@
+package dev.currant.storage.rows;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Facts about the rows. They are stored in the database, after the last slot, so that they are
+ * lost, copied and restored together with the rows. The names are part of the format.
+ */
+public enum Metadata {
+  /** At least the version of every row. */
+  MAX_VERSION,
+
+  /** The database holds the saved entries of every log batch up to this clock. */
+  CHECKPOINT_CLOCK,
+
+  /** The {@code visibleThrough} that the database supports without the log. */
+  CHECKPOINT_VISIBLE_THROUGH,
+
+  /** For each slot, the donor's {@code visibleThrough} at its last snapshot import. */
+  IMPORTED_THROUGH;
+
+  byte[] getStoredKey() {
+    byte[] nameBytes = name().getBytes(StandardCharsets.US_ASCII);
+    return ByteBuffer.allocate(RowCodec.POSITION_BYTES + nameBytes.length)
+        .put(RowCodec.encodePosition(RowCodec.END_POSITION))
+        .put(nameBytes)
+        .array();
+  }
+}

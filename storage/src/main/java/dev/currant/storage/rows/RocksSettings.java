@@ -1,0 +1,70 @@
+package dev.currant.storage.rows;
+
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksObject;
+import org.rocksdb.WriteOptions;
+
+/** The native option objects of one database. See journal/row-store.md for the choices. */
+final class RocksSettings implements AutoCloseable {
+  private static final long MEBIBYTE = 1 << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  /** Snapshot files land in level 0 by the hundred, but do not overlap each other. */
+  private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 400;
+
+  private final LRUCache blockCache = new LRUCache(32 * MEBIBYTE);
+  private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final Options options = new Options();
+
+  RocksSettings() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    options
+        .setCreateIfMissing(true)
+        .setMergeOperatorName("max")
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setWriteBufferSize(128 * MEBIBYTE)
+        .setArenaBlockSize(MEBIBYTE)
+        .setMaxWriteBufferNumber(3)
+        .setMaxBytesForLevelBase(1024 * MEBIBYTE)
+        .setTargetFileSizeBase(128 * MEBIBYTE)
+        .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
+        .setLevel0StopWritesTrigger(2 * LEVEL_0_SLOWDOWN_FILE_COUNT)
+        .setSoftPendingCompactionBytesLimit(0)
+        .setHardPendingCompactionBytesLimit(0)
+        .setMaxBackgroundJobs(Math.clamp(coreCount / 4, 2, 8))
+        .setBytesPerSync(MEBIBYTE)
+        .setAllowFAllocate(false)
+        .setAvoidFlushDuringShutdown(true)
+        .setMaxBgErrorResumeCount(0)
+        .setStatsDumpPeriodSec(0)
+        .setMaxLogFileSize(4 * MEBIBYTE)
+        .setKeepLogFileNum(3)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(blockCache)
+                .setFilterPolicy(bloomFilter)
+                .setBlockSize(8 << 10));
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+  }
+
+  Options getOptions() {
+    return options;
+  }
+
+  WriteOptions getWriteOptions() {
+    return writeOptions;
+  }
+
+  @Override
+  public void close() {
+    List.<RocksObject>of(options, writeOptions, bloomFilter, blockCache)
+        .forEach(RocksObject::close);
+  }
+}

@@ -1,0 +1,292 @@
+package dev.currant.storage.rows;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Versions;
+import dev.currant.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
+/**
+ * RocksDB without its own log. Every row is written as a merge operand, so the highest version wins
+ * in any order. Thread-safe; {@link #close} waits for the calls in progress, and later calls throw.
+ */
+public final class RowDatabase implements AutoCloseable {
+  /** Receives rows in position order. */
+  public interface RowVisitor {
+    /** Must not retain {@code row}. Returns false to stop. */
+    boolean visitRow(StoredRow row) throws IOException;
+  }
+
+  /** A use of native handles. */
+  private interface Operation {
+    void runOperation() throws RocksDBException, IOException;
+  }
+
+  private final Path directory;
+  private final RocksSettings settings;
+  private final RocksDB database;
+  private final Consumer<IOException> failureListener;
+  private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private volatile boolean closing;
+
+  private RowDatabase(
+      Path directory,
+      RocksSettings settings,
+      RocksDB database,
+      Consumer<IOException> failureListener) {
+    this.directory = directory;
+    this.settings = settings;
+    this.database = database;
+    this.failureListener = failureListener;
+  }
+
+  /**
+   * Opens or creates the database. {@code failureListener} gets every later RocksDB error.
+   *
+   * @throws CorruptDatabaseException if the files are damaged
+   */
+  public static RowDatabase openDatabase(Path directory, Consumer<IOException> failureListener)
+      throws IOException {
+    if (!Files.exists(directory.resolve("CURRENT"))
+        && !DurableFiles.listFiles(directory, ".sst").isEmpty()) {
+      // RocksDB would create an empty database and delete the table files.
+      throw new CorruptDatabaseException(directory + " has table files but no CURRENT file");
+    }
+    DurableFiles.createDirectory(directory);
+    RocksDB.loadLibrary();
+    RocksSettings settings = new RocksSettings();
+    try {
+      RocksDB database = RocksDB.open(settings.getOptions(), directory.toString());
+      return new RowDatabase(directory, settings, database, failureListener);
+    } catch (RocksDBException error) {
+      settings.close();
+      throw convertError(directory, error);
+    }
+  }
+
+  /** Returns an entry with version 0 for a key that was never written. */
+  Entry readRow(int slot, byte[] key) throws IOException {
+    byte[] storedValue = readValue(RowCodec.encodeKey(slot, key));
+    return storedValue == null
+        ? new Entry(key, null, Versions.NEVER_WRITTEN)
+        : RowCodec.decodeEntry(key, storedValue, storedValue.length);
+  }
+
+  /** Writes in key order, which makes memtable insertion several times faster. */
+  void writeRows(List<Entry> entries) throws IOException {
+    List<byte[][]> rows = new ArrayList<>(entries.size());
+    long maxVersion = 0;
+    for (Entry entry : entries) {
+      byte[] storedKey = RowCodec.encodeKey(entry.getSlot(), entry.getKey());
+      rows.add(new byte[][] {storedKey, RowCodec.encodeValue(entry)});
+      maxVersion = Math.max(maxVersion, entry.getVersion());
+    }
+    rows.sort((left, right) -> Arrays.compareUnsigned(left[0], right[0]));
+    rows.add(new byte[][] {Metadata.MAX_VERSION.getStoredKey(), encodeLong(maxVersion)});
+    runOperation(
+        () -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            for (byte[][] row : rows) {
+              batch.merge(row[0], row[1]);
+            }
+            database.write(settings.getWriteOptions(), batch);
+          }
+        });
+  }
+
+  /** Visits one consistent view of the rows from {@code startPosition} to before the end. */
+  public void visitRows(long startPosition, long endPosition, RowVisitor visitor)
+      throws IOException {
+    runOperation(
+        () -> {
+          try (Slice upperBound = new Slice(RowCodec.encodePosition(endPosition));
+              ReadOptions options = new ReadOptions();
+              RocksIterator iterator =
+                  database.newIterator(
+                      options.setFillCache(false).setIterateUpperBound(upperBound))) {
+            StoredRow row = new StoredRow();
+            for (iterator.seek(RowCodec.encodePosition(startPosition));
+                iterator.isValid();
+                iterator.next()) {
+              requireOpen();
+              row.copyFrom(iterator);
+              if (!visitor.visitRow(row)) {
+                return;
+              }
+            }
+            iterator.status();
+          }
+        });
+  }
+
+  /** Returns the lowest position in use, or 0. */
+  public long findFirstPosition() throws IOException {
+    long[] position = {0};
+    visitRows(
+        0,
+        RowCodec.END_POSITION,
+        row -> {
+          position[0] = row.getPosition();
+          return false;
+        });
+    return position[0];
+  }
+
+  /** Returns the highest position in use, or 0. */
+  public long findLastPosition() throws IOException {
+    long[] position = {0};
+    runOperation(
+        () -> {
+          try (RocksIterator iterator = database.newIterator()) {
+            iterator.seekForPrev(RowCodec.encodePosition(RowCodec.END_POSITION));
+            iterator.status();
+            position[0] = iterator.isValid() ? RowCodec.decodePosition(iterator.key()) : 0;
+          }
+        });
+    return position[0];
+  }
+
+  /** Returns 0 if {@code name} was never raised. */
+  public long readNumber(Metadata name) throws IOException {
+    byte[] value = readValue(name.getStoredKey());
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  /** The new value becomes durable no earlier than everything written before it. */
+  public void raiseNumber(Metadata name, long value) throws IOException {
+    runOperation(
+        () -> database.merge(settings.getWriteOptions(), name.getStoredKey(), encodeLong(value)));
+  }
+
+  public byte @Nullable [] readBytes(Metadata name) throws IOException {
+    return readValue(name.getStoredKey());
+  }
+
+  public void writeBytes(Metadata name, byte[] value) throws IOException {
+    runOperation(() -> database.put(settings.getWriteOptions(), name.getStoredKey(), value));
+  }
+
+  /** Makes everything written so far durable. */
+  public void flushMemtables() throws IOException {
+    runOperation(
+        () -> {
+          try (FlushOptions options = new FlushOptions()) {
+            database.flush(options.setWaitForFlush(true).setAllowWriteStall(true));
+          }
+        });
+  }
+
+  public SnapshotFileWriter createFileWriter(Path path) throws IOException {
+    SnapshotFileWriter[] writer = new SnapshotFileWriter[1];
+    runOperation(() -> writer[0] = new SnapshotFileWriter(settings, path));
+    return writer[0];
+  }
+
+  /** Moves finished files with disjoint key ranges into the database, durably. */
+  void ingestFiles(List<Path> files) throws IOException {
+    runOperation(
+        () -> {
+          try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
+            database.ingestExternalFile(
+                files.stream().map(Path::toString).toList(), options.setMoveFiles(true));
+          }
+        });
+  }
+
+  /** Returns the size of the table files and memtables. */
+  public long getSizeBytes() throws IOException {
+    return readProperty("rocksdb.live-sst-files-size")
+        + readProperty("rocksdb.cur-size-all-mem-tables");
+  }
+
+  /** Counts tombstones, and overwritten rows that are not yet compacted. */
+  public long estimateRowCount() throws IOException {
+    return readProperty("rocksdb.estimate-num-keys");
+  }
+
+  /** Ends scans and stalled writes soon, so that the threads that use the database can stop. */
+  public synchronized void beginClose() {
+    if (!closing) {
+      closing = true;
+      database.cancelAllBackgroundWork(false);
+    }
+  }
+
+  @Override
+  public void close() {
+    beginClose();
+    closeLock.writeLock().lock();
+    try {
+      database.close();
+      settings.close();
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+
+  private void runOperation(Operation operation) throws IOException {
+    requireOpen();
+    closeLock.readLock().lock();
+    try {
+      requireOpen();
+      operation.runOperation();
+    } catch (RocksDBException error) {
+      IOException converted = convertError(directory, error);
+      if (!closing) {
+        failureListener.accept(converted);
+      }
+      throw converted;
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  private long readProperty(String name) throws IOException {
+    long[] value = {0};
+    runOperation(() -> value[0] = database.getLongProperty(name));
+    return value[0];
+  }
+
+  private byte @Nullable [] readValue(byte[] storedKey) throws IOException {
+    byte[][] value = new byte[1][];
+    runOperation(() -> value[0] = database.get(storedKey));
+    return value[0];
+  }
+
+  private void requireOpen() throws IOException {
+    if (closing) {
+      throw new IOException("the database in " + directory + " is closed");
+    }
+  }
+
+  private static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+  }
+
+  private static IOException convertError(Path directory, RocksDBException error) {
+    String message = "RocksDB failed in " + directory + ": " + error.getMessage();
+    Status status = error.getStatus();
+    // RocksDB reports a missing manifest as an I/O error, and its Java status has no such subcode.
+    boolean damaged =
+        (status != null && status.getCode() == Status.Code.Corruption)
+            || (message.contains("No such file or directory") && message.contains("MANIFEST"));
+    return damaged ? new CorruptDatabaseException(message, error) : new IOException(message, error);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.currant.storage.rows;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
+import dev.currant.protocol.Slots;
+import dev.currant.storage.cache.RowCache;
+import java.io.IOException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves cache misses on a bounded pool of threads. Thread-safe. */
+final class RowLoader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
+  private static final int MAX_QUEUED_LOADS = 32_768;
+  private static final int IDLE_TIMEOUT_SECONDS = 60;
+
+  private final RowCache cache;
+  private final UnwrittenRows unwrittenRows;
+  private final RowDatabase database;
+  private final ThreadPoolExecutor executor;
+  private final LongAdder diskReadCount = new LongAdder();
+
+  RowLoader(RowCache cache, UnwrittenRows unwrittenRows, RowDatabase database) {
+    this.cache = cache;
+    this.unwrittenRows = unwrittenRows;
+    this.database = database;
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 16);
+    executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_LOADS),
+            Thread.ofPlatform().daemon().name("currant-loader-", 0).factory());
+    executor.allowCoreThreadTimeOut(true);
+  }
+
+  void loadRow(byte[] key, Consumer<@Nullable Row> callback) {
+    try {
+      executor.execute(() -> callback.accept(tryReadRow(key)));
+    } catch (RejectedExecutionException error) {
+      callback.accept(null);
+    }
+  }
+
+  long getDiskReadCount() {
+    return diskReadCount.sum();
+  }
+
+  /** Queued loads still get their callbacks. */
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+
+  private @Nullable Row tryReadRow(byte[] key) {
+    try {
+      return readRow(key);
+    } catch (IOException error) {
+      LOG.debug("A row load failed; the database has reported the cause", error);
+      return null;
+    }
+  }
+
+  private Row readRow(byte[] key) throws IOException {
+    Row row = new Row();
+    if (cache.readRowLocked(key, row)) {
+      return row;
+    }
+    long sequence = cache.getChangeSequence();
+    // In this order, a row that moves to the database between the two reads is seen.
+    Entry unwritten = unwrittenRows.findRow(key);
+    Entry stored = database.readRow(Slots.computeSlot(key), key);
+    diskReadCount.increment();
+    Entry entry =
+        unwritten != null && unwritten.getVersion() > stored.getVersion() ? unwritten : stored;
+    cache.fillRow(entry, sequence);
+    // A cached row takes precedence, so that no later read returns a lower version.
+    if (!cache.readRowLocked(key, row)) {
+      row.version = entry.getVersion();
+      byte[] value = entry.getValue();
+      if (value != null) {
+        System.arraycopy(value, 0, row.reserveValue(value.length), 0, value.length);
+      }
+    }
+    return row;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.currant.storage.rows;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Slots;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads ranges of visible rows. Thread-safe; every method waits for the disk. */
+public final class RowScanner {
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final long DIGEST_SEED = 0x43757272616e7421L;
+
+  private final RowDatabase database;
+  private final UnwrittenRows unwrittenRows;
+
+  RowScanner(RowDatabase database, UnwrittenRows unwrittenRows) {
+    this.database = database;
+    this.unwrittenRows = unwrittenRows;
+  }
+
+  /** Visits the rows of a range, including tombstones and all rows installed before the call. */
+  public void visitRows(long startPosition, long endPosition, RowDatabase.RowVisitor visitor)
+      throws IOException {
+    unwrittenRows.writeRows();
+    database.visitRows(startPosition, endPosition, visitor);
+  }
+
+  /**
+   * Visits about {@code rowLimit} rows or {@code byteLimit} bytes. Rows of one position stay
+   * together.
+   *
+   * @return the first position not visited, or {@code endPosition}
+   */
+  public long visitPage(
+      long startPosition,
+      long endPosition,
+      int rowLimit,
+      int byteLimit,
+      Consumer<StoredRow> consumer)
+      throws IOException {
+    var visitor =
+        new RowDatabase.RowVisitor() {
+          long nextPosition = endPosition;
+          long lastPosition = -1;
+          long rowCount;
+          long sizeBytes;
+
+          @Override
+          public boolean visitRow(StoredRow row) {
+            long position = row.getPosition();
+            if (position != lastPosition && (rowCount >= rowLimit || sizeBytes >= byteLimit)) {
+              nextPosition = position;
+              return false;
+            }
+            lastPosition = position;
+            rowCount++;
+            sizeBytes += row.getSizeBytes();
+            consumer.accept(row);
+            return true;
+          }
+        };
+    visitRows(startPosition, endPosition, visitor);
+    return visitor.nextPosition;
+  }
+
+  public ScanPage scanRows(long cursor, int endSlot, int rowLimit) throws IOException {
+    if (endSlot < 0 || endSlot > Slots.SLOT_COUNT || rowLimit < 1) {
+      throw new IllegalArgumentException("invalid endSlot " + endSlot + " or rowLimit " + rowLimit);
+    }
+    long endPosition = RowCodec.getSlotPosition(endSlot);
+    if (cursor < 0 || cursor > endPosition) {
+      throw new IllegalArgumentException("cursor " + cursor + " is not in 0.." + endPosition);
+    }
+    List<Entry> rows = new ArrayList<>();
+    long nextCursor =
+        visitPage(
+            cursor,
+            endPosition,
+            rowLimit,
+            MAX_PAGE_BYTES,
+            row -> {
+              if (!row.isTombstone()) {
+                rows.add(row.toEntry());
+              }
+            });
+    return new ScanPage(rows, nextCursor);
+  }
+
+  /** Returns the row count and a hash of all keys, versions and values, tombstones included. */
+  public String computeDigest() throws IOException {
+    long[] countAndSum = {0, 0};
+    visitRows(
+        0,
+        RowCodec.END_POSITION,
+        row -> {
+          countAndSum[0]++;
+          countAndSum[1] += row.hashRow(DIGEST_SEED);
+          return true;
+        });
+    return countAndSum[0] + ":" + HexFormat.of().toHexDigits(countAndSum[1]);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.currant.storage.rows;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Limits;
+import dev.currant.storage.cache.KeyHash;
+import dev.currant.storage.io.CorruptDataException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.rocksdb.RocksIterator;
+
+/** A reusable copy of one row in its stored form. One thread owns it. */
+public final class StoredRow {
+  private static final int MAX_KEY_BYTES = RowCodec.POSITION_BYTES + Limits.MAX_KEY_BYTES;
+  private static final int MAX_VALUE_BYTES = RowCodec.VALUE_OFFSET + Limits.MAX_VALUE_BYTES;
+  private static final int LENGTHS_BYTES = Short.BYTES + Integer.BYTES;
+
+  private final byte[] key = new byte[MAX_KEY_BYTES];
+  private byte[] value = new byte[4096];
+  private int keyLength;
+  private int valueLength;
+
+  public long getPosition() {
+    return RowCodec.decodePosition(key);
+  }
+
+  public long getVersion() {
+    return RowCodec.decodeVersion(value);
+  }
+
+  public boolean isTombstone() {
+    return valueLength == Long.BYTES;
+  }
+
+  public int getSizeBytes() {
+    return LENGTHS_BYTES + keyLength + valueLength;
+  }
+
+  public long hashKey(long seed) {
+    return KeyHash.hashBytes(seed, key, 0, keyLength);
+  }
+
+  /** Covers the key, the version and the value. */
+  public long hashRow(long seed) {
+    return KeyHash.combineHash(hashKey(seed), KeyHash.hashBytes(seed, value, 0, valueLength));
+  }
+
+  public Entry toEntry() {
+    return RowCodec.decodeEntry(
+        Arrays.copyOfRange(key, RowCodec.POSITION_BYTES, keyLength), value, valueLength);
+  }
+
+  /** Writes the form that {@link #readRow} reads: two lengths, the stored key and value. */
+  public void writeRow(ByteBuffer target) {
+    target.putShort((short) keyLength).putInt(valueLength);
+    target.put(key, 0, keyLength).put(value, 0, valueLength);
+  }
+
+  public void readRow(ByteBuffer source) throws CorruptDataException {
+    keyLength = source.getShort();
+    valueLength = source.getInt();
+    if (keyLength < RowCodec.POSITION_BYTES
+        || keyLength > MAX_KEY_BYTES
+        || valueLength < Long.BYTES
+        || valueLength > MAX_VALUE_BYTES) {
+      throw new CorruptDataException(
+          "row has invalid key length " + keyLength + " or value length " + valueLength);
+    }
+    reserveValue();
+    source.get(key, 0, keyLength).get(value, 0, valueLength);
+  }
+
+  byte[] copyStoredKey() {
+    return Arrays.copyOf(key, keyLength);
+  }
+
+  byte[] copyStoredValue() {
+    return Arrays.copyOf(value, valueLength);
+  }
+
+  void copyFrom(RocksIterator iterator) {
+    keyLength = iterator.key(key);
+    valueLength = iterator.value(value);
+    if (reserveValue()) {
+      iterator.value(value);
+    }
+  }
+
+  /** Returns true if the buffer was replaced by a larger one. */
+  private boolean reserveValue() {
+    if (valueLength <= value.length) {
+      return false;
+    }
+    value = new byte[Math.max(valueLength, 2 * value.length)];
+    return true;
+  }
+}
