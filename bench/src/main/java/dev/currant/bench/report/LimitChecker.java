@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Compares measurements with a scenario's limits. */
@@ -80,7 +79,10 @@ public final class LimitChecker {
           selectReads(Condition.NO_FAULT)
               .map(
                   row ->
-                      new Observation(describeRow(row), measurements.findWorstWindowP99Millis(row)))
+                      new Observation(
+                          describeRow(row),
+                          measurements.findWorstWindowP99Millis(row),
+                          computeAllowanceMillis(row)))
               .toList();
       case WRITE_P99_MS ->
           selectRows(Set.of(Condition.NO_FAULT))
@@ -88,13 +90,8 @@ public final class LimitChecker {
               .map(row -> observeP99(row, 0))
               .toList();
       case FAULT_READ_P99_MS ->
-          Stream.concat(
-                  selectReads(Condition.FAULTY_NODE_KEYS)
-                      .map(
-                          row ->
-                              observeP99(
-                                  row, scenario.findNearestRttMillis(row.group().regionIndex()))),
-                  selectReads(Condition.OTHER_KEYS).map(row -> observeP99(row, 0)))
+          Stream.concat(selectReads(Condition.FAULTY_NODE_KEYS), selectReads(Condition.OTHER_KEYS))
+              .map(row -> observeP99(row, computeAllowanceMillis(row)))
               .toList();
       case ERROR_PERCENT ->
           computeErrorPercent(Set.of(Condition.NO_FAULT)).stream()
@@ -176,15 +173,23 @@ public final class LimitChecker {
     return measurements.streamTotals().filter(row -> conditions.contains(row.group().condition()));
   }
 
-  /** Leaves out reads with a token from another region, which may wait for a link by design. */
   private Stream<RequestRow> selectReads(Condition condition) {
-    Set<String> names =
+    return selectRows(Set.of(condition)).filter(row -> !row.group().isWrite());
+  }
+
+  /** Returns the time that a row's reads must spend on links: for a failover, and for a token. */
+  private double computeAllowanceMillis(RequestRow row) {
+    RequestGroup group = row.group();
+    boolean importsTokens =
         scenario.traffic().stream()
-            .filter(traffic -> traffic.kind() != Traffic.Kind.SESSIONS)
-            .map(Traffic::name)
-            .collect(Collectors.toSet());
-    return selectRows(Set.of(condition))
-        .filter(row -> !row.group().isWrite() && names.contains(row.group().trafficName()));
+            .anyMatch(
+                traffic ->
+                    traffic.kind() == Traffic.Kind.SESSIONS
+                        && traffic.name().equals(group.trafficName()));
+    return (group.condition() == Condition.FAULTY_NODE_KEYS
+            ? scenario.findNearestRttMillis(group.regionIndex())
+            : 0)
+        + (importsTokens ? scenario.findLongestDelayMillis(group.regionIndex()) : 0);
   }
 
   private Observation observeP99(RequestRow row, double allowanceMillis) {

@@ -26,7 +26,7 @@ final class Fields {
   /** Wraps {@code node}; null stands for an empty mapping. */
   Fields(String path, @Nullable JsonNode node) {
     this.path = path;
-    if (node == null || node.isNull()) {
+    if (node == null || node.isNull() || node.isMissingNode()) {
       return;
     }
     if (!node.isObject()) {

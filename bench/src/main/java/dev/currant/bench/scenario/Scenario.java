@@ -4,6 +4,7 @@ import dev.currant.cluster.ClusterSpec;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -38,12 +39,19 @@ public record Scenario(
   }
 
   public double findNearestRttMillis(int regionIndex) {
+    return streamRttMillis(regionIndex).min().orElse(0);
+  }
+
+  /** Returns the one-way delay of the region's slowest link. */
+  public double findLongestDelayMillis(int regionIndex) {
+    return streamRttMillis(regionIndex).max().orElse(0) / 2;
+  }
+
+  private DoubleStream streamRttMillis(int regionIndex) {
     String region = cluster.listRegions().get(regionIndex);
     return cluster.listDirectedLinks().stream()
         .filter(link -> link.source().equals(region))
-        .mapToDouble(link -> link.settings().rttMs())
-        .min()
-        .orElse(0);
+        .mapToDouble(link -> link.settings().rttMs());
   }
 
   /** Returns the region whose nearest neighbor is farthest away. */
