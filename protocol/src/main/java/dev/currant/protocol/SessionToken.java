@@ -3,6 +3,7 @@ package dev.currant.protocol;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One hybrid-clock value per region, merged by maximum. Mutable and not thread-safe.
@@ -14,14 +15,24 @@ import java.util.Base64;
 public final class SessionToken {
   private static final byte FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
+  private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private final int clusterTag;
   private final long[] regionClocks;
+  private @Nullable Buffers reusedBuffers;
 
   /** Creates the token of a session that has seen nothing. */
   public SessionToken(String clusterId, int regionCount) {
-    this.clusterTag = clusterId.hashCode();
-    this.regionClocks = new long[regionCount];
+    this(clusterId.hashCode(), new long[regionCount]);
+  }
+
+  private SessionToken(int clusterTag, long[] regionClocks) {
+    this.clusterTag = clusterTag;
+    this.regionClocks = regionClocks;
+  }
+
+  public SessionToken copyToken() {
+    return new SessionToken(clusterTag, regionClocks.clone());
   }
 
   /**
@@ -30,23 +41,18 @@ public final class SessionToken {
    * @throws IllegalArgumentException if it is malformed or belongs to another cluster
    */
   public void mergeText(byte[] buffer, int offset, int length) {
-    ByteBuffer decoded;
-    try {
-      decoded = Base64.getUrlDecoder().decode(ByteBuffer.wrap(buffer, offset, length));
-    } catch (IllegalArgumentException exception) {
-      throw new IllegalArgumentException("session token is malformed", exception);
-    }
-    if (decoded.remaining() < HEADER_BYTES || decoded.get() != FORMAT_VERSION) {
+    ByteBuffer decoded = decodeText(buffer, offset, length);
+    if (decoded.limit() < HEADER_BYTES || decoded.get(0) != FORMAT_VERSION) {
       throw new IllegalArgumentException("session token is malformed");
     }
-    if (decoded.getInt() != clusterTag) {
+    if (decoded.getInt(1) != clusterTag) {
       throw new IllegalArgumentException("session token belongs to another cluster");
     }
-    if (decoded.remaining() != Long.BYTES * regionClocks.length) {
+    if (decoded.limit() != getBinaryLength()) {
       throw new IllegalArgumentException("session token is malformed");
     }
     for (int regionIndex = 0; regionIndex < regionClocks.length; regionIndex++) {
-      mergeClock(regionIndex, decoded.getLong());
+      mergeClock(regionIndex, decoded.getLong(HEADER_BYTES + Long.BYTES * regionIndex));
     }
   }
 
@@ -77,11 +83,67 @@ public final class SessionToken {
 
   /** Returns the text form as ASCII bytes. */
   public byte[] encodeText() {
-    ByteBuffer encoded = ByteBuffer.allocate(HEADER_BYTES + Long.BYTES * regionClocks.length);
-    encoded.put(FORMAT_VERSION).putInt(clusterTag);
+    return encodeInto(createBuffers());
+  }
+
+  /** Returns the length of the text form. */
+  public int getTextLength() {
+    return (4 * getBinaryLength() + 2) / 3;
+  }
+
+  /** Copies the text form to {@code buffer}. Allocates nothing after the first call. */
+  public void writeText(byte[] buffer, int offset) {
+    byte[] text = encodeInto(getReusedBuffers());
+    System.arraycopy(text, 0, buffer, offset, text.length);
+  }
+
+  private byte[] encodeInto(Buffers buffers) {
+    ByteBuffer binary = buffers.binary.clear().put(FORMAT_VERSION).putInt(clusterTag);
     for (long clock : regionClocks) {
-      encoded.putLong(clock);
+      binary.putLong(clock);
     }
-    return Base64.getUrlEncoder().withoutPadding().encode(encoded.array());
+    ENCODER.encode(buffers.binaryBytes, buffers.text);
+    return buffers.text;
+  }
+
+  private ByteBuffer decodeText(byte[] buffer, int offset, int length) {
+    try {
+      if (length != getTextLength()) {
+        return Base64.getUrlDecoder().decode(ByteBuffer.wrap(buffer, offset, length));
+      }
+      Buffers buffers = getReusedBuffers();
+      System.arraycopy(buffer, offset, buffers.text, 0, length);
+      return buffers.binary.limit(Base64.getUrlDecoder().decode(buffers.text, buffers.binaryBytes));
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException("session token is malformed", exception);
+    }
+  }
+
+  private int getBinaryLength() {
+    return HEADER_BYTES + Long.BYTES * regionClocks.length;
+  }
+
+  private Buffers getReusedBuffers() {
+    if (reusedBuffers == null) {
+      reusedBuffers = createBuffers();
+    }
+    return reusedBuffers;
+  }
+
+  private Buffers createBuffers() {
+    return new Buffers(new byte[getBinaryLength()], new byte[getTextLength()]);
+  }
+
+  /** Both forms in arrays of their exact lengths, which {@link Base64} needs to work in place. */
+  private static final class Buffers {
+    final byte[] binaryBytes;
+    final ByteBuffer binary;
+    final byte[] text;
+
+    Buffers(byte[] binaryBytes, byte[] text) {
+      this.binaryBytes = binaryBytes;
+      this.binary = ByteBuffer.wrap(binaryBytes);
+      this.text = text;
+    }
   }
 }

@@ -1,15 +1,33 @@
 package dev.currant.server;
 
 import dev.currant.server.config.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The entry point of {@code currant server --config FILE}. */
 public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
   private NodeProcess() {}
 
-  /** Runs one node until the process gets SIGTERM or SIGINT. */
-  public static void runNode(Path settingsFile) throws java.io.IOException, InterruptedException {
+  /**
+   * Runs one node until the process gets SIGTERM or SIGINT, which drains it.
+   *
+   * @throws IOException if a port is in use or the data directory is not this node's
+   * @throws dev.currant.server.config.ConfigException if a configuration file is invalid
+   */
+  public static void runNode(Path settingsFile) throws IOException, InterruptedException {
     NodeConfig config = NodeConfig.readConfig(settingsFile);
-    throw new java.io.IOException("node " + config.getNode().id() + " has no listener yet");
+    try (Node node = new Node(config)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "currant-shutdown"));
+      LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());
+      node.startReplica();
+      throw node.getRefusal().get();
+    } catch (ExecutionException exception) {
+      throw new IOException(exception);
+    }
   }
 }

@@ -1,9 +1,10 @@
 package dev.currant.server.config;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaConfig;
-import java.lang.management.ManagementFactory;
+import dev.currant.storage.NodeIdentity;
+import dev.currant.storage.StorageOptions;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -14,19 +15,26 @@ import java.util.UUID;
 /** A node's settings, checked against its topology, with every {@code auto} resolved. Immutable. */
 public final class NodeConfig {
   private static final int MAX_AUTO_IO_THREADS = 16;
+  private static final int MIN_CLIENT_MEMORY_MB = 64;
   private static final int MAX_AUTO_CLIENT_MEMORY_MB = 1024;
 
   private final NodeSettings settings;
   private final Topology topology;
   private final Topology.Node node;
   private final ReplicaConfig replicaConfig;
+  private final StorageOptions storageOptions;
 
   /** Throws {@link ConfigException} if {@code settings} do not fit {@code topology}. */
   public NodeConfig(NodeSettings settings, Topology topology) {
     this.settings = settings;
     this.topology = topology;
     this.node = topology.getNode(settings.getText(Setting.NODE_ID));
-    this.replicaConfig = buildReplicaConfig();
+    try {
+      this.replicaConfig = buildReplicaConfig();
+      this.storageOptions = buildStorageOptions();
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigException(String.valueOf(exception.getMessage()), exception);
+    }
   }
 
   /** Reads a settings file and the topology file that it names. */
@@ -59,15 +67,35 @@ public final class NodeConfig {
         Setting.IO_THREADS, Math.clamp(coreCount - 1L, 1, MAX_AUTO_IO_THREADS));
   }
 
-  public long getCacheSizeBytes() {
-    long memoryBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return (long) settings.getInteger(Setting.CACHE_SIZE_MB, (int) ((memoryBytes / 4) >> 20)) << 20;
+  /** Returns true if the replica runs on the only I/O thread, which saves thread hand-overs. */
+  public boolean isReplicaThreadShared() {
+    return getIoThreadCount() == 1 && Runtime.getRuntime().availableProcessors() <= 2;
+  }
+
+  public StorageOptions getStorageOptions() {
+    return storageOptions;
+  }
+
+  public NodeIdentity getNodeIdentity() {
+    return new NodeIdentity(
+        topology.clusterId(),
+        node.id(),
+        replicaConfig.replicaCount(),
+        replicaConfig.writeQuorum(),
+        computeHash(List.of(topology.regions(), node.shard())));
+  }
+
+  public InetSocketAddress getClientListenAddress() {
+    return createListenAddress(node.getAddress(node.region()));
+  }
+
+  public InetSocketAddress getPeerListenAddress() {
+    return createListenAddress(node.getPeerAddress(node.region()));
   }
 
   public long getClientMemoryBytes() {
     long heapQuarterMb = (Runtime.getRuntime().maxMemory() / 4) >> 20;
-    int autoMb = (int) Math.min(heapQuarterMb, MAX_AUTO_CLIENT_MEMORY_MB);
+    int autoMb = Math.clamp(heapQuarterMb, MIN_CLIENT_MEMORY_MB, MAX_AUTO_CLIENT_MEMORY_MB);
     return (long) settings.getInteger(Setting.CLIENT_MEMORY_MB, autoMb) << 20;
   }
 
@@ -80,30 +108,46 @@ public final class NodeConfig {
               .formatted(replicaCount, regionCount));
     }
     int writeQuorum = settings.getInteger(Setting.WRITE_QUORUM, replicaCount / 2 + 1);
-    try {
-      return new ReplicaConfig(
-          topology.regions().indexOf(node.region()),
-          replicaCount,
-          writeQuorum,
-          topology.shards().size(),
-          computeShardFingerprint(writeQuorum),
-          AckHold.valueOf(settings.getText(Setting.ACK_HOLD).toUpperCase(Locale.ROOT)),
-          settings.getNanos(Setting.CLOCK_ERROR_MS),
-          settings.getNanos(Setting.HEARTBEAT_MS),
-          settings.getNanos(Setting.HOLD_MARGIN_MS),
-          settings.getNanos(Setting.MAX_HOLD_MS),
-          settings.getNanos(Setting.MAX_ESTIMATE_GAP_MS),
-          settings.getInteger(Setting.STREAM_BUFFER_MB) << 20);
-    } catch (IllegalArgumentException exception) {
-      throw new ConfigException(String.valueOf(exception.getMessage()), exception);
-    }
+    return new ReplicaConfig(
+        topology.regions().indexOf(node.region()),
+        replicaCount,
+        writeQuorum,
+        topology.shards().size(),
+        computeHash(List.of(topology.clusterId(), topology.regions(), node.shard(), writeQuorum)),
+        AckHold.valueOf(settings.getText(Setting.ACK_HOLD).toUpperCase(Locale.ROOT)),
+        settings.getNanos(Setting.CLOCK_ERROR_MS),
+        settings.getNanos(Setting.HEARTBEAT_MS),
+        settings.getNanos(Setting.HOLD_MARGIN_MS),
+        settings.getNanos(Setting.MAX_HOLD_MS),
+        settings.getNanos(Setting.MAX_ESTIMATE_GAP_MS),
+        settings.getInteger(Setting.STREAM_BUFFER_MB) << 20);
   }
 
-  /** Covers all that the replicas of a shard must agree on, and no address. */
-  private long computeShardFingerprint(int writeQuorum) {
-    String identity =
-        List.of(topology.clusterId(), topology.regions(), node.shard(), writeQuorum).toString();
-    byte[] identityBytes = identity.getBytes(StandardCharsets.UTF_8);
+  private StorageOptions buildStorageOptions() {
+    int autoCacheMb = (int) (StorageOptions.getDefaultCacheBytes() >> 20);
+    return new StorageOptions(
+        settings.getPath(Setting.DATA_DIRECTORY),
+        settings.isAuto(Setting.MARKER_DIRECTORY)
+            ? StorageOptions.getDefaultMarkerDirectory()
+            : settings.getPath(Setting.MARKER_DIRECTORY),
+        (long) settings.getInteger(Setting.CACHE_SIZE_MB, autoCacheMb) << 20,
+        (long) settings.getInteger(Setting.LOG_RETENTION_MB) << 20,
+        settings.getBoolean(Setting.HUGE_PAGES),
+        settings.getInteger(Setting.REPAIR_ROWS_PER_SECOND));
+  }
+
+  private InetSocketAddress createListenAddress(Address ownAddress) {
+    String host = settings.getText(Setting.LISTEN_HOST);
+    InetSocketAddress address = new InetSocketAddress(host, ownAddress.port());
+    if (address.isUnresolved()) {
+      throw new ConfigException("listen_host is '%s', which does not resolve".formatted(host));
+    }
+    return address;
+  }
+
+  /** Hashes {@code identity} together with the slot map. */
+  private long computeHash(List<Object> identity) {
+    byte[] identityBytes = identity.toString().getBytes(StandardCharsets.UTF_8);
     int[] slotTable = topology.buildSlotTable();
     ByteBuffer input = ByteBuffer.allocate(identityBytes.length + Integer.BYTES * slotTable.length);
     input.put(identityBytes).asIntBuffer().put(slotTable);

@@ -89,7 +89,11 @@ public final class NodeSettings {
 
   /** Returns {@code autoValue} if the value is {@code auto}. */
   public int getInteger(Setting setting, int autoValue) {
-    return getText(setting).equalsIgnoreCase(ValueType.AUTO) ? autoValue : getInteger(setting);
+    return isAuto(setting) ? autoValue : getInteger(setting);
+  }
+
+  public boolean isAuto(Setting setting) {
+    return getText(setting).equalsIgnoreCase(ValueType.AUTO);
   }
 
   /** Converts a setting that is given in milliseconds. */

@@ -10,6 +10,7 @@ import static dev.currant.server.config.ValueType.createText;
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.protocol.Limits;
+import dev.currant.storage.StorageOptions;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Locale;
@@ -66,15 +67,29 @@ public enum Setting {
       "Threads that serve clients. `auto` is 1 up to 2 cores, else the cores minus 1, at most 16."),
   CACHE_SIZE_MB(
       AUTO,
-      createInteger(16, 1 << 22).allowAuto(),
-      "The off-heap row cache. `auto` is a quarter of the machine's memory."),
+      createInteger(1, 128 << 10).allowAuto(),
+      "The off-heap row cache. `auto` is 1/16 of the machine's memory, from 64 to 8192."),
+  HUGE_PAGES("true", createBoolean(), "Whether the row cache asks for transparent huge pages."),
+  LOG_RETENTION_MB(
+      Long.toString(StorageOptions.DEFAULT_LOG_RETENTION_BYTES >> 20),
+      createInteger(1, 1 << 20),
+      "Log kept for peers that were briefly down. A longer outage needs a snapshot."),
+  REPAIR_ROWS_PER_SECOND(
+      Integer.toString(StorageOptions.DEFAULT_REPAIR_ROWS_PER_SECOND),
+      createInteger(0, Integer.MAX_VALUE),
+      "The pace of the background comparison with peers. 0 disables it."),
+  MARKER_DIRECTORY(
+      AUTO,
+      createText("a path").allowAuto(),
+      "Holds the proof that the data directory is not an old copy; never copy or restore it."
+          + " `auto` is `currant-USER` in `/dev/shm`, or else in `/tmp`."),
   MAX_CONNECTIONS(
       "10000", createInteger(1, 1_000_000), "Further client connections get a `BUSY` error."),
   CLIENT_MEMORY_MB(
       AUTO,
-      createInteger(16, 1 << 20).allowAuto(),
+      createInteger(64, 1 << 20).allowAuto(),
       "Memory for requests in progress and unsent replies, over all connections. `auto` is a"
-          + " quarter of the maximum Java heap, at most 1024."),
+          + " quarter of the maximum Java heap, from 64 to 1024."),
   WARM_UP(
       "true",
       createBoolean(),

@@ -1,0 +1,138 @@
+package dev.currant.server;
+
+import dev.currant.server.command.CommandExecutor;
+import dev.currant.server.command.NodeServices;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Setting;
+import dev.currant.server.forward.Forwarder;
+import dev.currant.server.io.ClientListener;
+import dev.currant.server.io.ClientResources;
+import dev.currant.server.io.IoThread;
+import dev.currant.server.io.Transport;
+import dev.currant.server.replica.ReplicaSupervisor;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** One running node: its threads, sockets and replica. Many nodes can share a JVM. */
+public final class Node implements AutoCloseable {
+  private static final long DRAIN_TIMEOUT_NANOS = 2_000_000_000;
+  private static final long DRAIN_CHECK_NANOS = 2_000_000;
+  private static final int WORKER_COUNT = 2;
+  private static final int WORKER_QUEUE_LENGTH = 256;
+
+  /** Run in reverse order of opening. Guarded by this. */
+  private final ArrayDeque<Runnable> closeSteps = new ArrayDeque<>();
+
+  private final List<IoThread> ioThreads = new ArrayList<>();
+  private final ClientResources resources;
+  private final ReplicaSupervisor supervisor;
+  private volatile boolean draining;
+
+  /**
+   * Listens on the node's ports. It forwards requests until {@link #startReplica} has been called
+   * and the replica has caught up.
+   */
+  public Node(NodeConfig config) throws IOException {
+    resources =
+        new ClientResources(
+            config.getClientMemoryBytes(),
+            config.getSettings().getInteger(Setting.MAX_CONNECTIONS));
+    try {
+      for (int index = 0; index < config.getIoThreadCount(); index++) {
+        ioThreads.add(new IoThread(openEventLoop("currant-io" + index), resources));
+      }
+      EventLoop replicaLoop =
+          config.isReplicaThreadShared()
+              ? ioThreads.getFirst().getEventLoop()
+              : openEventLoop("currant-replica");
+      ExecutorService workers = openWorkers();
+      supervisor = new ReplicaSupervisor(config, replicaLoop, ioThreads);
+      closeSteps.push(supervisor::close);
+      openListener(config, workers);
+    } catch (IOException | RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  /** Opens the data directory and starts to catch up, in the background. */
+  public void startReplica() {
+    supervisor.startSupervision();
+  }
+
+  /** Completes if the data directory is not this node's. The node then has no replica. */
+  public CompletableFuture<IOException> getRefusal() {
+    return supervisor.getRefusal();
+  }
+
+  /** Refuses new requests, gives those in progress two seconds, and stops everything. */
+  @Override
+  public synchronized void close() {
+    while (!closeSteps.isEmpty()) {
+      closeSteps.pop().run();
+    }
+  }
+
+  List<IoThread> getIoThreads() {
+    return ioThreads;
+  }
+
+  ReplicaSupervisor getSupervisor() {
+    return supervisor;
+  }
+
+  private EventLoop openEventLoop(String threadName) {
+    EventLoop eventLoop = Transport.createEventLoop(threadName);
+    closeSteps.push(
+        () -> eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+    return eventLoop;
+  }
+
+  private ExecutorService openWorkers() {
+    ExecutorService workers =
+        new ThreadPoolExecutor(
+            WORKER_COUNT,
+            WORKER_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(WORKER_QUEUE_LENGTH),
+            new DefaultThreadFactory("currant-worker"));
+    closeSteps.push(workers::close);
+    return workers;
+  }
+
+  private void openListener(NodeConfig config, ExecutorService workers) throws IOException {
+    Forwarder forwarder =
+        new Forwarder(config, ioThreads.stream().map(IoThread::getEventLoop).toList());
+    NodeServices services =
+        new NodeServices(config, supervisor, forwarder, resources, workers, () -> draining);
+    List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
+    for (IoThread thread : ioThreads) {
+      CommandExecutor executor = new CommandExecutor(services, thread);
+      listenerWorkers.add(new ClientListener.Worker(thread, executor::createHandler));
+    }
+    ClientListener listener = new ClientListener(config.getClientListenAddress(), listenerWorkers);
+    closeSteps.push(this::drainConnections);
+    closeSteps.push(listener::close);
+  }
+
+  private void drainConnections() {
+    draining = true;
+    ioThreads.forEach(IoThread::drainConnections);
+    long startNanos = System.nanoTime();
+    while (resources.connectionCount.get() > 0
+        && System.nanoTime() - startNanos < DRAIN_TIMEOUT_NANOS) {
+      LockSupport.parkNanos(DRAIN_CHECK_NANOS);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.currant.server.command;
+
+import dev.currant.core.api.ClientClockTracker;
+import dev.currant.core.api.ReplicaReader;
+import dev.currant.protocol.SessionToken;
+import dev.currant.server.io.CommandHandler;
+import dev.currant.server.io.Connection;
+import dev.currant.server.request.KeyOrder;
+import org.jspecify.annotations.Nullable;
+
+/** The protocol state of one connection. Owned by its I/O thread. */
+final class ClientSession implements CommandHandler {
+  final long id;
+  final Connection connection;
+
+  /** Covers all that the connection's untagged commands have read or written. */
+  final SessionToken token;
+
+  final KeyOrder keyOrder;
+  final ClientClockBaseline clockBaseline = new ClientClockBaseline();
+  @Nullable String name;
+
+  private final CommandExecutor executor;
+  private @Nullable ReplicaReader trackedReader;
+  private @Nullable ClientClockTracker clockTracker;
+
+  ClientSession(
+      long id,
+      Connection connection,
+      SessionToken token,
+      KeyOrder keyOrder,
+      CommandExecutor executor) {
+    this.id = id;
+    this.connection = connection;
+    this.token = token;
+    this.keyOrder = keyOrder;
+    this.executor = executor;
+  }
+
+  @Override
+  public void beginInput(long nowNanos) {
+    executor.beginInput(this, nowNanos);
+  }
+
+  @Override
+  public void prepareBatch() {
+    executor.prepareBatch();
+  }
+
+  @Override
+  public void executeCommand(int commandIndex) {
+    executor.executeCommand(this, commandIndex);
+  }
+
+  long measureLostNanos(ReplicaReader reader, long clientClockNanos) {
+    if (clockTracker == null || !reader.equals(trackedReader)) {
+      trackedReader = reader;
+      clockTracker = reader.createClientClockTracker();
+    }
+    return clockTracker.measureLostNanos(clientClockNanos);
+  }
+}

@@ -1,0 +1,171 @@
+package dev.currant.server.command;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.SessionToken;
+import dev.currant.server.config.Topology;
+import dev.currant.server.io.CommandHandler;
+import dev.currant.server.io.Connection;
+import dev.currant.server.io.IoThread;
+import dev.currant.server.io.PendingReply;
+import dev.currant.server.request.BlockingTasks;
+import dev.currant.server.request.Dispatcher;
+import dev.currant.server.request.KeyOrder;
+import dev.currant.server.request.LocalReplicaView;
+import dev.currant.server.request.RequestSettings;
+import dev.currant.server.resp.Arguments;
+import dev.currant.server.resp.CommandBatch;
+import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.RespWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the commands of all connections of one I/O thread, which owns it. */
+public final class CommandExecutor {
+  private final NodeServices services;
+  private final CommandBatch batch;
+  private final Arguments arguments;
+  private final RespWriter writer;
+  private final Dispatcher dispatcher;
+  private final SessionToken taggedToken;
+  private final RequestSettings settings;
+  private final KeyCommands keyCommands;
+  private final ConnectionCommands connectionCommands;
+  private final ClusterCommands clusterCommands;
+  private final NodeCommands nodeCommands;
+
+  /** By command index: the command, which for a tagged one is the command after the tag. */
+  private final @Nullable CommandType[] types =
+      new @Nullable CommandType[CommandBatch.MAX_COMMAND_COUNT];
+
+  private final boolean[] taggedFlags = new boolean[CommandBatch.MAX_COMMAND_COUNT];
+  private boolean draining;
+
+  public CommandExecutor(NodeServices services, IoThread thread) {
+    this.services = services;
+    batch = thread.getBatch();
+    arguments = new Arguments(batch);
+    writer = thread.getWriter();
+    dispatcher =
+        new Dispatcher(services.config(), thread, services.supervisor(), services.forwarder());
+    Topology topology = services.config().getTopology();
+    taggedToken = new SessionToken(topology.clusterId(), topology.regions().size());
+    settings = new RequestSettings(taggedToken);
+    BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
+    keyCommands = new KeyCommands(arguments, writer, settings, dispatcher, blockingTasks);
+    connectionCommands = new ConnectionCommands(arguments, writer);
+    clusterCommands = new ClusterCommands(arguments, writer, services.config());
+    nodeCommands = new NodeCommands(arguments, writer, services, blockingTasks);
+  }
+
+  public CommandHandler createHandler(Connection connection) {
+    SessionToken token = taggedToken.copyToken();
+    token.clearClocks();
+    long id = services.resources().lastConnectionId.incrementAndGet();
+    return new ClientSession(id, connection, token, new KeyOrder(dispatcher), this);
+  }
+
+  void beginInput(ClientSession session, long nowNanos) {
+    settings.arrivalNanos = nowNanos;
+    settings.stallCount = session.connection.getDrainedStallCount();
+    draining = services.draining().getAsBoolean();
+    dispatcher.beginBatch();
+  }
+
+  /** Identifies the commands, and prefetches the rows of the single-key reads together. */
+  void prepareBatch() {
+    LocalReplicaView replica = batch.getCommandCount() > 1 ? dispatcher.getServingView() : null;
+    for (int index = 0; index < batch.getCommandCount(); index++) {
+      batch.selectCommand(index, arguments);
+      CommandType type = findType();
+      taggedFlags[index] = type == CommandType.TAG && arguments.getCount() >= 2;
+      if (taggedFlags[index]) {
+        arguments.dropArguments(2);
+        type = findType();
+      }
+      types[index] = type;
+      if (replica != null
+          && (type == CommandType.GET || type == CommandType.CGET)
+          && arguments.getCount() > 1) {
+        replica
+            .prefetcher()
+            .addKey(arguments.getBuffer(), arguments.getOffset(1), arguments.getLength(1));
+      }
+    }
+    if (replica != null) {
+      replica.prefetcher().prefetchRows();
+    }
+  }
+
+  void executeCommand(ClientSession session, int commandIndex) {
+    batch.selectCommand(commandIndex, arguments);
+    boolean tagged = taggedFlags[commandIndex];
+    int start = writer.getSize();
+    if (tagged) {
+      writer.writeArrayHeader(2);
+      writer.writeBulk(arguments, 1);
+      arguments.dropArguments(2);
+      taggedToken.clearClocks();
+    }
+    settings.tagged = tagged;
+    settings.token = tagged ? taggedToken : session.token;
+    settings.resetOptions();
+    int bodyStart = writer.getSize();
+    PendingReply pendingReply = null;
+    try {
+      pendingReply = runCommand(session, validateCommand(types[commandIndex]));
+    } catch (CommandException exception) {
+      writer.truncateBytes(bodyStart);
+      writer.writeError(exception.getCode(), exception.getDetail());
+    }
+    if (pendingReply == null) {
+      session.connection.getReplies().addReply(start, tagged);
+    } else {
+      session.connection.getReplies().addPendingReply(start, tagged, pendingReply);
+    }
+  }
+
+  private @Nullable CommandType findType() {
+    return arguments.getCount() == 0 ? null : CommandType.NAMES.findConstant(arguments, 0);
+  }
+
+  private CommandType validateCommand(@Nullable CommandType type) {
+    CommandException rejection = batch.getRejection();
+    if (rejection != null) {
+      throw rejection;
+    }
+    if (type == null) {
+      throw arguments.getCount() == 0
+          ? CommandType.TAG.createArityError()
+          : UnsupportedCommands.createCommandError(arguments);
+    }
+    if (!type.acceptsArgumentCount(arguments.getCount())) {
+      throw type.createArityError();
+    }
+    if (draining && type.access != CommandType.Access.NONE) {
+      throw new CommandException(ErrorCode.UNAVAILABLE, "the node is shutting down");
+    }
+    return type;
+  }
+
+  private @Nullable PendingReply runCommand(ClientSession session, CommandType type) {
+    return switch (type.access) {
+      case READ -> keyCommands.executeRead(session, type);
+      case WRITE -> keyCommands.createWrite(session, type);
+      case NONE -> runKeylessCommand(session, type);
+    };
+  }
+
+  private @Nullable PendingReply runKeylessCommand(ClientSession session, CommandType type) {
+    switch (type) {
+      case TAG -> throw new CommandException("TAG cannot be nested");
+      case PING -> nodeCommands.executePing();
+      case CONFIG -> nodeCommands.executeConfig();
+      case CLUSTER -> clusterCommands.executeCluster();
+      case TOPOLOGY -> clusterCommands.executeTopology();
+      case INFO, DIGEST, FORCERECOVERY -> {
+        return nodeCommands.createRequest(session, type);
+      }
+      default -> connectionCommands.executeCommand(session, type);
+    }
+    return null;
+  }
+}

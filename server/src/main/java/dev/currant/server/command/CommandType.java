@@ -1,0 +1,81 @@
+package dev.currant.server.command;
+
+import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.NameTable;
+import java.util.Locale;
+
+/** The supported commands, with the properties that {@code COMMAND} reports. */
+enum CommandType {
+  GET(2, Access.READ, 1, 1, 1),
+  MGET(-2, Access.READ, 1, -1, 1),
+  EXISTS(-2, Access.READ, 1, -1, 1),
+  CGET(-2, Access.READ, 1, 1, 1),
+  /** Reports its first key only: the others follow a count, and any node serves any key. */
+  CMGET(-3, Access.READ, 2, 2, 1),
+  SCAN(-2, Access.READ, 0, 0, 0),
+  CSCAN(-2, Access.READ, 0, 0, 0),
+  SET(-3, Access.WRITE, 1, 1, 1),
+  MSET(-3, Access.WRITE, 1, -1, 2),
+  DEL(-2, Access.WRITE, 1, -1, 1),
+  UNLINK(-2, Access.WRITE, 1, -1, 1),
+  CSET(-3, Access.WRITE, 1, 1, 1),
+  CDEL(-2, Access.WRITE, 1, 1, 1),
+  TAG(-3),
+  PING(-1),
+  ECHO(2),
+  QUIT(-1),
+  HELLO(-1),
+  AUTH(-2),
+  SELECT(2),
+  READONLY(1),
+  READWRITE(1),
+  CLIENT(-2),
+  COMMAND(-1),
+  CONFIG(-2),
+  CLUSTER(-2),
+  TOPOLOGY(-1),
+  INFO(-1),
+  DIGEST(1),
+  FORCERECOVERY(1);
+
+  /** What a command does to keys. */
+  enum Access {
+    NONE,
+    READ,
+    WRITE
+  }
+
+  static final NameTable<CommandType> NAMES = new NameTable<>(values());
+
+  /** The argument count including the name; a negative value is a minimum. */
+  final int arity;
+
+  final Access access;
+  final int firstKeyIndex;
+  final int lastKeyIndex;
+  final int keyStep;
+
+  CommandType(int arity) {
+    this(arity, Access.NONE, 0, 0, 0);
+  }
+
+  CommandType(int arity, Access access, int firstKeyIndex, int lastKeyIndex, int keyStep) {
+    this.arity = arity;
+    this.access = access;
+    this.firstKeyIndex = firstKeyIndex;
+    this.lastKeyIndex = lastKeyIndex;
+    this.keyStep = keyStep;
+  }
+
+  boolean acceptsArgumentCount(int argumentCount) {
+    return arity < 0 ? argumentCount >= -arity : argumentCount == arity;
+  }
+
+  String getWireName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  CommandException createArityError() {
+    return new CommandException("wrong number of arguments for '" + getWireName() + "' command");
+  }
+}

@@ -1,0 +1,150 @@
+package dev.currant.server.command;
+
+import dev.currant.server.resp.Arguments;
+import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.RespWriter;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that Redis clients send while they connect. Owned by one I/O thread. */
+final class ConnectionCommands {
+  /** The Redis version whose handshakes and reply formats these commands follow. */
+  static final String REDIS_VERSION = "7.2.0";
+
+  private static final int MAX_NAME_BYTES = 256;
+  private static final String NO_PASSWORD_ERROR = "AUTH was sent, but this node has no password";
+
+  private final Arguments arguments;
+  private final RespWriter writer;
+
+  ConnectionCommands(Arguments arguments, RespWriter writer) {
+    this.arguments = arguments;
+    this.writer = writer;
+  }
+
+  void executeCommand(ClientSession session, CommandType type) {
+    switch (type) {
+      case ECHO -> writer.writeBulk(arguments, 1);
+      case HELLO -> executeHello(session);
+      case CLIENT -> executeClient(session);
+      case COMMAND -> describeCommands();
+      case AUTH -> throw new CommandException(NO_PASSWORD_ERROR);
+      case READONLY, READWRITE -> writer.writeStatus("OK");
+      case SELECT -> {
+        if (!arguments.getText(1).equals("0")) {
+          throw new CommandException("database is " + arguments.quoteText(1) + "; only 0 exists");
+        }
+        writer.writeStatus("OK");
+      }
+      case QUIT -> {
+        writer.writeStatus("OK");
+        session.connection.closeAfterReplies();
+      }
+      default -> throw new IllegalArgumentException(type + " is not a connection command");
+    }
+  }
+
+  private void executeHello(ClientSession session) {
+    String version = arguments.getCount() > 1 ? arguments.getText(1) : writer.isResp3() ? "3" : "2";
+    if (!version.equals("2") && !version.equals("3")) {
+      writer.writeError("NOPROTO protocol is " + arguments.quoteText(1) + "; it must be 2 or 3");
+      return;
+    }
+    for (int index = 2; index < arguments.getCount(); index += 2) {
+      String option = arguments.getText(index);
+      if (option.equalsIgnoreCase("AUTH")) {
+        throw new CommandException(NO_PASSWORD_ERROR);
+      }
+      if (!option.equalsIgnoreCase("SETNAME") || index + 1 == arguments.getCount()) {
+        throw new CommandException("syntax error in HELLO option " + arguments.quoteText(index));
+      }
+      setName(session, index + 1);
+    }
+    session.connection.setResp3(version.equals("3"));
+    writer.writeMapHeader(7);
+    List.of("server", "currant", "version", REDIS_VERSION, "proto").forEach(writer::writeBulk);
+    writer.writeInteger(Integer.parseInt(version));
+    writer.writeBulk("id");
+    writer.writeInteger(session.id);
+    List.of("mode", "cluster", "role", "master", "modules").forEach(writer::writeBulk);
+    writer.writeArrayHeader(0);
+  }
+
+  private void executeClient(ClientSession session) {
+    switch (arguments.getText(1).toUpperCase(Locale.ROOT) + "/" + arguments.getCount()) {
+      case "ID/2" -> writer.writeInteger(session.id);
+      case "SETINFO/4" -> writer.writeStatus("OK");
+      case "SETNAME/3" -> {
+        setName(session, 2);
+        writer.writeStatus("OK");
+      }
+      case "GETNAME/2" -> {
+        if (session.name == null) {
+          writer.writeNull();
+        } else {
+          writer.writeBulk(session.name);
+        }
+      }
+      default ->
+          throw UnsupportedCommands.createSubcommandError(
+              arguments, "ID, SETNAME, GETNAME and SETINFO");
+    }
+  }
+
+  private void setName(ClientSession session, int index) {
+    if (arguments.getLength(index) > MAX_NAME_BYTES) {
+      throw new CommandException("client name exceeds the limit of " + MAX_NAME_BYTES + " bytes");
+    }
+    session.name = arguments.getLength(index) == 0 ? null : arguments.getText(index);
+  }
+
+  private void describeCommands() {
+    List<CommandType> allTypes = List.of(CommandType.values());
+    switch (arguments.getCount() == 1 ? "INFO" : arguments.getText(1).toUpperCase(Locale.ROOT)) {
+      case "COUNT" -> writer.writeInteger(allTypes.size());
+      case "DOCS" -> writer.writeMapHeader(0);
+      case "LIST" -> {
+        writer.writeArrayHeader(allTypes.size());
+        allTypes.forEach(type -> writer.writeBulk(type.getWireName()));
+      }
+      case "INFO" -> {
+        if (arguments.getCount() <= 2) {
+          writer.writeArrayHeader(allTypes.size());
+          allTypes.forEach(this::describeCommand);
+          return;
+        }
+        writer.writeArrayHeader(arguments.getCount() - 2);
+        for (int index = 2; index < arguments.getCount(); index++) {
+          describeCommand(CommandType.NAMES.findConstant(arguments, index));
+        }
+      }
+      default ->
+          throw UnsupportedCommands.createSubcommandError(arguments, "COUNT, DOCS, INFO and LIST");
+    }
+  }
+
+  private void describeCommand(@Nullable CommandType type) {
+    if (type == null) {
+      writer.writeNull();
+      return;
+    }
+    writer.writeArrayHeader(10);
+    writer.writeBulk(type.getWireName());
+    writer.writeInteger(type.arity);
+    writer.writeSetHeader(1);
+    writer.writeStatus(
+        switch (type.access) {
+          case READ -> "readonly";
+          case WRITE -> "write";
+          case NONE -> "loading";
+        });
+    writer.writeInteger(type.firstKeyIndex);
+    writer.writeInteger(type.lastKeyIndex);
+    writer.writeInteger(type.keyStep);
+    // ACL categories, tips, key specifications and subcommands.
+    for (int index = 0; index < 4; index++) {
+      writer.writeArrayHeader(0);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.currant.server.command;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.io.ClientResources;
+import dev.currant.server.io.Transport;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** The text of {@code INFO}: {@code name:value} lines under section headings. */
+final class InfoReport {
+  private static final Set<String> ALL_SECTIONS = Set.of("all", "default", "everything");
+
+  private final Map<String, Map<String, Object>> sections = new LinkedHashMap<>();
+
+  InfoReport(NodeServices services, Map<String, String> replicaStatus) {
+    addServerSection(services.config());
+    addClientsSection(services.resources());
+    // A node forwards while it catches up, and clients would wait while this is nonzero.
+    getSection("Persistence").put("loading", 0);
+    addReplicationSection(services.config().getReplicaConfig());
+    replicaStatus.forEach(
+        (name, value) ->
+            getSection(name.startsWith("reads_") ? "Stats" : "Replication").put(name, value));
+    long cpuNanos =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+    getSection("CPU").put("process_cpu_seconds", BigDecimal.valueOf(cpuNanos / 1_000_000, 3));
+    getSection("Cluster").put("cluster_enabled", 1);
+  }
+
+  /** Formats the sections with the given lower-case names, or all if there are none. */
+  String formatSections(Set<String> names) {
+    boolean includeAll = names.isEmpty() || !Collections.disjoint(names, ALL_SECTIONS);
+    StringBuilder text = new StringBuilder();
+    sections.forEach(
+        (title, fields) -> {
+          if (includeAll || names.contains(title.toLowerCase(Locale.ROOT))) {
+            text.append(text.isEmpty() ? "# " : "\r\n# ").append(title).append("\r\n");
+            fields.forEach(
+                (name, value) -> {
+                  String line = name + ":" + value;
+                  text.append(line.replace('\r', ' ').replace('\n', ' ')).append("\r\n");
+                });
+          }
+        });
+    return text.toString();
+  }
+
+  private void addServerSection(NodeConfig config) {
+    Map<String, Object> fields = getSection("Server");
+    fields.put("server_name", "currant");
+    fields.put("redis_version", ConnectionCommands.REDIS_VERSION);
+    fields.put("redis_mode", "cluster");
+    fields.put("process_id", ProcessHandle.current().pid());
+    fields.put("tcp_port", config.getNode().getAddress(config.getNode().region()).port());
+    fields.put("uptime_in_seconds", ManagementFactory.getRuntimeMXBean().getUptime() / 1000);
+    fields.put("multiplexing_api", Transport.isEpoll() ? "epoll" : "nio");
+    fields.put("io_threads", config.getIoThreadCount());
+    fields.put("cluster_id", config.getTopology().clusterId());
+    fields.put("topology_version", config.getTopology().topologyVersion());
+    fields.put("node_id", config.getNode().id());
+    fields.put("region", config.getNode().region());
+    fields.put("shard", config.getNode().shard());
+  }
+
+  private void addClientsSection(ClientResources resources) {
+    Map<String, Object> fields = getSection("Clients");
+    fields.put("connected_clients", resources.connectionCount.get());
+    fields.put("maxclients", resources.maxConnectionCount);
+    fields.put("client_buffer_bytes", resources.bufferBudget.getUsedBytes());
+    fields.put("client_request_bytes", resources.requestBudget.getUsedBytes());
+    fields.put("evicted_clients", resources.evictedConnectionCount.sum());
+    fields.put("io_thread_stalls", resources.stallCount.sum());
+  }
+
+  private void addReplicationSection(ReplicaConfig config) {
+    Map<String, Object> fields = getSection("Replication");
+    fields.put("role", "master");
+    fields.put("replica_count", config.replicaCount());
+    fields.put("write_quorum", config.writeQuorum());
+    fields.put("ack_hold", config.ackHold().name().toLowerCase(Locale.ROOT));
+  }
+
+  private Map<String, Object> getSection(String title) {
+    return sections.computeIfAbsent(title, _ -> new LinkedHashMap<>());
+  }
+}

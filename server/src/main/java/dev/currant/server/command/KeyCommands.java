@@ -1,0 +1,141 @@
+package dev.currant.server.command;
+
+import dev.currant.protocol.Limits;
+import dev.currant.server.io.PendingReply;
+import dev.currant.server.request.BlockingTasks;
+import dev.currant.server.request.Dispatcher;
+import dev.currant.server.request.ReadFormat;
+import dev.currant.server.request.RequestSettings;
+import dev.currant.server.request.ScanRequest;
+import dev.currant.server.request.WriteRequest;
+import dev.currant.server.resp.Arguments;
+import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.RespWriter;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The syntax of the commands that read or write keys. Owned by one I/O thread. */
+final class KeyCommands {
+  private static final int DEFAULT_SCAN_ROW_COUNT = 100;
+  private static final int MAX_SCAN_ROW_COUNT = 10_000;
+
+  private final Arguments arguments;
+  private final RequestSettings settings;
+  private final Dispatcher dispatcher;
+  private final BlockingTasks blockingTasks;
+  private final OptionParser optionParser;
+  private final ReadCommands reads;
+
+  KeyCommands(
+      Arguments arguments,
+      RespWriter writer,
+      RequestSettings settings,
+      Dispatcher dispatcher,
+      BlockingTasks blockingTasks) {
+    this.arguments = arguments;
+    this.settings = settings;
+    this.dispatcher = dispatcher;
+    this.blockingTasks = blockingTasks;
+    this.optionParser = new OptionParser(arguments, settings, dispatcher);
+    this.reads = new ReadCommands(arguments, writer, settings, dispatcher);
+  }
+
+  /** Returns null if the writer has the whole reply. */
+  @Nullable PendingReply executeRead(ClientSession session, CommandType type) {
+    optionParser.resetParser();
+    int firstIndex = type.firstKeyIndex;
+    int endIndex = arguments.getCount();
+    ReadFormat format;
+    switch (type) {
+      case GET -> format = ReadFormat.GET;
+      case MGET -> format = ReadFormat.MGET;
+      case EXISTS -> format = ReadFormat.EXISTS;
+      case CGET -> {
+        format = ReadFormat.CGET;
+        endIndex = firstIndex + 1;
+      }
+      case CMGET -> {
+        format = ReadFormat.CMGET;
+        endIndex = firstIndex + parseKeyCount();
+      }
+      default -> {
+        return createScan(session, type == CommandType.CSCAN);
+      }
+    }
+    KeyLimits.checkKeyCount(endIndex - firstIndex);
+    optionParser.parseOptions(session, endIndex, false);
+    return reads.readKeys(session, format, firstIndex, endIndex);
+  }
+
+  /** Validates the whole command before anything is written. */
+  PendingReply createWrite(ClientSession session, CommandType type) {
+    optionParser.resetParser();
+    boolean versioned = type == CommandType.CSET || type == CommandType.CDEL;
+    boolean hasValues =
+        type == CommandType.SET || type == CommandType.MSET || type == CommandType.CSET;
+    int step = hasValues ? 2 : 1;
+    int endIndex = versioned ? 1 + step : arguments.getCount();
+    if (type == CommandType.SET && endIndex > 3) {
+      throw UnsupportedCommands.createSetOptionError(arguments, 3);
+    }
+    if ((endIndex - 1) % step != 0) {
+      throw type.createArityError();
+    }
+    KeyLimits.checkKeyCount((endIndex - 1) / step);
+    optionParser.parseOptions(session, endIndex, true);
+    WriteRequest.Format plainFormat =
+        hasValues ? WriteRequest.Format.STATUS : WriteRequest.Format.EXISTING_COUNT;
+    WriteRequest request =
+        new WriteRequest(
+            session.connection.getReplies(),
+            dispatcher,
+            session.keyOrder,
+            settings,
+            versioned ? WriteRequest.Format.VERSION : plainFormat);
+    for (int index = 1; index < endIndex; index += step) {
+      KeyLimits.getKeyLength(arguments, index);
+      request.addKey(arguments.copyBytes(index), hasValues ? arguments.copyBytes(index + 1) : null);
+    }
+    return request;
+  }
+
+  private int parseKeyCount() {
+    int keyCount = (int) arguments.parseInteger(1, "count", 1, Limits.MAX_KEYS_PER_COMMAND);
+    if (keyCount > arguments.getCount() - 2) {
+      throw new CommandException(
+          "count is %d, but only %d arguments follow"
+              .formatted(keyCount, arguments.getCount() - 2));
+    }
+    return keyCount;
+  }
+
+  private PendingReply createScan(ClientSession session, boolean withToken) {
+    long cursor = arguments.parseInteger(1, "cursor", 0, ScanRequest.END_CURSOR - 1);
+    long rowLimit = DEFAULT_SCAN_ROW_COUNT;
+    byte[] pattern = {'*'};
+    for (int index = 2; index < arguments.getCount(); ) {
+      String option = arguments.getText(index).toUpperCase(Locale.ROOT);
+      if (!option.equals("COUNT") && !option.equals("MATCH") && !option.equals("TYPE")) {
+        index = optionParser.parseOption(session, index);
+        continue;
+      }
+      optionParser.requireValue(index);
+      if (option.equals("COUNT")) {
+        rowLimit = arguments.parseInteger(index + 1, "COUNT", 1, Long.MAX_VALUE);
+      } else if (option.equals("MATCH")) {
+        KeyLimits.getKeyLength(arguments, index + 1);
+        pattern = arguments.copyBytes(index + 1);
+      } else if (!arguments.getText(index + 1).equalsIgnoreCase("string")) {
+        throw new CommandException(
+            "TYPE is " + arguments.quoteText(index + 1) + "; values are strings only");
+      }
+      index += 2;
+    }
+    optionParser.chargeQueuedTime(false);
+    ScanRequest.Query query =
+        new ScanRequest.Query(
+            cursor, (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT), pattern, withToken);
+    return new ScanRequest(
+        session.connection.getReplies(), dispatcher, blockingTasks, settings, query);
+  }
+}

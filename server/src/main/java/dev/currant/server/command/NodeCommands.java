@@ -1,0 +1,135 @@
+package dev.currant.server.command;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.config.Setting;
+import dev.currant.server.io.PendingReply;
+import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.replica.ReplicaInstance;
+import dev.currant.server.request.BlockingTasks;
+import dev.currant.server.request.GlobPattern;
+import dev.currant.server.resp.Arguments;
+import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.RespWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The commands that inspect or operate this node. Owned by one I/O thread. */
+final class NodeCommands {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeCommands.class);
+  private static final int MAX_NAME_COUNT = 64;
+  private static final int MAX_NAME_BYTES = 128;
+
+  private final Arguments arguments;
+  private final RespWriter writer;
+  private final NodeServices services;
+  private final BlockingTasks blockingTasks;
+
+  NodeCommands(
+      Arguments arguments, RespWriter writer, NodeServices services, BlockingTasks blockingTasks) {
+    this.arguments = arguments;
+    this.writer = writer;
+    this.services = services;
+    this.blockingTasks = blockingTasks;
+  }
+
+  void executePing() {
+    if (arguments.getCount() > 2) {
+      throw CommandType.PING.createArityError();
+    }
+    ReplicaInstance instance = services.supervisor().getInstance();
+    if (services.draining().getAsBoolean()) {
+      writer.writeError(ErrorCode.LOADING, "the node is shutting down");
+    } else if (instance == null || !instance.isServing()) {
+      writer.writeError(ErrorCode.LOADING, services.supervisor().describeOutage());
+    } else if (arguments.getCount() == 2) {
+      writer.writeBulk(arguments, 1);
+    } else {
+      writer.writeStatus("PONG");
+    }
+  }
+
+  void executeConfig() {
+    if (!arguments.getText(1).equalsIgnoreCase("GET") || arguments.getCount() < 3) {
+      throw UnsupportedCommands.createSubcommandError(
+          arguments, "only GET; settings change with the settings file and a restart");
+    }
+    Map<String, String> values = new LinkedHashMap<>();
+    for (Setting setting : Setting.values()) {
+      values.put(setting.getName(), services.config().getSettings().getText(setting));
+    }
+    // Redis tools ask for these three.
+    values.putAll(Map.of("save", "", "appendonly", "yes", "databases", "1"));
+    Set<String> patterns = parseNames(2);
+    values.keySet().removeIf(name -> patterns.stream().noneMatch(glob -> matchesName(glob, name)));
+    writer.writeMapHeader(values.size());
+    values.forEach(
+        (name, value) -> {
+          writer.writeBulk(name);
+          writer.writeBulk(value);
+        });
+  }
+
+  /** Creates the request of {@code INFO}, {@code DIGEST} or {@code FORCERECOVERY}. */
+  PendingReply createRequest(ClientSession session, CommandType type) {
+    ReplyQueue replies = session.connection.getReplies();
+    Executor ioExecutor = blockingTasks.ioExecutor();
+    if (type == CommandType.INFO) {
+      Set<String> sections = parseNames(1);
+      return new TaskReply<>(
+          replies,
+          new BlockingTasks(services.supervisor().getReplicaThread(), ioExecutor),
+          services.supervisor()::describeStatus,
+          (output, status) ->
+              output.writeVerbatim(new InfoReport(services, status).formatSections(sections)));
+    }
+    ReplicaInstance instance = services.supervisor().getInstance();
+    if (instance == null) {
+      throw new CommandException(ErrorCode.UNAVAILABLE, services.supervisor().describeOutage());
+    }
+    if (type == CommandType.DIGEST) {
+      return new TaskReply<String>(
+          replies, blockingTasks, instance.storage()::computeDigest, RespWriter::writeBulk);
+    }
+    if (instance.replica().getState() != ReplicaState.RECOVERING) {
+      throw new CommandException("FORCERECOVERY applies only while the node is recovering");
+    }
+    return new TaskReply<>(
+        replies,
+        new BlockingTasks(instance.executor(), ioExecutor),
+        () -> forceRecovery(instance),
+        RespWriter::writeStatus);
+  }
+
+  private static String forceRecovery(ReplicaInstance instance) {
+    LOG.warn("FORCERECOVERY: trusting the local disk; writes that it lacks may be lost");
+    instance.replica().forceRecovery();
+    return "OK";
+  }
+
+  /** Returns the arguments from {@code firstIndex} on, in lower case. */
+  private Set<String> parseNames(int firstIndex) {
+    if (arguments.getCount() - firstIndex > MAX_NAME_COUNT) {
+      throw new CommandException("too many arguments; the limit is " + MAX_NAME_COUNT);
+    }
+    Set<String> names = new HashSet<>();
+    for (int index = firstIndex; index < arguments.getCount(); index++) {
+      if (arguments.getLength(index) <= MAX_NAME_BYTES) {
+        names.add(arguments.getText(index).toLowerCase(Locale.ROOT));
+      }
+    }
+    return names;
+  }
+
+  private static boolean matchesName(String pattern, String name) {
+    return GlobPattern.matchesPattern(
+        pattern.getBytes(StandardCharsets.UTF_8), name.getBytes(StandardCharsets.UTF_8));
+  }
+}

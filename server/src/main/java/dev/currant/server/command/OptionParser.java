@@ -1,0 +1,134 @@
+package dev.currant.server.command;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Limits;
+import dev.currant.server.request.Dispatcher;
+import dev.currant.server.request.LocalReplicaView;
+import dev.currant.server.request.RequestSettings;
+import dev.currant.server.resp.Arguments;
+import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.Confidence;
+import dev.currant.server.resp.NameTable;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** Parses the options of Currant's own commands into the settings. Owned by one I/O thread. */
+final class OptionParser {
+  private enum Option {
+    CONFIDENCE,
+    QUORUM,
+    DEADLINE,
+    SESSION,
+    CLOCK,
+    LOCAL
+  }
+
+  private static final NameTable<Option> OPTION_NAMES = new NameTable<>(Option.values());
+
+  /** A shorter delay may be one TCP retransmission rather than overload. */
+  private static final long MIN_SHEDDING_NANOS = 250_000_000;
+
+  private final Arguments arguments;
+  private final RequestSettings settings;
+  private final Dispatcher dispatcher;
+  private long queuedNanos;
+
+  OptionParser(Arguments arguments, RequestSettings settings, Dispatcher dispatcher) {
+    this.arguments = arguments;
+    this.settings = settings;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Parses all arguments from {@code firstIndex} on, and rejects a request that is too late. */
+  void parseOptions(ClientSession session, int firstIndex, boolean write) {
+    for (int index = firstIndex; index < arguments.getCount(); ) {
+      index = parseOption(session, index);
+    }
+    chargeQueuedTime(write);
+  }
+
+  /** Forgets the previous command's {@code CLOCK}. */
+  void resetParser() {
+    queuedNanos = 0;
+  }
+
+  /** Parses one option and returns the index after it. */
+  int parseOption(ClientSession session, int index) {
+    Option option = OPTION_NAMES.findConstant(arguments, index);
+    if (option == null) {
+      throw new CommandException(
+          "unknown option %s; the options are %s"
+              .formatted(arguments.quoteText(index), Arrays.toString(Option.values())));
+    }
+    boolean takesValue = option != Option.QUORUM && option != Option.LOCAL;
+    if (takesValue) {
+      requireValue(index);
+    }
+    switch (option) {
+      case QUORUM -> settings.options.quorum = true;
+      case LOCAL -> settings.local = true;
+      case CONFIDENCE -> parseConfidence(index + 1);
+      case SESSION -> parseToken(index + 1);
+      case CLOCK -> parseClock(session, index + 1);
+      case DEADLINE -> {
+        long millis = arguments.parseInteger(index + 1, "DEADLINE", 1, Limits.MAX_DEADLINE_MILLIS);
+        settings.options.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+        settings.explicitDeadline = true;
+      }
+    }
+    return index + (takesValue ? 2 : 1);
+  }
+
+  void requireValue(int optionIndex) {
+    if (optionIndex + 1 == arguments.getCount()) {
+      throw new CommandException("option " + arguments.quoteText(optionIndex) + " needs a value");
+    }
+  }
+
+  /**
+   * Deducts the time that the request spent in socket buffers. Shedding starts at half the time
+   * limit: a queue that grew to the whole limit would let every answer arrive too late.
+   */
+  void chargeQueuedTime(boolean write) {
+    long timeoutNanos = settings.options.timeoutNanos;
+    if (queuedNanos >= timeoutNanos) {
+      throw new CommandException(
+          write ? ErrorCode.UNAVAILABLE : ErrorCode.DEADLINE,
+          "the deadline passed before the request was read");
+    }
+    if (queuedNanos > MIN_SHEDDING_NANOS && queuedNanos > timeoutNanos / 2) {
+      throw new CommandException(ErrorCode.BUSY, "the request waited for over half its deadline");
+    }
+    settings.options.timeoutNanos -= queuedNanos;
+  }
+
+  private void parseConfidence(int index) {
+    int billionths =
+        Confidence.parseBillionths(
+            arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
+    if (billionths == Confidence.INVALID) {
+      throw new CommandException(
+          "CONFIDENCE is " + arguments.quoteText(index) + "; it must be a number from 0 to 1");
+    }
+    settings.confidenceBillionths = billionths;
+    settings.options.confidence = Confidence.convertToDouble(billionths);
+  }
+
+  private void parseToken(int index) {
+    try {
+      settings.token.mergeText(
+          arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
+    } catch (IllegalArgumentException exception) {
+      throw new CommandException("SESSION: " + exception.getMessage());
+    }
+  }
+
+  private void parseClock(ClientSession session, int index) {
+    long clientClockNanos = arguments.parseInteger(index, "CLOCK", 0, Long.MAX_VALUE);
+    queuedNanos = session.clockBaseline.measureQueuedNanos(settings.arrivalNanos, clientClockNanos);
+    LocalReplicaView replica = dispatcher.getServingView();
+    if (replica != null) {
+      settings.options.lostNanos = session.measureLostNanos(replica.reader(), clientClockNanos);
+    }
+  }
+}

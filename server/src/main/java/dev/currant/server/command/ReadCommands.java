@@ -1,0 +1,106 @@
+package dev.currant.server.command;
+
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Row;
+import dev.currant.protocol.Slots;
+import dev.currant.server.request.Dispatcher;
+import dev.currant.server.request.LocalReplicaView;
+import dev.currant.server.request.ReadFormat;
+import dev.currant.server.request.ReadRequest;
+import dev.currant.server.request.RequestSettings;
+import dev.currant.server.resp.Arguments;
+import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.Confidence;
+import dev.currant.server.resp.RespWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read path. An item that is cached and passes the gate goes from the receive buffer to the
+ * reply buffer without a lock or an allocation. Owned by one I/O thread.
+ */
+final class ReadCommands {
+  private static final int PREFETCH_KEY_COUNT = 32;
+
+  private final Arguments arguments;
+  private final RespWriter writer;
+  private final RequestSettings settings;
+  private final Dispatcher dispatcher;
+  private final ReadResult result = new ReadResult();
+
+  ReadCommands(
+      Arguments arguments, RespWriter writer, RequestSettings settings, Dispatcher dispatcher) {
+    this.arguments = arguments;
+    this.writer = writer;
+    this.settings = settings;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Reads the keys in a range of arguments; returns null if the writer has the whole reply. */
+  @Nullable ReadRequest readKeys(
+      ClientSession session, ReadFormat format, int firstIndex, int endIndex) {
+    LocalReplicaView replica = dispatcher.getServingView();
+    RequestOptions options = dispatcher.prepareOptions(settings);
+    int start = writer.getSize();
+    int existingKeyCount = 0;
+    boolean readLocally = false;
+    ReadRequest request = null;
+    format.writeHeader(writer, endIndex - firstIndex);
+    for (int index = firstIndex; index < endIndex; index++) {
+      if (replica != null && endIndex - firstIndex > 1) {
+        prefetchKeys(replica, index, firstIndex, endIndex);
+      }
+      byte[] buffer = arguments.getBuffer();
+      int offset = arguments.getOffset(index);
+      int length = KeyLimits.getKeyLength(arguments, index);
+      int slot = Slots.computeSlot(buffer, offset, length);
+      if (replica != null
+          && dispatcher.ownsSlot(slot)
+          && (settings.tagged || !session.keyOrder.containsKey(buffer, offset, length))
+          && replica.reader().tryRead(buffer, offset, length, slot, options, result)) {
+        readLocally = true;
+        existingKeyCount += result.row.valueLength == Row.NO_VALUE ? 0 : 1;
+        writeItem(format, start);
+      } else {
+        if (request == null) {
+          request =
+              new ReadRequest(
+                  session.connection.getReplies(), dispatcher, session.keyOrder, settings, format);
+        }
+        request.addKey(arguments.copyBytes(index), slot, writer.getSize() - start);
+      }
+    }
+    if (replica != null && readLocally) {
+      dispatcher.mergeSessionClock(settings.token, replica);
+    }
+    if (request == null) {
+      format.writeTrailer(writer, existingKeyCount, settings.token);
+    } else {
+      request.setEncodedItems(writer.removeBytes(start), existingKeyCount, settings);
+    }
+    return request;
+  }
+
+  /** At the start of each group of keys, prefetches the group. */
+  private void prefetchKeys(LocalReplicaView replica, int index, int firstIndex, int endIndex) {
+    if ((index - firstIndex) % PREFETCH_KEY_COUNT == 0) {
+      for (int next = index; next < Math.min(endIndex, index + PREFETCH_KEY_COUNT); next++) {
+        replica
+            .prefetcher()
+            .addKey(arguments.getBuffer(), arguments.getOffset(next), arguments.getLength(next));
+      }
+      replica.prefetcher().prefetchRows();
+    }
+  }
+
+  private void writeItem(ReadFormat format, int replyStart) {
+    format.writeValue(writer, result.row.valueBuffer, result.row.valueLength);
+    if (format.hasMetadata()) {
+      ReadFormat.writeMetadata(
+          writer, result.row.version, Confidence.roundDown(result.confidence), result.path);
+    }
+    if (writer.getSize() - replyStart > ReadRequest.MAX_REPLY_BYTES) {
+      throw new CommandException(ReadRequest.REPLY_LIMIT_ERROR);
+    }
+  }
+}

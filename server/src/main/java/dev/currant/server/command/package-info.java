@@ -1,0 +1,2 @@
+/** The commands of the wire protocol. */
+package dev.currant.server.command;

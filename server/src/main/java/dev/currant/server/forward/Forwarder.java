@@ -1,0 +1,30 @@
+package dev.currant.server.forward;
+
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Topology;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Forwards requests to other nodes. Each shard has one router on one I/O thread, so this node has
+ * at most one connection to any other. Thread-safe.
+ */
+public final class Forwarder {
+  private final List<ShardRouter> routers = new ArrayList<>();
+
+  public Forwarder(NodeConfig config, List<EventLoop> eventLoops) {
+    Topology.Node localNode = config.getNode();
+    for (int shardIndex = 0; shardIndex < config.getTopology().shards().size(); shardIndex++) {
+      List<Topology.Node> targets = new ArrayList<>(config.getTopology().getReplicas(shardIndex));
+      targets.remove(localNode);
+      EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
+      routers.add(new ShardRouter(eventLoop, shardIndex, localNode.region(), targets));
+    }
+  }
+
+  /** Requests that one thread submits for a shard are routed in order. */
+  public void forwardRequest(int shardIndex, ForwardedRequest request) {
+    routers.get(shardIndex).submitRequest(request);
+  }
+}

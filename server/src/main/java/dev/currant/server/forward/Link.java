@@ -1,0 +1,187 @@
+package dev.currant.server.forward;
+
+import dev.currant.server.config.Address;
+import dev.currant.server.io.Transport;
+import dev.currant.server.resp.Reply;
+import dev.currant.server.resp.ReplyDecoder;
+import dev.currant.server.resp.RespWriter;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The connection to one other node's client port, opened on demand. Owned by its event loop. */
+final class Link {
+  /** Receives a link's events. */
+  interface Listener {
+    void receiveReply(Link link, long requestId, Reply reply);
+
+    /** No request that was sent on {@code link} will get a reply. */
+    void observeDisconnect(Link link);
+
+    void observeProbeReply();
+  }
+
+  private static final long PROBE_ID = 0;
+  private static final int MAX_UNSENT_BYTES = 16 << 20;
+  private static final int ADDED_ARGUMENT_COUNT = 7;
+
+  final String nodeId;
+  final boolean sameRegion;
+
+  /** This link's bit in a request's link sets. */
+  final int bit;
+
+  final LinkMonitor monitor = new LinkMonitor();
+  LinkMonitor.Health health = LinkMonitor.Health.DOWN;
+  int awaitedReplyCount;
+
+  private final EventLoop eventLoop;
+  private final Address address;
+  private final Listener listener;
+  private final RespWriter writer = new RespWriter();
+  private final long epochOffsetNanos =
+      TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
+  private @Nullable Channel channel;
+
+  Link(
+      EventLoop eventLoop,
+      String nodeId,
+      Address address,
+      boolean sameRegion,
+      int bit,
+      Listener listener) {
+    this.eventLoop = eventLoop;
+    this.nodeId = nodeId;
+    this.address = address;
+    this.sameRegion = sameRegion;
+    this.bit = bit;
+    this.listener = listener;
+  }
+
+  boolean isBacklogged() {
+    return channel == null || !channel.isWritable() || writer.getSize() > MAX_UNSENT_BYTES;
+  }
+
+  /** Connects, probes or disconnects if that is due. */
+  void maintainConnection(long nowNanos) {
+    if (channel != null && monitor.isReconnectDue(nowNanos)) {
+      var _ = channel.close();
+    } else if (monitor.isProbeDue(nowNanos, awaitedReplyCount > 0)) {
+      monitor.observeProbeStart(nowNanos);
+      if (channel == null) {
+        resolveAddress();
+      } else {
+        sendProbe();
+      }
+    }
+  }
+
+  void sendRequest(ForwardedRequest request, long nowNanos) {
+    long remainingNanos = request.deadlineNanos - nowNanos;
+    // The target's own error says more than a local timeout, so leave it time to arrive.
+    long timeoutNanos = remainingNanos - monitor.getKnownRoundTripNanos();
+    beginCommand(request.argumentCount + ADDED_ARGUMENT_COUNT, request.id);
+    writer.writeRaw(request.encodedArguments);
+    writer.writeBulk("LOCAL");
+    writer.writeBulk("DEADLINE");
+    writer.writeBulkNumber(Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+    writer.writeBulk("CLOCK");
+    writer.writeBulkNumber(nowNanos + epochOffsetNanos);
+  }
+
+  private void sendProbe() {
+    beginCommand(3, PROBE_ID);
+    writer.writeBulk("PING");
+  }
+
+  private void beginCommand(int argumentCount, long id) {
+    if (writer.getSize() == 0) {
+      eventLoop.execute(this::flushCommands);
+    }
+    writer.writeArrayHeader(argumentCount);
+    writer.writeBulk("TAG");
+    writer.writeBulkNumber(id);
+  }
+
+  private void flushCommands() {
+    int size = writer.getSize();
+    if (channel != null && size > 0) {
+      var _ =
+          channel.writeAndFlush(
+              channel.alloc().directBuffer(size).writeBytes(writer.getBuffer(), 0, size));
+    }
+    writer.clearBytes();
+  }
+
+  /** A name lookup can block, so it runs on another thread. */
+  private void resolveAddress() {
+    Thread.startVirtualThread(
+        () -> {
+          InetSocketAddress target = new InetSocketAddress(address.host(), address.port());
+          if (!eventLoop.isShuttingDown()) {
+            eventLoop.execute(() -> openChannel(target));
+          }
+        });
+  }
+
+  private void openChannel(InetSocketAddress target) {
+    Channel opened;
+    try {
+      opened = Transport.createSocketChannel();
+    } catch (RuntimeException exception) {
+      handleClose();
+      return;
+    }
+    channel = opened;
+    opened.config().setOption(ChannelOption.TCP_NODELAY, true);
+    opened
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
+    opened.pipeline().addLast(new ReplyDecoder(), new ReplyHandler());
+    var _ = eventLoop.register(opened);
+    // In a task of its own, so that the router is never reentered.
+    var _ = opened.closeFuture().addListener(_ -> eventLoop.execute(this::handleClose));
+    var _ = opened.connect(target).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  private void handleClose() {
+    channel = null;
+    writer.clearBytes();
+    monitor.observeDisconnect();
+    listener.observeDisconnect(this);
+  }
+
+  private final class ReplyHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      monitor.observeConnect(System.nanoTime());
+      sendProbe();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      long nowNanos = System.nanoTime();
+      monitor.observeInput(nowNanos);
+      long id = Long.parseLong(((Reply) message).getElement(0).getText());
+      Reply reply = ((Reply) message).getElement(1);
+      if (id == PROBE_ID) {
+        monitor.observeProbeReply(nowNanos, reply.getErrorCode() == null);
+        listener.observeProbeReply();
+      } else {
+        listener.receiveReply(Link.this, id, reply);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.currant.server.forward;
+
+/**
+ * Judges one forwarding link from its probes. A probe is a connection attempt or a {@code PING}.
+ * Suspicion follows silence, not slow answers, so a read that waits at a live replica's gate is
+ * never duplicated. The threshold uses the minimum round trip and therefore cannot creep upward.
+ */
+final class LinkMonitor {
+  enum Health {
+    /** The target serves and answers. */
+    HEALTHY,
+    /** The target was not serving, or is unknown, and a probe is not yet overdue. */
+    PROBING,
+    /** A probe is overdue and nothing else has arrived. */
+    SUSPECTED,
+    /** The target refused the connection or is not serving. */
+    DOWN
+  }
+
+  private static final long SILENCE_MARGIN_NANOS = 5_000_000;
+  private static final long BUSY_PROBE_INTERVAL_NANOS = 2_000_000;
+  private static final long IDLE_PROBE_INTERVAL_NANOS = 100_000_000;
+  private static final long RECONNECT_SILENCE_NANOS = 3_000_000_000L;
+
+  private boolean serving;
+  private boolean everProbed;
+  private boolean probeOutstanding;
+  private long probeStartNanos;
+  private long silenceStartNanos;
+  private long minRoundTripNanos = Long.MAX_VALUE;
+
+  Health getHealth(long nowNanos) {
+    if (!probeOutstanding) {
+      return serving ? Health.HEALTHY : Health.DOWN;
+    }
+    long roundTripNanos = getKnownRoundTripNanos();
+    if (nowNanos - silenceStartNanos > roundTripNanos + roundTripNanos / 4 + SILENCE_MARGIN_NANOS) {
+      return Health.SUSPECTED;
+    }
+    return serving ? Health.HEALTHY : Health.PROBING;
+  }
+
+  /** Returns {@link Long#MAX_VALUE} before the first answer. */
+  long getMinRoundTripNanos() {
+    return minRoundTripNanos;
+  }
+
+  /** Returns 0 before the first answer. */
+  long getKnownRoundTripNanos() {
+    return minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos;
+  }
+
+  boolean isProbeDue(long nowNanos, boolean awaitingReplies) {
+    long intervalNanos = awaitingReplies ? BUSY_PROBE_INTERVAL_NANOS : IDLE_PROBE_INTERVAL_NANOS;
+    return !probeOutstanding && (!everProbed || nowNanos - probeStartNanos >= intervalNanos);
+  }
+
+  /** Returns true if a new connection is likely to work sooner than TCP's retransmission. */
+  boolean isReconnectDue(long nowNanos) {
+    return probeOutstanding && nowNanos - silenceStartNanos > RECONNECT_SILENCE_NANOS;
+  }
+
+  void observeProbeStart(long nowNanos) {
+    everProbed = true;
+    probeOutstanding = true;
+    probeStartNanos = nowNanos;
+    silenceStartNanos = nowNanos;
+  }
+
+  /** Restarts the round-trip measurement, but not the silence: a frozen node's kernel accepts. */
+  void observeConnect(long nowNanos) {
+    probeStartNanos = nowNanos;
+  }
+
+  void observeInput(long nowNanos) {
+    silenceStartNanos = nowNanos;
+  }
+
+  void observeProbeReply(long nowNanos, boolean targetServing) {
+    probeOutstanding = false;
+    serving = targetServing;
+    minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - probeStartNanos);
+  }
+
+  void observeDisconnect() {
+    probeOutstanding = false;
+    serving = false;
+  }
+}

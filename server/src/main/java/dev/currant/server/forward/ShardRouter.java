@@ -1,0 +1,214 @@
+package dev.currant.server.forward;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.config.Topology;
+import dev.currant.server.forward.LinkMonitor.Health;
+import dev.currant.server.resp.Reply;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Routes requests to the other nodes that store one shard: the own region's if it is healthy, else
+ * the nearest healthy one. A read moves on when its link is suspected, and the first answer wins. A
+ * write moves on only after an {@code UNAVAILABLE} reply. Owned by its event loop.
+ */
+final class ShardRouter implements Link.Listener {
+  private static final long TICK_MILLIS = 1;
+  private static final Comparator<Link> PREFERENCE =
+      Comparator.comparingLong(link -> link.sameRegion ? -1 : link.monitor.getMinRoundTripNanos());
+
+  private final EventLoop eventLoop;
+  private final int shardIndex;
+
+  /** In order of preference. */
+  private final List<Link> links = new ArrayList<>();
+
+  /** Bounded by the memory budget of the client requests that they belong to. */
+  private final Map<Long, ForwardedRequest> requests = new LinkedHashMap<>();
+
+  private long lastRequestId;
+  private boolean tickScheduled;
+
+  ShardRouter(EventLoop eventLoop, int shardIndex, String region, List<Topology.Node> targets) {
+    this.eventLoop = eventLoop;
+    this.shardIndex = shardIndex;
+    for (Topology.Node target : targets) {
+      boolean sameRegion = target.region().equals(region);
+      int bit = 1 << links.size();
+      links.add(new Link(eventLoop, target.id(), target.getAddress(region), sameRegion, bit, this));
+    }
+    links.sort(PREFERENCE);
+  }
+
+  /** Thread-safe. */
+  void submitRequest(ForwardedRequest request) {
+    eventLoop.execute(() -> startRequest(request));
+  }
+
+  @Override
+  public void receiveReply(Link link, long requestId, Reply reply) {
+    ForwardedRequest request = requests.get(requestId);
+    if (request == null) {
+      return;
+    }
+    if (reply.getErrorCode() == ErrorCode.UNAVAILABLE) {
+      request.lastRefusal = "; %s replied: %s".formatted(link.nodeId, reply.getText());
+      stopAwaiting(request, link);
+      routeRequest(request, System.nanoTime());
+    } else {
+      completeRequest(request, reply);
+    }
+  }
+
+  @Override
+  public void observeDisconnect(Link link) {
+    for (ForwardedRequest request : List.copyOf(requests.values())) {
+      if (stopAwaiting(request, link) && request.write) {
+        failRequest(request, ErrorCode.UNKNOWN, "the connection to " + link.nodeId + " closed");
+      }
+    }
+    long nowNanos = System.nanoTime();
+    updateHealth(nowNanos);
+    routeAllRequests(nowNanos);
+  }
+
+  @Override
+  public void observeProbeReply() {
+    links.sort(PREFERENCE);
+    long nowNanos = System.nanoTime();
+    if (updateHealth(nowNanos)) {
+      routeAllRequests(nowNanos);
+    }
+  }
+
+  private void startRequest(ForwardedRequest request) {
+    long nowNanos = System.nanoTime();
+    if (!tickScheduled) {
+      runTick();
+    }
+    request.id = ++lastRequestId;
+    requests.put(request.id, request);
+    request.deadlineTimer =
+        eventLoop.schedule(
+            () -> expireRequest(request), request.deadlineNanos - nowNanos, TimeUnit.NANOSECONDS);
+    routeRequest(request, nowNanos);
+  }
+
+  /** Runs every millisecond while there are requests. */
+  private void runTick() {
+    long nowNanos = System.nanoTime();
+    for (Link link : links) {
+      link.maintainConnection(nowNanos);
+    }
+    if (updateHealth(nowNanos)) {
+      routeAllRequests(nowNanos);
+    }
+    tickScheduled = !tickScheduled || !requests.isEmpty();
+    if (tickScheduled) {
+      var _ = eventLoop.schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Returns true if the health of any link changed. */
+  private boolean updateHealth(long nowNanos) {
+    boolean changed = false;
+    for (Link link : links) {
+      Health health = link.monitor.getHealth(nowNanos);
+      changed |= health != link.health;
+      link.health = health;
+    }
+    return changed;
+  }
+
+  private void routeAllRequests(long nowNanos) {
+    for (ForwardedRequest request : List.copyOf(requests.values())) {
+      routeRequest(request, nowNanos);
+    }
+  }
+
+  /** Sends {@code request} on a further link if it needs one, or fails it if none can take it. */
+  private void routeRequest(ForwardedRequest request, long nowNanos) {
+    if (request.deadlineNanos - nowNanos <= 0 || !needsLink(request)) {
+      return;
+    }
+    boolean mayRecover = request.awaitedLinks != 0;
+    for (Link link : links) {
+      if ((request.triedLinks & link.bit) != 0) {
+        continue;
+      }
+      if (link.health == Health.HEALTHY) {
+        sendRequest(request, link, nowNanos);
+        return;
+      }
+      if (link.health == Health.PROBING && link.sameRegion) {
+        return;
+      }
+      mayRecover |= link.health != Health.DOWN;
+    }
+    if (!mayRecover) {
+      failRequest(request, ErrorCode.UNAVAILABLE, "no replica is serving");
+    }
+  }
+
+  private boolean needsLink(ForwardedRequest request) {
+    for (Link link : links) {
+      if ((request.awaitedLinks & link.bit) != 0
+          && (request.write || link.health != Health.SUSPECTED)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void sendRequest(ForwardedRequest request, Link link, long nowNanos) {
+    if (link.isBacklogged()) {
+      failRequest(request, ErrorCode.BUSY, "the connection to " + link.nodeId + " is backlogged");
+      return;
+    }
+    request.triedLinks |= link.bit;
+    request.awaitedLinks |= link.bit;
+    link.awaitedReplyCount++;
+    link.sendRequest(request, nowNanos);
+    link.maintainConnection(nowNanos);
+  }
+
+  /** Returns true if {@code request} was awaiting a reply on {@code link}. */
+  private static boolean stopAwaiting(ForwardedRequest request, Link link) {
+    boolean awaited = (request.awaitedLinks & link.bit) != 0;
+    if (awaited) {
+      request.awaitedLinks &= ~link.bit;
+      link.awaitedReplyCount--;
+    }
+    return awaited;
+  }
+
+  private void expireRequest(ForwardedRequest request) {
+    ErrorCode writeCode = request.awaitedLinks != 0 ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE;
+    failRequest(
+        request,
+        request.write ? writeCode : ErrorCode.DEADLINE,
+        "no replica answered before the deadline");
+  }
+
+  private void failRequest(ForwardedRequest request, ErrorCode code, String reason) {
+    completeRequest(
+        request,
+        Reply.createError(code, "shard " + shardIndex + ": " + reason + request.lastRefusal));
+  }
+
+  private void completeRequest(ForwardedRequest request, Reply reply) {
+    requests.remove(request.id);
+    for (Link link : links) {
+      stopAwaiting(request, link);
+    }
+    if (request.deadlineTimer != null) {
+      request.deadlineTimer.cancel(false);
+    }
+    request.callback.accept(reply);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.currant.server.io;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.resp.RespWriter;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts client connections on the first I/O thread and assigns them to the threads in turn. */
+public final class ClientListener implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientListener.class);
+  private static final long ACCEPT_RETRY_MILLIS = 100;
+
+  /** Bounds the kernel memory of a client that does not read. */
+  private static final long MAX_KERNEL_UNSENT_BYTES = 256 << 10;
+
+  /** An I/O thread and the factory of its connections' handlers. */
+  public record Worker(IoThread thread, Function<Connection, CommandHandler> handlerFactory) {}
+
+  private final Channel serverChannel;
+
+  /** Starts to listen. */
+  public ClientListener(InetSocketAddress address, List<Worker> workers) throws IOException {
+    serverChannel = Transport.createServerChannel();
+    serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    serverChannel.pipeline().addLast(new Acceptor(workers));
+    Transport.bindChannel(serverChannel, workers.getFirst().thread().getEventLoop(), address);
+  }
+
+  /** Stops accepting; existing connections stay open. */
+  @Override
+  public void close() {
+    serverChannel.close().awaitUninterruptibly();
+  }
+
+  private static void openConnection(Channel channel, Worker worker) {
+    ClientResources resources = worker.thread().resources;
+    var _ = channel.closeFuture().addListener(_ -> resources.connectionCount.decrementAndGet());
+    if (resources.connectionCount.incrementAndGet() <= resources.maxConnectionCount) {
+      channel.pipeline().addLast(new Connection(channel, worker.thread(), worker.handlerFactory()));
+      return;
+    }
+    RespWriter writer = new RespWriter();
+    writer.writeError(ErrorCode.BUSY, "max_connections is " + resources.maxConnectionCount);
+    var _ =
+        channel
+            .writeAndFlush(Unpooled.wrappedBuffer(writer.removeBytes(0)))
+            .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static final class Acceptor extends ChannelInboundHandlerAdapter {
+    private final List<Worker> workers;
+    private int nextWorkerIndex;
+
+    Acceptor(List<Worker> workers) {
+      this.workers = workers;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel channel = (Channel) message;
+      Worker worker = workers.get(nextWorkerIndex);
+      nextWorkerIndex = (nextWorkerIndex + 1) % workers.size();
+      // One read per poll keeps a busy connection from delaying the others.
+      channel
+          .config()
+          .setRecvByteBufAllocator(
+              new FixedRecvByteBufAllocator(IoThread.READ_BYTES).maxMessagesPerRead(1));
+      channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+      if (Transport.isEpoll()) {
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
+      }
+      channel
+          .pipeline()
+          .addLast(
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelActive(ChannelHandlerContext childContext) {
+                  childContext.pipeline().remove(this);
+                  openConnection(channel, worker);
+                }
+              });
+      var _ = worker.thread().getEventLoop().register(channel);
+    }
+
+    /** Pauses after a failure such as too many open files, which would otherwise repeat at once. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.warn("cannot accept a client connection: {}", cause.toString());
+      context.channel().config().setAutoRead(false);
+      var _ =
+          context
+              .executor()
+              .schedule(
+                  () -> context.channel().config().setAutoRead(true),
+                  ACCEPT_RETRY_MILLIS,
+                  TimeUnit.MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.currant.server.io;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The limits and counters that all client connections of a node share. Thread-safe. */
+public final class ClientResources {
+  /** Unparsed input and unsent output. */
+  public final MemoryBudget bufferBudget;
+
+  /** Requests in progress. A separate budget, so that unread replies cannot starve requests. */
+  public final MemoryBudget requestBudget;
+
+  public final int maxConnectionCount;
+  public final AtomicInteger connectionCount = new AtomicInteger();
+  public final AtomicLong lastConnectionId = new AtomicLong();
+  public final LongAdder evictedConnectionCount = new LongAdder();
+  public final LongAdder stallCount = new LongAdder();
+
+  public ClientResources(long memoryBytes, int maxConnectionCount) {
+    this.bufferBudget = new MemoryBudget(memoryBytes / 2);
+    this.requestBudget = new MemoryBudget(memoryBytes / 2);
+    this.maxConnectionCount = maxConnectionCount;
+  }
+}

@@ -1,0 +1,13 @@
+package dev.currant.server.io;
+
+/** Executes the commands of one connection, on its I/O thread. */
+public interface CommandHandler {
+  /** Called after input has arrived and before any of it is executed. */
+  void beginInput(long nowNanos);
+
+  /** Called before the commands of {@link IoThread#getBatch} are executed. */
+  void prepareBatch();
+
+  /** Executes one command of the batch, and hands its reply to the {@link ReplyQueue}. */
+  void executeCommand(int commandIndex);
+}

@@ -1,0 +1,274 @@
+package dev.currant.server.io;
+
+import dev.currant.server.resp.CommandBatch;
+import dev.currant.server.resp.RequestParser;
+import dev.currant.server.resp.RespWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.io.IOException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client socket: it feeds commands to a {@link CommandHandler}, sends the replies of each
+ * socket read with one write, and stops reading while its queues are full. Owned by its I/O thread.
+ */
+public final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final long EVICTION_TIMEOUT_NANOS = 1_000_000_000;
+
+  private final Channel channel;
+  private final IoThread thread;
+  private final RespWriter writer;
+  private final RequestParser parser = new RequestParser();
+  private final InputBacklog backlog;
+  private final SocketOutput output;
+  private final ReplyQueue replies;
+  private final CommandHandler handler;
+
+  private boolean resp3;
+  private boolean paused;
+  private boolean flushScheduled;
+  private boolean ignoringInput;
+  private boolean closingWhenIdle;
+  private long lastReadNanos;
+  private long lastProgressNanos;
+
+  /** The thread's stall count when the socket was last known to have no backlog. */
+  private long drainedStallCount;
+
+  Connection(Channel channel, IoThread thread, Function<Connection, CommandHandler> factory) {
+    this.channel = channel;
+    this.thread = thread;
+    this.writer = thread.getWriter();
+    this.backlog = new InputBacklog(thread.resources.bufferBudget);
+    this.output = new SocketOutput(channel, thread.resources.bufferBudget, this::observeProgress);
+    this.replies = new ReplyQueue(writer, thread.resources.requestBudget, this::scheduleFlush);
+    lastReadNanos = System.nanoTime();
+    // A connection that is accepted right after a stall may have been opened during it.
+    long stallCount = thread.getStallDetector().countStalls(lastReadNanos);
+    drainedStallCount = thread.getStallDetector().isSettling() ? stallCount - 1 : stallCount;
+    this.handler = factory.apply(this);
+  }
+
+  public ReplyQueue getReplies() {
+    return replies;
+  }
+
+  /** Sets the protocol of the current command's reply and of later ones. */
+  public void setResp3(boolean resp3) {
+    this.resp3 = resp3;
+    writer.setResp3(resp3);
+  }
+
+  /** Returns a stall count that is below the thread's if the current input predates a stall. */
+  public long getDrainedStallCount() {
+    return drainedStallCount;
+  }
+
+  /** Executes no further command, and closes once all replies are sent. */
+  public void closeAfterReplies() {
+    ignoringInput = true;
+    closeWhenIdle();
+  }
+
+  void closeWhenIdle() {
+    closingWhenIdle = true;
+    scheduleFlush();
+  }
+
+  void runTick(long nowNanos) {
+    if (nowNanos - lastReadNanos > StallDetector.TICK_NANOS) {
+      markDrained(nowNanos);
+    }
+    if (paused) {
+      // Other connections may have released the shared budgets.
+      scheduleFlush();
+    }
+    if ((!output.isEmpty() || backlog.isLarge())
+        && nowNanos - lastProgressNanos > EVICTION_TIMEOUT_NANOS
+        && thread.resources.bufferBudget.isUnderPressure()) {
+      evictConnection();
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    thread.connections.add(this);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    thread.connections.remove(this);
+    ignoringInput = true;
+    backlog.consumeBytes(backlog.getEnd());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf data = (ByteBuf) message;
+    boolean socketDrained = data.readableBytes() < IoThread.READ_BYTES;
+    lastReadNanos = System.nanoTime();
+    lastProgressNanos = lastReadNanos;
+    try {
+      while (data.isReadable()) {
+        int length = Math.min(data.readableBytes(), IoThread.READ_BYTES);
+        data.readBytes(thread.inputBuffer, 0, length);
+        receiveInput(length);
+      }
+    } finally {
+      data.release();
+    }
+    sendOutput();
+    if (socketDrained) {
+      markDrained(lastReadNanos);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      closeWhenIdle();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.error("closing the connection from {}", channel.remoteAddress(), cause);
+    }
+    // The writer is shared: another connection must not send this one's partial output.
+    writer.clearBytes();
+    var _ = channel.close();
+  }
+
+  private void receiveInput(int length) {
+    if (backlog.isEmpty()) {
+      int position = executeCommands(thread.inputBuffer, 0, length, lastReadNanos);
+      backlog.appendBytes(thread.inputBuffer, position, length - position);
+      return;
+    }
+    backlog.appendBytes(thread.inputBuffer, 0, length);
+    if (backlog.isLarge() && !paused && !thread.resources.bufferBudget.hasRoom(0)) {
+      parser.rejectIncompleteCommand();
+    }
+    executeBacklog(lastReadNanos);
+  }
+
+  private void executeBacklog(long nowNanos) {
+    backlog.consumeBytes(
+        executeCommands(backlog.getBuffer(), backlog.getStart(), backlog.getEnd(), nowNanos));
+  }
+
+  /** Returns the position of the first byte that must be passed again. */
+  private int executeCommands(byte[] buffer, int start, int end, long nowNanos) {
+    thread.getStallDetector().countStalls(nowNanos);
+    writer.setResp3(resp3);
+    handler.beginInput(nowNanos);
+    CommandBatch batch = thread.getBatch();
+    int position = start;
+    while (position < end && canExecute()) {
+      int parsedEnd = parser.parseCommands(buffer, position, end, batch);
+      if (parsedEnd == position && batch.getCommandCount() == 0) {
+        break;
+      }
+      position = executeBatch(batch, parsedEnd);
+      if (parser.hasFailed()) {
+        closeAfterReplies();
+      }
+    }
+    batch.resetBatch(thread.inputBuffer);
+    setPaused(!ignoringInput && !canExecute());
+    return ignoringInput ? end : position;
+  }
+
+  private int executeBatch(CommandBatch batch, int parsedEnd) {
+    handler.prepareBatch();
+    for (int index = 0; index < batch.getCommandCount(); index++) {
+      if (index > 0 && !canExecute()) {
+        return batch.getEndPosition(index - 1);
+      }
+      handler.executeCommand(index);
+      sendFullChunks();
+    }
+    return parsedEnd;
+  }
+
+  private boolean canExecute() {
+    return !ignoringInput && !output.isFull() && !replies.isFull();
+  }
+
+  private void setPaused(boolean nowPaused) {
+    if (paused != nowPaused) {
+      paused = nowPaused;
+      // A socket that was not being read is not known to be empty.
+      lastReadNanos = System.nanoTime();
+      channel.config().setAutoRead(!nowPaused);
+    }
+  }
+
+  private void markDrained(long nowNanos) {
+    long stallCount = thread.getStallDetector().countStalls(nowNanos);
+    if (!paused && !thread.getStallDetector().isSettling()) {
+      drainedStallCount = stallCount;
+    }
+  }
+
+  private void observeProgress() {
+    lastProgressNanos = System.nanoTime();
+    if (paused || closingWhenIdle) {
+      scheduleFlush();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      channel.eventLoop().execute(this::flushReplies);
+    }
+  }
+
+  /** Also runs after the channel has closed, to release the memory of completed requests. */
+  private void flushReplies() {
+    flushScheduled = false;
+    try {
+      while (replies.writeNextReply()) {
+        sendFullChunks();
+      }
+      if (paused && canExecute()) {
+        executeBacklog(System.nanoTime());
+      }
+      sendOutput();
+    } catch (RuntimeException | Error failure) {
+      writer.clearBytes();
+      channel.pipeline().fireExceptionCaught(failure);
+    }
+    if (closingWhenIdle && (ignoringInput || !paused) && replies.isEmpty() && output.isEmpty()) {
+      var _ = channel.close();
+    }
+  }
+
+  private void sendFullChunks() {
+    if (writer.getSize() >= SocketOutput.CHUNK_BYTES / 2) {
+      sendOutput();
+    }
+  }
+
+  private void sendOutput() {
+    if (!output.sendBytes(writer)) {
+      evictConnection();
+    }
+  }
+
+  private void evictConnection() {
+    if (channel.isActive()) {
+      thread.resources.evictedConnectionCount.increment();
+      ignoringInput = true;
+      var _ = channel.close();
+    }
+  }
+}

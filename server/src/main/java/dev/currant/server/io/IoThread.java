@@ -1,0 +1,74 @@
+package dev.currant.server.io;
+
+import dev.currant.server.resp.CommandBatch;
+import dev.currant.server.resp.RespWriter;
+import io.netty.channel.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** One event loop and the buffers that its connections use in turn. Owned by that loop. */
+public final class IoThread {
+  static final int READ_BYTES = 64 << 10;
+  private static final long MAX_TICK_DELAY_NANOS = 3_000_000;
+
+  final byte[] inputBuffer = new byte[READ_BYTES];
+  final ClientResources resources;
+  final Set<Connection> connections = new HashSet<>();
+
+  private final EventLoop eventLoop;
+  private final CommandBatch batch = new CommandBatch();
+  private final RespWriter writer = new RespWriter();
+  private final StallDetector stallDetector;
+  private long lastTickNanos = System.nanoTime();
+  private volatile boolean lagging;
+
+  public IoThread(EventLoop eventLoop, ClientResources resources) {
+    this.eventLoop = eventLoop;
+    this.resources = resources;
+    this.stallDetector = new StallDetector(System.nanoTime(), resources.stallCount::increment);
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            this::runTick, 0, StallDetector.TICK_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  /** Thread-safe. */
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  public CommandBatch getBatch() {
+    return batch;
+  }
+
+  /** Returns the writer of the connection that is being served; it is empty in between. */
+  public RespWriter getWriter() {
+    return writer;
+  }
+
+  public StallDetector getStallDetector() {
+    return stallDetector;
+  }
+
+  /** Returns true if the last tick was late, so requests probably waited too. Thread-safe. */
+  public boolean isLagging() {
+    return lagging;
+  }
+
+  /** Closes each connection once it has no pending reply. Thread-safe. */
+  public void drainConnections() {
+    eventLoop.execute(() -> List.copyOf(connections).forEach(Connection::closeWhenIdle));
+  }
+
+  private void runTick() {
+    long nowNanos = System.nanoTime();
+    stallDetector.observeTick(nowNanos);
+    lagging = nowNanos - lastTickNanos > StallDetector.TICK_NANOS + MAX_TICK_DELAY_NANOS;
+    // Netty reports a closed channel in a later task, so the set does not change here.
+    for (Connection connection : connections) {
+      connection.runTick(nowNanos);
+    }
+    lastTickNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.currant.server.io;
+
+import dev.currant.server.resp.RespWriter;
+
+/** The reply to a command that is still in progress. Owned by the connection's I/O thread. */
+public abstract class PendingReply {
+  private final ReplyQueue queue;
+
+  /** The encoded start of the reply: the tag, or all of it. */
+  byte[] prefix = {};
+
+  long chargedBytes;
+  boolean tagged;
+  boolean resp3;
+  boolean started;
+  boolean complete;
+
+  protected PendingReply(ReplyQueue queue) {
+    this.queue = queue;
+  }
+
+  /** Returns the memory that the request holds when it is queued. */
+  protected abstract long getSizeBytes();
+
+  /** Starts the work, which must end in {@link #completeReply}. Not called if it is refused. */
+  protected abstract void startRequest();
+
+  protected abstract void writeReply(RespWriter writer);
+
+  /** Returns true to start only after all earlier untagged commands have completed. */
+  protected boolean isBarrier() {
+    return false;
+  }
+
+  /** Charges memory that the request acquired later; returns false if there is no room. */
+  protected final boolean tryChargeBytes(long byteCount) {
+    return queue.tryChargeBytes(this, byteCount);
+  }
+
+  protected final void completeReply() {
+    queue.completeReply(this);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.currant.server.io;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.resp.RespWriter;
+import java.util.ArrayDeque;
+
+/**
+ * The pending replies of one connection. Untagged replies leave in command order, tagged ones as
+ * they complete. Owned by the connection's I/O thread.
+ */
+public final class ReplyQueue {
+  private static final int REPLY_OVERHEAD_BYTES = 96;
+  private static final long MAX_UNTAGGED_BYTES = 8 << 20;
+  private static final long MAX_UNTAGGED_BYTES_UNDER_PRESSURE = 32 << 10;
+
+  private final RespWriter writer;
+  private final MemoryBudget budget;
+  private final Runnable flushRequester;
+  private final ArrayDeque<PendingReply> untaggedReplies = new ArrayDeque<>(1);
+  private final ArrayDeque<PendingReply> completedTaggedReplies = new ArrayDeque<>(1);
+  private long untaggedBytes;
+  private long taggedBytes;
+
+  ReplyQueue(RespWriter writer, MemoryBudget budget, Runnable flushRequester) {
+    this.writer = writer;
+    this.budget = budget;
+    this.flushRequester = flushRequester;
+  }
+
+  /** Takes a whole reply that the writer holds from {@code start} on. */
+  public void addReply(int start, boolean tagged) {
+    if (!tagged && !untaggedReplies.isEmpty()) {
+      PendingReply reply = new EncodedReply(this);
+      reply.prefix = writer.removeBytes(start);
+      reply.complete = true;
+      chargeBytes(reply, REPLY_OVERHEAD_BYTES + reply.prefix.length);
+      untaggedReplies.add(reply);
+    }
+  }
+
+  /** Starts a request, or refuses it; the writer holds the tag, if any, from {@code start} on. */
+  public void addPendingReply(int start, boolean tagged, PendingReply reply) {
+    reply.tagged = tagged;
+    reply.resp3 = writer.isResp3();
+    if (!tryChargeBytes(
+        reply, REPLY_OVERHEAD_BYTES + writer.getSize() - start + reply.getSizeBytes())) {
+      writer.writeError(ErrorCode.BUSY, "requests in progress have reached client_memory_mb");
+      addReply(start, tagged);
+      return;
+    }
+    reply.prefix = writer.removeBytes(start);
+    reply.started = tagged || !reply.isBarrier() || untaggedReplies.isEmpty();
+    if (!tagged) {
+      untaggedReplies.add(reply);
+    }
+    if (reply.started) {
+      reply.startRequest();
+    }
+  }
+
+  boolean isEmpty() {
+    return untaggedBytes == 0 && taggedBytes == 0;
+  }
+
+  /** Returns true if the connection must not read further commands for now. */
+  boolean isFull() {
+    return untaggedBytes > MAX_UNTAGGED_BYTES_UNDER_PRESSURE
+        && (untaggedBytes > MAX_UNTAGGED_BYTES || budget.isUnderPressure());
+  }
+
+  /** Writes one reply that may leave; returns false if there is none. */
+  boolean writeNextReply() {
+    PendingReply reply = completedTaggedReplies.poll();
+    if (reply == null) {
+      reply = untaggedReplies.peek();
+      if (reply != null && !reply.complete && !reply.started) {
+        reply.started = true;
+        reply.startRequest();
+      }
+      if (reply == null || !reply.complete) {
+        return false;
+      }
+      untaggedReplies.remove();
+    }
+    writer.setResp3(reply.resp3);
+    writer.writeRaw(reply.prefix);
+    reply.writeReply(writer);
+    chargeBytes(reply, -reply.chargedBytes);
+    return true;
+  }
+
+  void completeReply(PendingReply reply) {
+    reply.complete = true;
+    if (reply.tagged) {
+      completedTaggedReplies.add(reply);
+    }
+    flushRequester.run();
+  }
+
+  boolean tryChargeBytes(PendingReply reply, long byteCount) {
+    boolean hasRoom =
+        budget.hasRoom(byteCount) && (!reply.tagged || taggedBytes < budget.getLimitBytes() / 2);
+    if (hasRoom) {
+      chargeBytes(reply, byteCount);
+    }
+    return hasRoom;
+  }
+
+  private void chargeBytes(PendingReply reply, long byteCount) {
+    reply.chargedBytes += byteCount;
+    budget.chargeBytes(byteCount);
+    if (reply.tagged) {
+      taggedBytes += byteCount;
+    } else {
+      untaggedBytes += byteCount;
+    }
+  }
+
+  /** A finished reply that waits for earlier ones; its prefix is all of it. */
+  private static final class EncodedReply extends PendingReply {
+    EncodedReply(ReplyQueue queue) {
+      super(queue);
+    }
+
+    @Override
+    protected long getSizeBytes() {
+      return 0;
+    }
+
+    @Override
+    protected void startRequest() {}
+
+    @Override
+    protected void writeReply(RespWriter writer) {}
+  }
+}

@@ -1,0 +1,45 @@
+package dev.currant.server.io;
+
+/**
+ * Notices that an I/O thread did not run for a while, as after SIGSTOP. A write that waited through
+ * a stall must be refused: its sender may have given up on it and written a newer value elsewhere.
+ * Owned by that thread.
+ */
+public final class StallDetector {
+  static final long TICK_NANOS = 50_000_000;
+  private static final long STALL_NANOS = 250_000_000 + TICK_NANOS;
+
+  /** The thread polls its sockets between two ticks, so it then knows which have a backlog. */
+  private static final int SETTLING_TICK_COUNT = 3;
+
+  private final Runnable stallListener;
+  private long lastActiveNanos;
+  private long stallCount;
+  private int settlingTickCount;
+
+  StallDetector(long nowNanos, Runnable stallListener) {
+    this.lastActiveNanos = nowNanos;
+    this.stallListener = stallListener;
+  }
+
+  /** Records that the thread is running, and returns the number of stalls up to now. */
+  public long countStalls(long nowNanos) {
+    if (nowNanos - lastActiveNanos > STALL_NANOS) {
+      stallCount++;
+      settlingTickCount = SETTLING_TICK_COUNT;
+      stallListener.run();
+    }
+    lastActiveNanos = Math.max(lastActiveNanos, nowNanos);
+    return stallCount;
+  }
+
+  void observeTick(long nowNanos) {
+    settlingTickCount = Math.max(0, settlingTickCount - 1);
+    countStalls(nowNanos);
+  }
+
+  /** Returns true while a socket may hold input from the last stall that was not yet reported. */
+  boolean isSettling() {
+    return settlingTickCount > 0;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.currant.server.io;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** Creates event loops and channels: epoll where it is available, otherwise NIO. */
+public final class Transport {
+  private Transport() {}
+
+  public static boolean isEpoll() {
+    return Epoll.isAvailable();
+  }
+
+  public static EventLoop createEventLoop(String threadName) {
+    return new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory(threadName),
+            isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+        .next();
+  }
+
+  public static ServerSocketChannel createServerChannel() {
+    return isEpoll() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  public static SocketChannel createSocketChannel() {
+    return isEpoll() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  public static DatagramChannel createDatagramChannel() {
+    return isEpoll() ? new EpollDatagramChannel() : new NioDatagramChannel();
+  }
+
+  /** Registers {@code channel} with {@code eventLoop} and binds it, blocking until that is done. */
+  public static void bindChannel(Channel channel, EventLoop eventLoop, InetSocketAddress address)
+      throws IOException {
+    eventLoop.register(channel).syncUninterruptibly();
+    Throwable failure = channel.bind(address).awaitUninterruptibly().cause();
+    if (failure != null) {
+      channel.close().awaitUninterruptibly();
+      throw new IOException(
+          "cannot listen on %s port %d: %s"
+              .formatted(address.getHostString(), address.getPort(), failure.getMessage()),
+          failure);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.currant.server.replica;
+
+import dev.currant.core.spi.PeerTransport;
+import dev.currant.server.io.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.socket.DatagramPacket;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The datagram socket of the replication stream; every peer packet passes through {@link
+ * #sendPacket} or the receive handler. With epoll, one system call moves many packets. Owned by the
+ * replica thread.
+ */
+final class PeerSocket implements PeerTransport, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
+  private static final int MAX_DATAGRAM_BYTES = 1500;
+  private static final int DATAGRAMS_PER_RECEIVE = 32;
+  private static final int RECEIVES_PER_POLL = 8;
+  private static final int SOCKET_BUFFER_BYTES = 8 << 20;
+
+  private final Channel channel = Transport.createDatagramChannel();
+  private final byte[] receiveBuffer = new byte[MAX_DATAGRAM_BYTES];
+  private volatile List<InetSocketAddress> peerAddresses = List.of();
+  private @Nullable ReplicaLoop receiver;
+  private boolean flushNeeded;
+
+  PeerSocket(EventLoop eventLoop, InetSocketAddress listenAddress) throws IOException {
+    int datagramCount = Transport.isEpoll() ? DATAGRAMS_PER_RECEIVE : 1;
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(datagramCount * MAX_DATAGRAM_BYTES)
+                .maxMessagesPerRead(RECEIVES_PER_POLL * DATAGRAMS_PER_RECEIVE / datagramCount))
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES));
+    if (Transport.isEpoll()) {
+      channel.config().setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, MAX_DATAGRAM_BYTES);
+    }
+    requestBufferSize(ChannelOption.SO_RCVBUF);
+    requestBufferSize(ChannelOption.SO_SNDBUF);
+    channel.pipeline().addLast(new PacketHandler());
+    Transport.bindChannel(channel, eventLoop, listenAddress);
+  }
+
+  /** Sets the addresses by replica index. Thread-safe. */
+  void setPeerAddresses(List<InetSocketAddress> addresses) {
+    peerAddresses = addresses;
+  }
+
+  void setReceiver(@Nullable ReplicaLoop newReceiver) {
+    receiver = newReceiver;
+  }
+
+  @Override
+  public void sendPacket(int replicaIndex, byte[] packet, int length) {
+    InetSocketAddress address = peerAddresses.get(replicaIndex);
+    if (channel.isWritable() && !address.isUnresolved()) {
+      ByteBuf content = channel.alloc().directBuffer(length, length).writeBytes(packet, 0, length);
+      var _ = channel.write(new DatagramPacket(content, address));
+    }
+    flushNeeded = true;
+  }
+
+  void flushPackets() {
+    if (flushNeeded) {
+      flushNeeded = false;
+      channel.flush();
+    }
+  }
+
+  @Override
+  public void close() {
+    channel.close().awaitUninterruptibly();
+  }
+
+  /** Linux caps the size silently; other systems refuse a size above their limit. */
+  private void requestBufferSize(ChannelOption<Integer> option) {
+    try {
+      channel.config().setOption(option, SOCKET_BUFFER_BYTES);
+    } catch (ChannelException exception) {
+      LOG.warn("cannot set {} of the peer socket to {} bytes", option, SOCKET_BUFFER_BYTES);
+    }
+  }
+
+  private final class PacketHandler extends SimpleChannelInboundHandler<DatagramPacket> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+      int length = packet.content().readableBytes();
+      if (receiver != null && length <= MAX_PACKET_BYTES) {
+        packet.content().readBytes(receiveBuffer, 0, length);
+        receiver.receivePacket(receiveBuffer, length);
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (receiver != null) {
+        receiver.pollReplica();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.debug("peer socket error", cause);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.currant.server.replica;
+
+import dev.currant.core.api.Replica;
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.spi.Entry;
+import dev.currant.storage.NodeStorage;
+import dev.currant.storage.peer.ReplicaAccess;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One incarnation of the replica and the storage that was opened for it.
+ *
+ * @param executor runs tasks on the replica thread
+ * @param overloadSignal true while client requests wait for an I/O thread
+ */
+public record ReplicaInstance(
+    Replica replica, NodeStorage storage, Executor executor, BooleanSupplier overloadSignal)
+    implements ReplicaAccess {
+
+  @Override
+  public long getClock() {
+    return replica.getSessionClock();
+  }
+
+  @Override
+  public boolean isServing() {
+    return replica.getState() == ReplicaState.SERVING;
+  }
+
+  @Override
+  public boolean isReadLatencyHigh() {
+    return overloadSignal.getAsBoolean();
+  }
+
+  @Override
+  public void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted) {
+    executor.execute(() -> replica.repairRows(rows, donorClock, onAccepted));
+  }
+}

@@ -1,0 +1,304 @@
+package dev.currant.server.replica;
+
+import dev.currant.core.ReplicaNode;
+import dev.currant.core.api.Replica;
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.server.config.Address;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Topology;
+import dev.currant.server.io.IoThread;
+import dev.currant.storage.DirectoryRefusedException;
+import dev.currant.storage.NodeStorage;
+import dev.currant.storage.peer.PeerNetwork;
+import dev.currant.storage.peer.PeerSockets;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica running. After a storage failure, an exception in the replica, or its stop, it
+ * discards the replica and the storage and opens both again with backoff; the node forwards
+ * meanwhile. Opening and closing run on the supervisor's own thread. Thread-safe.
+ */
+public final class ReplicaSupervisor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+  private static final long CHECK_INTERVAL_MILLIS = 100;
+  private static final long MIN_BACKOFF_MILLIS = 100;
+  private static final long MAX_BACKOFF_MILLIS = 5_000;
+  private static final long RESOLVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final String CATCHING_UP = "catching up";
+  private static final List<String> READ_COUNTERS =
+      List.of("reads_watermark", "reads_estimate", "reads_quorum", "reads_failed");
+
+  private final NodeConfig config;
+  private final EventLoop eventLoop;
+  private final List<IoThread> ioThreads;
+  private final PeerSocket socket;
+  private final Clock clock = new SystemClock();
+  private final Thread thread = new Thread(this::superviseReplicas, "currant-supervisor");
+  private final CountDownLatch closeRequested = new CountDownLatch(1);
+  private final CompletableFuture<IOException> refusal = new CompletableFuture<>();
+
+  /** The counters of discarded replicas. Written on the replica thread. */
+  private final Map<String, Long> retiredCounters = new ConcurrentHashMap<>();
+
+  private volatile @Nullable ReplicaInstance instance;
+  private volatile String outageReason = "opening the data directory";
+  private volatile int restartCount;
+
+  /** Binds the peer datagram port. */
+  public ReplicaSupervisor(NodeConfig config, EventLoop eventLoop, List<IoThread> ioThreads)
+      throws IOException {
+    this.config = config;
+    this.eventLoop = eventLoop;
+    this.ioThreads = ioThreads;
+    this.socket = new PeerSocket(eventLoop, config.getPeerListenAddress());
+    READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
+  }
+
+  public void startSupervision() {
+    thread.start();
+  }
+
+  /**
+   * Returns the current replica, or null. An I/O thread may use its row cache until the end of the
+   * current task or socket read.
+   */
+  public @Nullable ReplicaInstance getInstance() {
+    return instance;
+  }
+
+  /** Completes if the data directory turns out not to be this node's; there is no retry then. */
+  public CompletableFuture<IOException> getRefusal() {
+    return refusal;
+  }
+
+  /** Says why the node does not serve from its own copy. */
+  public String describeOutage() {
+    return outageReason;
+  }
+
+  public Executor getReplicaThread() {
+    return eventLoop;
+  }
+
+  @Override
+  public void close() {
+    closeRequested.countDown();
+    try {
+      thread.join();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+    socket.close();
+  }
+
+  /** Returns the replica's and the storage's {@code INFO} fields. Replica thread only. */
+  public SequencedMap<String, String> describeStatus() {
+    SequencedMap<String, String> status = new LinkedHashMap<>();
+    ReplicaInstance current = instance;
+    if (current == null) {
+      status.put("replica_state", "stopped");
+      status.put("waiting_for", outageReason);
+    } else {
+      status.putAll(current.replica().describeStatus());
+      status.putAll(current.storage().describeStatus());
+    }
+    for (String name : READ_COUNTERS) {
+      long count = retiredCounters.getOrDefault(name, 0L) + getCounter(status, name);
+      status.put(name, Long.toString(count));
+    }
+    status.put("replica_restarts", Integer.toString(restartCount));
+    return status;
+  }
+
+  private void superviseReplicas() {
+    long backoffMillis = MIN_BACKOFF_MILLIS;
+    while (true) {
+      long startNanos = System.nanoTime();
+      try {
+        runReplica();
+        return;
+      } catch (DirectoryRefusedException exception) {
+        outageReason = String.valueOf(exception.getMessage());
+        refusal.complete(exception);
+        return;
+      } catch (IOException | RuntimeException exception) {
+        if (System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(MAX_BACKOFF_MILLIS)) {
+          backoffMillis = MIN_BACKOFF_MILLIS;
+        }
+        reportFailure(exception, backoffMillis);
+      }
+      if (awaitClose(backoffMillis)) {
+        return;
+      }
+      backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the supervisor's thread writes restartCount.
+  private void reportFailure(Exception failure, long backoffMillis) {
+    restartCount++;
+    boolean expected = failure instanceof IOException;
+    outageReason = "the replica failed: " + (expected ? failure.getMessage() : failure);
+    LOG.error(
+        "{}; forwarding all requests and reopening in {} ms",
+        outageReason,
+        backoffMillis,
+        expected ? null : failure);
+  }
+
+  /** Runs one incarnation. Returns once the supervisor is closed, and throws if it failed. */
+  private void runReplica() throws IOException {
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    ReplicaLoop loop =
+        new ReplicaLoop(eventLoop, socket, clock, cause -> failure.compareAndSet(null, cause));
+    try (NodeStorage storage =
+        NodeStorage.open(
+            config.getStorageOptions(),
+            config.getNodeIdentity(),
+            cause -> failure.compareAndSet(null, cause))) {
+      try {
+        watchReplica(startReplica(storage, loop), failure);
+      } finally {
+        retireReplica(loop);
+      }
+    }
+  }
+
+  private Replica startReplica(NodeStorage storage, ReplicaLoop loop) throws IOException {
+    List<InetSocketAddress> addresses = resolvePeerAddresses();
+    socket.setPeerAddresses(addresses);
+    PeerNetwork network =
+        new PeerNetwork(
+            config.getReplicaConfig().replicaIndex(),
+            addresses,
+            config.getReplicaConfig().shardFingerprint(),
+            PeerSockets.PLAIN);
+    CatchUpSource catchUpSource = storage.createCatchUpSource(network);
+    ReplicaEnvironment environment =
+        new ReplicaEnvironment(
+            clock,
+            new SplittableRandom(new SecureRandom().nextLong()),
+            loop,
+            socket,
+            storage.getLog(),
+            storage.getRowStore(),
+            catchUpSource);
+    Replica replica =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  Replica created =
+                      new ReplicaNode(
+                          config.getReplicaConfig(), environment, storage.getRecoveredState());
+                  loop.attachReplica(created);
+                  return created;
+                },
+                eventLoop)
+            .join();
+    ReplicaInstance started =
+        new ReplicaInstance(
+            replica, storage, loop, () -> ioThreads.stream().anyMatch(IoThread::isLagging));
+    storage.startPeerServices(network, started);
+    outageReason = CATCHING_UP;
+    instance = started;
+    return replica;
+  }
+
+  private void watchReplica(Replica replica, AtomicReference<@Nullable Throwable> failure)
+      throws IOException {
+    ReplicaState loggedState = null;
+    long resolvedNanos = System.nanoTime();
+    while (!awaitClose(CHECK_INTERVAL_MILLIS)) {
+      ReplicaState state = replica.getState();
+      Throwable cause = failure.get();
+      if (cause instanceof IOException storageFailure) {
+        throw storageFailure;
+      } else if (cause != null) {
+        throw new IllegalStateException("exception on the replica thread: " + cause, cause);
+      } else if (state == ReplicaState.STOPPED) {
+        throw new IOException("it stopped itself and needs a new incarnation");
+      }
+      if (state != ReplicaState.SERVING) {
+        String wait =
+            CompletableFuture.supplyAsync(replica::describeStatus, eventLoop)
+                .join()
+                .get("waiting_for");
+        outageReason = CATCHING_UP + ": " + wait;
+      }
+      if (state != loggedState) {
+        LOG.info("node {} is {}", config.getNode().id(), state);
+        loggedState = state;
+      }
+      if (System.nanoTime() - resolvedNanos > RESOLVE_INTERVAL_NANOS) {
+        socket.setPeerAddresses(resolvePeerAddresses());
+        resolvedNanos = System.nanoTime();
+      }
+    }
+  }
+
+  /** Returns once no event loop can touch the storage any more. */
+  private void retireReplica(ReplicaLoop loop) {
+    Runnable detach =
+        () -> {
+          ReplicaInstance retired = instance;
+          outageReason = "closing the replica";
+          instance = null;
+          loop.detachReplica();
+          if (retired != null) {
+            Map<String, String> status = retired.replica().describeStatus();
+            retiredCounters.replaceAll((name, count) -> count + getCounter(status, name));
+          }
+        };
+    Throwable failure = eventLoop.submit(detach).awaitUninterruptibly().cause();
+    if (failure != null) {
+      LOG.error("the replica did not stop cleanly", failure);
+    }
+    for (IoThread ioThread : ioThreads) {
+      ioThread.getEventLoop().submit(() -> {}).awaitUninterruptibly();
+    }
+  }
+
+  private List<InetSocketAddress> resolvePeerAddresses() {
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (Topology.Node node : config.getTopology().getReplicas(config.getNode().shard())) {
+      Address address = node.getPeerAddress(config.getNode().region());
+      addresses.add(
+          node.equals(config.getNode())
+              ? config.getPeerListenAddress()
+              : new InetSocketAddress(address.host(), address.port()));
+    }
+    return List.copyOf(addresses);
+  }
+
+  private boolean awaitClose(long timeoutMillis) {
+    try {
+      return closeRequested.await(timeoutMillis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException exception) {
+      return true;
+    }
+  }
+
+  private static long getCounter(Map<String, String> status, String name) {
+    return Long.parseLong(status.getOrDefault(name, "0"));
+  }
+}

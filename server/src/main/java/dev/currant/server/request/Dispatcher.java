@@ -1,0 +1,223 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.SessionToken;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.forward.Forwarder;
+import dev.currant.server.io.IoThread;
+import dev.currant.server.replica.ReplicaInstance;
+import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.resp.Confidence;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts operations at the local replica, or forwards them if it does not store the key, is not
+ * serving, or refuses them. Owned by one I/O thread.
+ */
+public final class Dispatcher {
+  private final IoThread thread;
+  private final ReplicaSupervisor supervisor;
+  private final RemoteCalls remoteCalls;
+  private final int[] shardBySlot;
+  private final boolean[] ownedSlots;
+  private final int regionIndex;
+  private final String nodeId;
+
+  private @Nullable LocalReplicaView view;
+  private boolean serving;
+
+  public Dispatcher(
+      NodeConfig config, IoThread thread, ReplicaSupervisor supervisor, Forwarder forwarder) {
+    this.thread = thread;
+    this.supervisor = supervisor;
+    this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder);
+    this.shardBySlot = config.getTopology().buildSlotTable();
+    this.ownedSlots = new boolean[shardBySlot.length];
+    for (int slot = 0; slot < shardBySlot.length; slot++) {
+      ownedSlots[slot] = shardBySlot[slot] == config.getNode().shard();
+    }
+    this.regionIndex = config.getReplicaConfig().replicaIndex();
+    this.nodeId = config.getNode().id();
+  }
+
+  /**
+   * Finds the current replica and reads its gate. Every task that starts reads must call this
+   * first, because the storage of an earlier task's replica may have been closed.
+   */
+  public void beginBatch() {
+    ReplicaInstance instance = supervisor.getInstance();
+    if (instance == null) {
+      view = null;
+    } else if (view == null || !view.instance().replica().equals(instance.replica())) {
+      view =
+          new LocalReplicaView(
+              instance,
+              instance.replica().createReader(thread.getEventLoop()),
+              instance.storage().createPrefetcher());
+    }
+    serving = view != null && view.instance().isServing();
+    if (view != null && serving) {
+      view.reader().beginBatch();
+    }
+  }
+
+  /** Returns the local replica if it was serving at {@link #beginBatch}. */
+  public @Nullable LocalReplicaView getServingView() {
+    return serving ? view : null;
+  }
+
+  public boolean ownsSlot(int slot) {
+    return ownedSlots[slot];
+  }
+
+  /** Makes {@code token} cover all that was read from or written through {@code replica}. */
+  public void mergeSessionClock(SessionToken token, LocalReplicaView replica) {
+    token.mergeClock(regionIndex, replica.instance().replica().getSessionClock());
+  }
+
+  /** Sets the session clock of {@code settings} from its token, and returns its options. */
+  public RequestOptions prepareOptions(RequestSettings settings) {
+    settings.options.sessionClock = settings.token.getHighestForeignClock(regionIndex);
+    return settings.options;
+  }
+
+  /** Returns the options for work that has {@code remainingNanos} left. */
+  RequestOptions copyOptions(RequestSettings settings, long remainingNanos) {
+    RequestOptions options = prepareOptions(settings).copyOptions();
+    options.timeoutNanos = remainingNanos;
+    return options;
+  }
+
+  RemoteCalls getRemoteCalls() {
+    return remoteCalls;
+  }
+
+  int getShardIndex(int slot) {
+    return shardBySlot[slot];
+  }
+
+  /** Says why this node cannot serve {@code slot} itself. */
+  String describeRefusal(int slot) {
+    return ownsSlot(slot)
+        ? "node %s is not serving: %s".formatted(nodeId, supervisor.describeOutage())
+        : "node %s does not store slot %d".formatted(nodeId, slot);
+  }
+
+  /** Returns true if a write that starts now is stamped after {@code operation}. */
+  boolean isCoordinating(Operation operation) {
+    return operation.coordinator != null && operation.coordinator.equals(getServingView());
+  }
+
+  void startOperation(Operation operation) {
+    RequestSettings settings = operation.request.settings;
+    long nowNanos = System.nanoTime();
+    operation.deadlineNanos = settings.computeDeadlineNanos(nowNanos);
+    if (rejectLateOperation(operation, nowNanos)) {
+      return;
+    }
+    LocalReplicaView replica = getServingView();
+    if (replica == null || !ownsSlot(operation.slot)) {
+      forwardOperation(operation, settings.local ? describeRefusal(operation.slot) : "");
+      return;
+    }
+    RequestOptions options = copyOptions(settings, operation.deadlineNanos - nowNanos);
+    if (operation.write) {
+      operation.coordinator = replica;
+      replica
+          .instance()
+          .replica()
+          .submitWrite(operation.key, operation.value, options, new LocalWrite(operation, replica));
+    } else {
+      replica
+          .reader()
+          .readAsync(operation.key, operation.slot, options, new LocalRead(operation, replica));
+    }
+  }
+
+  private boolean rejectLateOperation(Operation operation, long nowNanos) {
+    if (operation.write
+        && thread.getStallDetector().countStalls(nowNanos)
+            != operation.request.settings.stallCount) {
+      String detail = "node " + nodeId + " was paused, and the write may have waited meanwhile";
+      operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
+      return true;
+    }
+    if (operation.deadlineNanos - nowNanos <= 0) {
+      ErrorCode code = operation.write ? ErrorCode.UNAVAILABLE : ErrorCode.DEADLINE;
+      operation.completeOperation(Outcome.createFailure(code, "the deadline passed in a queue"));
+      return true;
+    }
+    return false;
+  }
+
+  private void forwardOperation(Operation operation, String refusal) {
+    if (operation.request.settings.local || operation.overlapping) {
+      operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, refusal));
+    } else {
+      remoteCalls.forwardOperation(getShardIndex(operation.slot), operation);
+    }
+  }
+
+  private void handleLocalFailure(Operation operation, ErrorCode code, String message) {
+    operation.coordinator = null;
+    if (code != ErrorCode.UNAVAILABLE) {
+      operation.completeOperation(Outcome.createFailure(code, message));
+    } else if (!rejectLateOperation(operation, System.nanoTime())) {
+      forwardOperation(operation, message);
+    }
+  }
+
+  /** Runs on the I/O thread. */
+  private final class LocalRead implements RequestCallback<ReadResult> {
+    private final Operation operation;
+    private final LocalReplicaView replica;
+
+    LocalRead(Operation operation, LocalReplicaView replica) {
+      this.operation = operation;
+      this.replica = replica;
+    }
+
+    @Override
+    public void onSuccess(ReadResult result) {
+      mergeSessionClock(operation.request.settings.token, replica);
+      int confidence = Confidence.roundDown(result.confidence);
+      operation.completeOperation(
+          Outcome.createRead(result.row.version, result.row.copyValue(), confidence, result.path));
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      handleLocalFailure(operation, code, message);
+    }
+  }
+
+  /** Runs on any thread. */
+  private final class LocalWrite implements RequestCallback<Long> {
+    private final Operation operation;
+    private final LocalReplicaView replica;
+
+    LocalWrite(Operation operation, LocalReplicaView replica) {
+      this.operation = operation;
+      this.replica = replica;
+    }
+
+    @Override
+    public void onSuccess(Long version) {
+      thread
+          .getEventLoop()
+          .execute(
+              () -> {
+                mergeSessionClock(operation.request.settings.token, replica);
+                operation.completeOperation(Outcome.createWrite(version));
+              });
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      thread.getEventLoop().execute(() -> handleLocalFailure(operation, code, message));
+    }
+  }
+}

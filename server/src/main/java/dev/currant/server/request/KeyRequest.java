@@ -1,0 +1,69 @@
+package dev.currant.server.request;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.io.PendingReply;
+import dev.currant.server.io.ReplyQueue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A command that waits for operations on keys. Owned by the connection's I/O thread. */
+abstract class KeyRequest extends PendingReply {
+  private static final int OVERHEAD_BYTES = 256;
+
+  final RequestSettings settings;
+  final List<Operation> operations = new ArrayList<>(1);
+
+  private final Dispatcher dispatcher;
+  private final @Nullable KeyOrder connectionOrder;
+  private int unfinishedCount;
+
+  KeyRequest(ReplyQueue queue, Dispatcher dispatcher, KeyOrder order, RequestSettings settings) {
+    super(queue);
+    this.dispatcher = dispatcher;
+    this.settings = settings.copySettings();
+    this.connectionOrder = settings.tagged ? null : order;
+  }
+
+  /** Returns true if all operations are writes whose versions the reply does not show. */
+  abstract boolean isPlainSet();
+
+  /** Returns true if the request's operations on one key must run in order even if tagged. */
+  abstract boolean needsOrder();
+
+  /** Returns the outcome to keep: {@code outcome}, or a failure if it does not fit in memory. */
+  Outcome admitOutcome(Outcome outcome) {
+    return outcome.value == null || tryChargeBytes(outcome.value.length)
+        ? outcome
+        : Outcome.createFailure(ErrorCode.BUSY, "client_memory_mb has no room for the value");
+  }
+
+  final void finishOperation() {
+    if (--unfinishedCount == 0) {
+      completeReply();
+    }
+  }
+
+  @Override
+  protected long getSizeBytes() {
+    long sizeBytes = OVERHEAD_BYTES;
+    for (Operation operation : operations) {
+      sizeBytes += operation.getSizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  @Override
+  protected final void startRequest() {
+    unfinishedCount = operations.size();
+    KeyOrder order =
+        connectionOrder == null && needsOrder() ? new KeyOrder(dispatcher) : connectionOrder;
+    for (Operation operation : operations) {
+      if (order == null) {
+        dispatcher.startOperation(operation);
+      } else {
+        order.addOperation(operation);
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.currant.server.request;
+
+import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.SessionToken;
+import dev.currant.server.resp.RespWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The reply shape of each read command. */
+public enum ReadFormat {
+  GET,
+  MGET,
+  EXISTS,
+  CGET,
+  CMGET;
+
+  private static final byte[][] ENCODED_PATHS = encodePaths();
+
+  public void writeHeader(RespWriter writer, int keyCount) {
+    if (this == CMGET) {
+      writer.writeArrayHeader(2);
+    }
+    if (this == CMGET || this == MGET) {
+      writer.writeArrayHeader(keyCount);
+    }
+  }
+
+  /** Writes the value, which is nil if {@code length} is negative, and what precedes it. */
+  public void writeValue(RespWriter writer, byte @Nullable [] value, int length) {
+    if (hasMetadata()) {
+      writer.writeArrayHeader(this == CGET ? 5 : 4);
+    }
+    if (this == EXISTS) {
+      return;
+    }
+    if (value == null || length < 0) {
+      writer.writeNull();
+    } else {
+      writer.writeBulk(value, 0, length);
+    }
+  }
+
+  /** Returns true if {@link #writeMetadata} must follow each value. */
+  public boolean hasMetadata() {
+    return this == CGET || this == CMGET;
+  }
+
+  public static void writeMetadata(
+      RespWriter writer, long version, int confidenceBillionths, ReadPath path) {
+    writer.writeVersion(version);
+    writer.writeConfidence(confidenceBillionths);
+    writer.writeRaw(ENCODED_PATHS[getPathIndex(path)]);
+  }
+
+  public void writeTrailer(RespWriter writer, int existingKeyCount, SessionToken token) {
+    if (hasMetadata()) {
+      writer.writeToken(token);
+    } else if (this == EXISTS) {
+      writer.writeInteger(existingKeyCount);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal only indexes a table built from values().
+  private static int getPathIndex(ReadPath path) {
+    return path.ordinal();
+  }
+
+  private static byte[][] encodePaths() {
+    byte[][] encodedPaths = new byte[ReadPath.values().length][];
+    RespWriter writer = new RespWriter();
+    for (ReadPath path : ReadPath.values()) {
+      writer.writeBulk(path.getWireName());
+      encodedPaths[getPathIndex(path)] = writer.removeBytes(0);
+    }
+    return encodedPaths;
+  }
+}

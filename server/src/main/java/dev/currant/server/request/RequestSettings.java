@@ -1,0 +1,71 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.SessionToken;
+import dev.currant.server.resp.Confidence;
+
+/**
+ * The options and circumstances of one command. An I/O thread reuses one instance, and a request
+ * that outlives its command has a copy.
+ */
+public final class RequestSettings {
+  private static final int DEFAULT_BILLIONTHS = 999_000_000;
+  private static final double DEFAULT_CONFIDENCE = Confidence.convertToDouble(DEFAULT_BILLIONTHS);
+  private static final long DEFAULT_TIMEOUT_NANOS = 1_000_000_000;
+
+  public final RequestOptions options;
+
+  /** The session: the connection's if untagged, else this request's. Results are merged into it. */
+  public SessionToken token;
+
+  public int confidenceBillionths;
+  public boolean tagged;
+
+  /** Whether the request must not be forwarded. */
+  public boolean local;
+
+  /** Without {@code DEADLINE}, waiting for the connection's earlier commands is not counted. */
+  public boolean explicitDeadline;
+
+  public long arrivalNanos;
+
+  /** The I/O thread's stall count before the command can have been sent. */
+  public long stallCount;
+
+  public RequestSettings(SessionToken token) {
+    this(token, new RequestOptions());
+  }
+
+  private RequestSettings(SessionToken token, RequestOptions options) {
+    this.token = token;
+    this.options = options;
+  }
+
+  /** Restores the options that a command has unless it gives others. */
+  public void resetOptions() {
+    confidenceBillionths = DEFAULT_BILLIONTHS;
+    local = false;
+    explicitDeadline = false;
+    options.confidence = DEFAULT_CONFIDENCE;
+    options.quorum = false;
+    options.timeoutNanos = DEFAULT_TIMEOUT_NANOS;
+    options.lostNanos = 0;
+  }
+
+  /** Returns the deadline of work that starts at {@code nowNanos}. */
+  long computeDeadlineNanos(long nowNanos) {
+    return (explicitDeadline ? arrivalNanos : nowNanos) + options.timeoutNanos;
+  }
+
+  RequestSettings copySettings() {
+    RequestSettings copy =
+        new RequestSettings(tagged ? token.copyToken() : token, options.copyOptions());
+    copy.confidenceBillionths = confidenceBillionths;
+    copy.tagged = tagged;
+    copy.local = local;
+    copy.explicitDeadline = explicitDeadline;
+    copy.arrivalNanos = arrivalNanos;
+    copy.stallCount = stallCount;
+    return copy;
+  }
+}

@@ -1,0 +1,170 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
+import dev.currant.server.io.PendingReply;
+import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.resp.Reply;
+import dev.currant.server.resp.RespWriter;
+import dev.currant.storage.rows.ScanPage;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One page of a scan of the whole cluster. A cursor is {@code slot << 32 | key hash} and is valid
+ * on every node; a page never crosses a shard boundary. Owned by the connection's I/O thread.
+ */
+public final class ScanRequest extends PendingReply {
+  public static final long END_CURSOR = (long) Slots.SLOT_COUNT << Integer.SIZE;
+  private static final int ESTIMATED_KEY_BYTES = 128;
+
+  /** What to scan. The pattern is a {@link GlobPattern}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  public record Query(long cursor, int rowLimit, byte[] pattern, boolean withToken) {}
+
+  private record Page(long nextCursor, List<byte[]> keys) {}
+
+  private final Dispatcher dispatcher;
+  private final BlockingTasks blockingTasks;
+  private final RequestSettings settings;
+  private final Query query;
+  private final int slot;
+  private long deadlineNanos;
+  private Consumer<RespWriter> replyEncoder = _ -> {};
+
+  public ScanRequest(
+      ReplyQueue queue,
+      Dispatcher dispatcher,
+      BlockingTasks blockingTasks,
+      RequestSettings settings,
+      Query query) {
+    super(queue);
+    this.dispatcher = dispatcher;
+    this.blockingTasks = blockingTasks;
+    this.settings = settings.copySettings();
+    this.query = query;
+    this.slot = (int) (query.cursor() >>> Integer.SIZE);
+  }
+
+  @Override
+  protected long getSizeBytes() {
+    return query.pattern().length + (long) ESTIMATED_KEY_BYTES * query.rowLimit();
+  }
+
+  @Override
+  protected boolean isBarrier() {
+    return true;
+  }
+
+  @Override
+  protected void startRequest() {
+    long nowNanos = System.nanoTime();
+    deadlineNanos = settings.computeDeadlineNanos(nowNanos);
+    dispatcher.beginBatch();
+    LocalReplicaView replica = dispatcher.getServingView();
+    if (replica == null || !dispatcher.ownsSlot(slot)) {
+      handleFailure(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));
+      return;
+    }
+    replica
+        .reader()
+        .awaitCurrentShard(
+            dispatcher.copyOptions(settings, deadlineNanos - nowNanos),
+            new RequestCallback<>() {
+              @Override
+              public void onSuccess(Long sessionClock) {
+                scanLocalRows(replica);
+              }
+
+              @Override
+              public void onFailure(ErrorCode code, String message) {
+                handleFailure(code, message);
+              }
+            });
+  }
+
+  @Override
+  protected void writeReply(RespWriter writer) {
+    replyEncoder.accept(writer);
+  }
+
+  private void scanLocalRows(LocalReplicaView replica) {
+    blockingTasks.runTask(
+        () -> readPage(replica),
+        page -> {
+          dispatcher.mergeSessionClock(settings.token, replica);
+          completePage(page);
+        },
+        this::handleFailure);
+  }
+
+  /** Runs on a worker thread. */
+  private Page readPage(LocalReplicaView replica) throws IOException {
+    int endSlot = slot;
+    while (endSlot < Slots.SLOT_COUNT && dispatcher.ownsSlot(endSlot)) {
+      endSlot++;
+    }
+    ScanPage page =
+        replica.instance().storage().scanRows(query.cursor(), endSlot, query.rowLimit());
+    List<byte[]> keys =
+        page.rows().stream()
+            .filter(row -> row.getValue() != null)
+            .map(Entry::getKey)
+            .filter(key -> GlobPattern.matchesPattern(query.pattern(), key))
+            .toList();
+    return new Page(page.nextCursor() % END_CURSOR, keys);
+  }
+
+  private void handleFailure(ErrorCode code, String detail) {
+    if (code != ErrorCode.UNAVAILABLE || settings.local) {
+      completeError(code, detail);
+      return;
+    }
+    RemoteCalls calls = dispatcher.getRemoteCalls();
+    calls.addArgument("CSCAN");
+    calls.addArgument(Long.toString(query.cursor()));
+    calls.addArgument("COUNT");
+    calls.addArgument(Integer.toString(query.rowLimit()));
+    calls.addArgument("MATCH");
+    calls.addArgument(query.pattern());
+    calls.sendCommand(
+        dispatcher.getShardIndex(slot), settings.token, false, deadlineNanos, this::receiveReply);
+  }
+
+  private void receiveReply(Reply reply) {
+    ErrorCode errorCode = reply.getErrorCode();
+    if (errorCode != null) {
+      completeError(errorCode, reply.getText());
+      return;
+    }
+    try {
+      RemoteCalls.mergeReplyToken(settings.token, reply);
+      List<byte[]> keys = reply.getElement(1).getElements().stream().map(Reply::getBytes).toList();
+      completePage(new Page(Long.parseLong(reply.getElement(0).getText()), keys));
+    } catch (IllegalArgumentException exception) {
+      completeError(ErrorCode.UNAVAILABLE, RemoteCalls.describeInvalidReply(exception));
+    }
+  }
+
+  private void completePage(Page page) {
+    replyEncoder =
+        writer -> {
+          writer.writeArrayHeader(query.withToken() ? 3 : 2);
+          writer.writeBulkNumber(page.nextCursor());
+          writer.writeArrayHeader(page.keys().size());
+          page.keys().forEach(writer::writeBulk);
+          if (query.withToken()) {
+            writer.writeToken(settings.token);
+          }
+        };
+    completeReply();
+  }
+
+  private void completeError(ErrorCode code, String detail) {
+    replyEncoder = writer -> writer.writeError(code, detail);
+    completeReply();
+  }
+}

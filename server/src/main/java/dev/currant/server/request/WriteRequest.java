@@ -1,0 +1,95 @@
+package dev.currant.server.request;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
+import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.resp.RespWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A command that writes or deletes keys. */
+public final class WriteRequest extends KeyRequest {
+  /** The reply shape. */
+  public enum Format {
+    /** {@code SET} and {@code MSET}. */
+    STATUS,
+    /** {@code CSET} and {@code CDEL}. */
+    VERSION,
+    /** {@code DEL}: each key is read before it is deleted. */
+    EXISTING_COUNT
+  }
+
+  private final Format format;
+
+  public WriteRequest(
+      ReplyQueue queue,
+      Dispatcher dispatcher,
+      KeyOrder order,
+      RequestSettings settings,
+      Format format) {
+    super(queue, dispatcher, order, settings);
+    this.format = format;
+  }
+
+  /** A null {@code value} deletes the key. */
+  public void addKey(byte[] key, byte @Nullable [] value) {
+    Operation write = new Operation(this, key, Slots.computeSlot(key), true, value);
+    if (format == Format.EXISTING_COUNT) {
+      write.precondition = new Operation(this, key, write.slot, false, null);
+      operations.add(write.precondition);
+    }
+    operations.add(write);
+  }
+
+  @Override
+  boolean isPlainSet() {
+    return format == Format.STATUS;
+  }
+
+  @Override
+  boolean needsOrder() {
+    return operations.size() > 1;
+  }
+
+  @Override
+  protected void writeReply(RespWriter writer) {
+    int writeCount = 0;
+    int refusedCount = 0;
+    int existingKeyCount = 0;
+    Outcome failure = null;
+    for (Operation operation : operations) {
+      Outcome outcome = operation.getOutcome();
+      if (!operation.write) {
+        existingKeyCount += outcome.value == null ? 0 : 1;
+        continue;
+      }
+      writeCount++;
+      if (outcome.isFailure()) {
+        failure = outcome;
+        refusedCount += outcome.errorCode == ErrorCode.UNKNOWN ? 0 : 1;
+      }
+    }
+    if (failure == null || failure.errorCode == null) {
+      writeSuccess(writer, existingKeyCount);
+    } else if (writeCount == 1 || refusedCount == writeCount) {
+      writer.writeError(failure.errorCode, failure.errorDetail);
+    } else {
+      // UNAVAILABLE and BUSY promise that nothing was written.
+      writer.writeError(
+          ErrorCode.UNKNOWN,
+          "some of the %d keys may have been written; one failed with %s %s"
+              .formatted(writeCount, failure.errorCode, failure.errorDetail));
+    }
+  }
+
+  private void writeSuccess(RespWriter writer, int existingKeyCount) {
+    switch (format) {
+      case STATUS -> writer.writeStatus("OK");
+      case EXISTING_COUNT -> writer.writeInteger(existingKeyCount);
+      case VERSION -> {
+        writer.writeArrayHeader(2);
+        writer.writeVersion(operations.getFirst().getOutcome().version);
+        writer.writeToken(settings.token);
+      }
+    }
+  }
+}

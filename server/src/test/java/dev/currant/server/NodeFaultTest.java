@@ -1,0 +1,138 @@
+package dev.currant.server;
+
+import static dev.currant.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.currant.server.io.IoThread;
+import dev.currant.server.replica.ReplicaInstance;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class NodeFaultTest {
+  private static final List<String> REGIONS = List.of("a", "b", "c");
+
+  @TempDir Path directory;
+
+  @Test
+  void keysOfAStoppedNodeAreServedByAnotherRegion() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, REGIONS, 2, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a0")) {
+      String key = cluster.findKey("key", 1);
+      assertThat(client.runCommand("SET", key, "before")).isEqualTo("OK");
+      cluster.stopNode("a1");
+      assertThat(client.runCommand("GET", key)).isEqualTo("before");
+      assertThat(client.runCommand("SET", key, "during")).isEqualTo("OK");
+      cluster.startNode("a1");
+      cluster.waitUntilWritable("a1");
+      try (TestClient restarted = cluster.connectTo("a1");
+          TestClient peer = cluster.connectTo("b1")) {
+        assertThat(restarted.getList("CGET", key, "LOCAL")).startsWith("during");
+        waitUntil(
+            "digests match", () -> restarted.getText("DIGEST").equals(peer.getText("DIGEST")));
+        assertThat(peer.getText("DIGEST")).doesNotStartWith("-");
+      }
+    }
+  }
+
+  @Test
+  void failedReplicaIsReplacedAndCountersKeepTheirValues() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a0")) {
+      assertThat(client.runCommand("SET", "key", "value")).isEqualTo("OK");
+      client.getList("CGET", "key", "QUORUM");
+      long quorumReadCount = Long.parseLong(client.getInfo().get("reads_quorum"));
+      ReplicaInstance instance = cluster.getNode("a0").getSupervisor().getInstance();
+      instance
+          .executor()
+          .execute(
+              () -> {
+                throw new IllegalStateException("injected failure");
+              });
+      waitUntil(
+          "the replica is replaced",
+          () -> {
+            assertThat(client.runCommand("GET", "key")).isEqualTo("value");
+            return client.getInfo().get("replica_restarts").equals("1")
+                && client.getText("PING").equals("PONG");
+          });
+      assertThat(Long.parseLong(client.getInfo().get("reads_quorum")))
+          .isPositive()
+          .isGreaterThanOrEqualTo(quorumReadCount);
+    }
+  }
+
+  @Test
+  void nodeWaitsForItsPeersUntilTheOperatorOverrides() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of())) {
+      cluster.startNode("a0");
+      cluster.startNode("b0");
+      try (TestClient client = cluster.connectTo("a0")) {
+        waitUntil("PING says why", () -> client.getText("PING").contains("1 of 2 peers"));
+        assertThat(client.getText("PING")).startsWith("-LOADING ");
+        assertThat(client.getText("SET", "key", "value")).startsWith("-UNAVAILABLE ");
+        assertThat(client.getText("FORCERECOVERY")).isEqualTo("OK");
+        waitUntil(
+            "recovery ends", () -> !client.getInfo().get("replica_state").equals("recovering"));
+      }
+    }
+  }
+
+  @Test
+  void foreignDataDirectoryAndOccupiedPortAreRefused() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, List.of("a"), 2, Map.of())) {
+      cluster.startNode("a0");
+      cluster.waitUntilWritable("a0");
+      assertThatThrownBy(() -> new Node(cluster.createConfig("a0")))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("cannot listen on");
+      cluster.stopNode("a0");
+      Files.move(directory.resolve("a0"), directory.resolve("a1"));
+      assertThat(cluster.startNode("a1").getRefusal().get(60, TimeUnit.SECONDS))
+          .hasMessageContaining("a0");
+    }
+  }
+
+  @Test
+  void writesThatWaitedThroughAStallAreRefused() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a0")) {
+      assertThat(client.runCommand("SET", "key", "before")).isEqualTo("OK");
+      CompletableFuture<Void> stallEnd = stallIoThreads(cluster.getNode("a0").getIoThreads());
+      client.sendText("SET key queued\r\nGET key\r\n");
+      try (TestClient unaccepted = cluster.connectTo("a0")) {
+        unaccepted.sendCommand("SET", "key", "queued");
+        stallEnd.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS).join();
+        assertThat((String) unaccepted.readReply()).startsWith("-UNAVAILABLE");
+      }
+      assertThat((String) client.readReply()).startsWith("-UNAVAILABLE").contains("paused");
+      assertThat(client.readReply()).isEqualTo("before");
+      waitUntil("writes resume", () -> client.runCommand("SET", "key", "after").equals("OK"));
+    }
+  }
+
+  /** Blocks the threads until the returned future is completed. */
+  private static CompletableFuture<Void> stallIoThreads(List<IoThread> threads) throws Exception {
+    CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+    CountDownLatch stalled = new CountDownLatch(threads.size());
+    for (IoThread thread : threads) {
+      thread
+          .getEventLoop()
+          .execute(
+              () -> {
+                stalled.countDown();
+                stallEnd.join();
+              });
+    }
+    stalled.await();
+    return stallEnd;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.currant.server;
+
+import static dev.currant.server.TestClient.encodeCommand;
+import static dev.currant.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class OverloadTest {
+  private static final long BUFFER_BUDGET_BYTES = 32 << 20;
+
+  @TempDir Path directory;
+
+  @Test
+  void clientsThatNeverReadCannotExhaustMemory() throws Exception {
+    List<TestClient> nonReaders = new ArrayList<>();
+    try (TestCluster cluster = startNode(Map.of("client_memory_mb", "64"));
+        TestClient client = cluster.connectTo("a0")) {
+      String value = "v".repeat(10_000);
+      assertThat(client.runCommand("SET", "large", value)).isEqualTo("OK");
+      String pipeline = encodeCommand("GET", "large").repeat(500);
+      // Together they request 5 GB.
+      for (int index = 0; index < 1000; index++) {
+        nonReaders.add(cluster.connectTo("a0"));
+        nonReaders.getLast().sendText(pipeline);
+        if (index % 20 == 0) {
+          assertThat(client.runCommand("GET", "large")).isEqualTo(value);
+          assertThat(client.runCommand("SET", "small", "v")).isEqualTo("OK");
+          assertThat(getNumber(client, "client_buffer_bytes"))
+              .isLessThan(BUFFER_BUDGET_BYTES + (1 << 20));
+        }
+      }
+      waitUntil("clients are evicted", () -> getNumber(client, "evicted_clients") > 0);
+      closeClients(nonReaders);
+      waitUntil("all memory is released", () -> getNumber(client, "client_buffer_bytes") == 0);
+    } finally {
+      closeClients(nonReaders);
+    }
+  }
+
+  @Test
+  void pipelineLargerThanAllQueuesIsSlowedAndNotRefused() throws Exception {
+    int pairCount = 40_000;
+    try (TestCluster cluster = startNode(Map.of("client_memory_mb", "64"));
+        TestClient client = cluster.connectTo("a0")) {
+      StringBuilder pipeline = new StringBuilder();
+      for (int index = 0; index < pairCount; index++) {
+        pipeline.append(encodeCommand("SET", "key" + index, "v".repeat(500) + index));
+        pipeline.append(encodeCommand("GET", "key" + index));
+      }
+      FutureTask<Boolean> sending =
+          new FutureTask<>(
+              () -> {
+                client.sendText(pipeline);
+                return true;
+              });
+      Thread.ofPlatform().start(sending);
+      for (int index = 0; index < pairCount; index++) {
+        assertThat(client.readReplies(2)).isEqualTo(List.of("OK", "v".repeat(500) + index));
+      }
+      assertThat(sending.get()).isTrue();
+    }
+  }
+
+  @Test
+  void oversizedReplyAndExcessConnectionAreRefused() throws Exception {
+    try (TestCluster cluster = startNode(Map.of("max_connections", "2"));
+        TestClient client = cluster.connectTo("a0")) {
+      client.runCommand("SET", "large", "v".repeat(100_000));
+      List<String> command = new ArrayList<>(Collections.nCopies(400, "large"));
+      command.addFirst("MGET");
+      assertThat(client.getText(command.toArray(String[]::new))).startsWith("-ERR reply exceeds");
+      waitUntil("one client remains", () -> getNumber(client, "connected_clients") == 1);
+      try (TestClient second = cluster.connectTo("a0")) {
+        assertThat(second.getText("PING")).isEqualTo("PONG");
+        try (TestClient third = cluster.connectTo("a0")) {
+          assertThat(third.readReply()).isEqualTo("-BUSY max_connections is 2");
+        }
+      }
+    }
+  }
+
+  private TestCluster startNode(Map<String, String> settings) throws Exception {
+    return new TestCluster(directory, List.of("a"), 1, settings).startAllNodes();
+  }
+
+  private static long getNumber(TestClient client, String infoField) throws IOException {
+    return Long.parseLong(client.getInfo().get(infoField));
+  }
+
+  private static void closeClients(List<TestClient> clients) throws IOException {
+    for (TestClient client : clients) {
+      client.close();
+    }
+  }
+}

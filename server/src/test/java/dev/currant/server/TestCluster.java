@@ -1,0 +1,151 @@
+package dev.currant.server;
+
+import dev.currant.protocol.Slots;
+import dev.currant.server.config.Address;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.NodeSettings;
+import dev.currant.server.config.Topology;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Real nodes in this JVM, on loopback sockets. A node's id is its region and shard, as in a0. */
+public final class TestCluster implements AutoCloseable {
+  /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
+  private static final int FIRST_PORT = 21_000;
+
+  private static final int PORT_COUNT = 800;
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final Path directory;
+  private final Topology topology;
+  private final Map<String, String> extraSettings;
+  private final Map<String, Node> nodes = new HashMap<>();
+  private int portIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+
+  public TestCluster(
+      Path directory, List<String> regions, int shardCount, Map<String, String> extraSettings)
+      throws IOException {
+    this.directory = directory;
+    this.extraSettings = extraSettings;
+    List<Topology.Node> entries = new ArrayList<>();
+    for (String region : regions) {
+      for (int shard = 0; shard < shardCount; shard++) {
+        entries.add(
+            new Topology.Node(
+                region + shard,
+                region,
+                shard,
+                Map.of(region, findFreeAddress()),
+                Map.of(region, findFreeAddress())));
+      }
+    }
+    topology = new Topology("test", 7, regions, Topology.createEvenShards(shardCount), entries);
+  }
+
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      if (System.nanoTime() - startNanos > TIMEOUT_NANOS) {
+        throw new AssertionError("timed out waiting until " + description);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    }
+  }
+
+  public NodeConfig createConfig(String nodeId) {
+    Map<String, String> settings = new HashMap<>();
+    settings.put("node_id", nodeId);
+    settings.put("topology_file", "unused");
+    settings.put("data_directory", directory.resolve(nodeId).toString());
+    settings.put("marker_directory", directory.resolve("markers").toString());
+    settings.put("io_threads", "2");
+    settings.put("cache_size_mb", "32");
+    settings.putAll(extraSettings);
+    return new NodeConfig(NodeSettings.parseSettings(settings), topology);
+  }
+
+  /** Starts all nodes and waits until each accepts writes. */
+  public TestCluster startAllNodes() throws Exception {
+    for (Topology.Node entry : topology.nodes()) {
+      startNode(entry.id());
+    }
+    for (Topology.Node entry : topology.nodes()) {
+      waitUntilWritable(entry.id());
+    }
+    return this;
+  }
+
+  public Node startNode(String nodeId) throws IOException {
+    Node node = new Node(createConfig(nodeId));
+    nodes.put(nodeId, node);
+    node.startReplica();
+    return node;
+  }
+
+  public void waitUntilWritable(String nodeId) throws Exception {
+    String key = findKey("probe", topology.getNode(nodeId).shard());
+    try (TestClient client = connectTo(nodeId)) {
+      waitUntil(nodeId + " writes", () -> client.runCommand("CDEL", key, "LOCAL") instanceof List);
+    }
+  }
+
+  public void stopNode(String nodeId) {
+    nodes.remove(nodeId).close();
+  }
+
+  public Node getNode(String nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public int getPort(String nodeId) {
+    Topology.Node entry = topology.getNode(nodeId);
+    return entry.getAddress(entry.region()).port();
+  }
+
+  public TestClient connectTo(String nodeId) throws IOException {
+    return new TestClient(getPort(nodeId));
+  }
+
+  /** Returns a key of the shard that starts with {@code prefix}. */
+  public String findKey(String prefix, int shardIndex) {
+    int[] shardBySlot = topology.buildSlotTable();
+    for (int suffix = 0; ; suffix++) {
+      String key = prefix + suffix;
+      if (shardBySlot[Slots.computeSlot(key.getBytes(StandardCharsets.UTF_8))] == shardIndex) {
+        return key;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    nodes.values().forEach(Node::close);
+  }
+
+  private Address findFreeAddress() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
+      int port = FIRST_PORT + portIndex++ % PORT_COUNT;
+      try (var _ = new ServerSocket(port, 1, loopback);
+          var _ = new DatagramSocket(port, loopback)) {
+        return new Address("127.0.0.1", port);
+      } catch (BindException exception) {
+        // The port is in use; try the next.
+      }
+    }
+    throw new IOException("no free port");
+  }
+}

@@ -1,0 +1,107 @@
+package dev.currant.server.forward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.TestCluster;
+import dev.currant.server.forward.ScriptedNode.Mode;
+import dev.currant.server.io.Transport;
+import dev.currant.server.resp.Reply;
+import dev.currant.server.resp.RespWriter;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Node a0 forwards to shard 1, whose replicas a1 and b1 are scripted. */
+final class ForwarderTest {
+  private static final long LONG_TIMEOUT_MILLIS = 2500;
+
+  private final EventLoop eventLoop = Transport.createEventLoop("forwarder-test");
+  private Forwarder forwarder;
+  private ScriptedNode near;
+  private ScriptedNode far;
+
+  @BeforeEach
+  void connectNodes(@TempDir Path directory) throws Exception {
+    try (TestCluster layout = new TestCluster(directory, List.of("a", "b"), 2, Map.of())) {
+      near = new ScriptedNode("a1", layout.getPort("a1"));
+      far = new ScriptedNode("b1", layout.getPort("b1"));
+      forwarder = new Forwarder(layout.createConfig("a0"), List.of(eventLoop));
+    }
+    TestCluster.waitUntil("the own region answers", () -> forwardRead().getText().equals("a1"));
+  }
+
+  @AfterEach
+  void closeNodes() throws IOException {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    near.close();
+    far.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSE", "FROZEN", "DISCONNECT"})
+  void readFailsOverToAnotherRegion(Mode fault) {
+    near.mode = fault;
+    assertThat(forwardRead().getText()).isEqualTo("b1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FROZEN", "DISCONNECT"})
+  void sentWriteIsNeverSentAgain(Mode fault) throws Exception {
+    near.mode = fault;
+    // A write may avoid the node if a slow probe has already made it suspect.
+    Reply reply = forwardCommand("CSET", true, 300);
+    boolean sentToNear = near.commandNames.contains("CSET");
+    assertThat(reply.getErrorCode()).isEqualTo(sentToNear ? ErrorCode.UNKNOWN : null);
+    assertThat(far.commandNames.contains("CSET")).isNotEqualTo(sentToNear);
+  }
+
+  @Test
+  void writeAvoidsASuspectedNode() {
+    near.mode = Mode.FROZEN;
+    forwardRead();
+    assertThat(forwardCommand("CSET", true, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
+    assertThat(near.commandNames).doesNotContain("CSET");
+  }
+
+  @Test
+  void refusedWriteMovesOnUntilAllHaveRefused() {
+    near.mode = Mode.REFUSE;
+    assertThat(forwardCommand("CSET", true, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
+    far.mode = Mode.REFUSE;
+    Reply reply = forwardCommand("CSET", true, LONG_TIMEOUT_MILLIS);
+    assertThat(reply.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(reply.getText()).contains("scripted");
+  }
+
+  @Test
+  void readFailsAtItsDeadlineIfAllAreSilent() {
+    near.mode = Mode.FROZEN;
+    far.mode = Mode.FROZEN;
+    assertThat(forwardCommand("CGET", false, 100).getErrorCode()).isEqualTo(ErrorCode.DEADLINE);
+  }
+
+  private Reply forwardRead() {
+    return forwardCommand("CGET", false, LONG_TIMEOUT_MILLIS);
+  }
+
+  private Reply forwardCommand(String name, boolean write, long timeoutMillis) {
+    RespWriter writer = new RespWriter();
+    writer.writeBulk(name);
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    forwarder.forwardRequest(
+        1, new ForwardedRequest(writer.removeBytes(0), 1, write, deadlineNanos, reply::complete));
+    return reply.orTimeout(60, TimeUnit.SECONDS).join();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.currant.server.forward;
+
+import dev.currant.server.TestClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Accepts one connection, records its commands, and answers as {@link #mode} says. */
+final class ScriptedNode implements AutoCloseable {
+  enum Mode {
+    ANSWER,
+    REFUSE,
+    /** Answers nothing, not even PING. */
+    FROZEN,
+    DISCONNECT
+  }
+
+  final List<Object> commandNames = new CopyOnWriteArrayList<>();
+  volatile Mode mode = Mode.ANSWER;
+
+  private final String nodeId;
+  private final ServerSocket listener;
+
+  ScriptedNode(String nodeId, int port) throws IOException {
+    this.nodeId = nodeId;
+    listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    Thread.ofPlatform().daemon().start(this::serveConnection);
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+
+  private void serveConnection() {
+    try (listener;
+        TestClient connection = new TestClient(listener.accept())) {
+      while (true) {
+        List<Object> command = TestClient.castList(connection.readReply());
+        boolean probe = command.get(2).equals("PING");
+        if (!probe) {
+          commandNames.add(command.get(2));
+        }
+        if (mode == Mode.DISCONNECT && !probe) {
+          return;
+        }
+        if (mode != Mode.FROZEN) {
+          String reply = mode == Mode.REFUSE && !probe ? "-UNAVAILABLE scripted" : "+" + nodeId;
+          connection.sendText("*2\r\n+" + command.get(1) + "\r\n" + reply + "\r\n");
+        }
+      }
+    } catch (IOException exception) {
+      // The test has ended.
+    }
+  }
+}
