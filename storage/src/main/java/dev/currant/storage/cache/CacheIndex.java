@@ -58,7 +58,7 @@ final class CacheIndex {
   }
 
   static int getHomePosition(int hash, int cellCount) {
-    return cellCount + (int) (Integer.toUnsignedLong(hash) * cellCount >>> 32);
+    return cellCount + (int) ((Integer.toUnsignedLong(hash) * cellCount) >>> 32);
   }
 
   static int getNextPosition(int position, int cellCount) {

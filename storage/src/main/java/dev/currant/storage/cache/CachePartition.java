@@ -52,12 +52,13 @@ final class CachePartition {
       long epoch = policy.getReuseEpoch();
       int cellCount = index.getCellCount();
       int position = CacheIndex.getHomePosition(hash, cellCount);
-      long cell;
-      while (!refersToKey(cell = index.getCell(position), hash, keyBuffer, keyOffset, keyLength)) {
+      long cell = index.getCell(position);
+      while (!refersToKey(cell, hash, keyBuffer, keyOffset, keyLength)) {
         if (cell == CacheIndex.EMPTY_CELL) {
           return false;
         }
         position = CacheIndex.getNextPosition(position, cellCount);
+        cell = index.getCell(position);
       }
       long record = CacheIndex.getRecord(cell);
       int stamp = records.copyRow(record, row);

@@ -33,8 +33,8 @@ final class EntryReceiver {
       FrameConnection connection, OpenConnections owner, EntryConsumer consumer)
       throws IOException {
     Semaphore permits = new Semaphore(MAX_UNACCEPTED_FRAME_COUNT);
-    Frame frame;
-    while ((frame = connection.receiveFrame()).type() != FrameType.END) {
+    Frame frame = connection.receiveFrame();
+    for (; frame.type() != FrameType.END; frame = connection.receiveFrame()) {
       ByteBuffer payload = frame.requireType(FrameType.ENTRIES);
       long donorClock = payload.getLong();
       long completedClock = payload.getLong();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,7 @@ final class FrameConnection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FrameConnection.class);
   private static final long PROTOCOL_VERSION = 1;
   private static final int HEADER_BYTES = 20;
-  private static final FrameType[] TYPES = FrameType.values();
+  private static final List<FrameType> TYPES = List.of(FrameType.values());
 
   private final Socket socket;
   private final long fingerprint;
@@ -83,9 +84,9 @@ final class FrameConnection implements AutoCloseable {
   /** Sends a buffer from {@link #allocateFrame} up to its position. */
   synchronized void sendFrame(FrameType type, ByteBuffer frame) throws IOException {
     int payloadBytes = frame.position() - HEADER_BYTES;
-    frame.putLong(0, fingerprint).putInt(8, type.ordinal()).putInt(12, payloadBytes);
-    frame.putInt(16, computeChecksum(type.ordinal(), frame.slice(HEADER_BYTES, payloadBytes)));
-    socket.getOutputStream().write(frame.array(), 0, frame.position());
+    frame.putLong(0, fingerprint).putInt(8, TYPES.indexOf(type)).putInt(12, payloadBytes);
+    frame.putInt(16, computeChecksum(TYPES.indexOf(type), frame.slice(HEADER_BYTES, payloadBytes)));
+    socket.getOutputStream().write(frame.array(), frame.arrayOffset(), frame.position());
     if (type != FrameType.HEARTBEAT) {
       lastProgressNanos = System.nanoTime();
     }
@@ -130,7 +131,7 @@ final class FrameConnection implements AutoCloseable {
     int payloadBytes = header.getInt();
     int checksum = header.getInt();
     if (typeIndex < 0
-        || typeIndex >= TYPES.length
+        || typeIndex >= TYPES.size()
         || payloadBytes < 0
         || payloadBytes > MAX_PAYLOAD_BYTES) {
       throw new ProtocolException("invalid frame type " + typeIndex + " or size " + payloadBytes);
@@ -139,7 +140,7 @@ final class FrameConnection implements AutoCloseable {
     if (checksum != computeChecksum(typeIndex, payload.duplicate())) {
       throw new CorruptDataException("a frame of type " + typeIndex + " fails its checksum");
     }
-    return new Frame(TYPES[typeIndex], payload);
+    return new Frame(TYPES.get(typeIndex), payload);
   }
 
   private ByteBuffer readBytes(int length) throws IOException {

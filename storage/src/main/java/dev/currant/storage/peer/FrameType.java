@@ -1,6 +1,6 @@
 package dev.currant.storage.peer;
 
-/** The messages of a bulk connection. The ordinals are part of the protocol. */
+/** The messages of a bulk connection. Their order is part of the protocol. */
 enum FrameType {
   /** Donor: still working. */
   HEARTBEAT,

@@ -52,8 +52,8 @@ final class RangeDownload implements AutoCloseable {
   void downloadRange(FrameConnection connection) throws IOException {
     connection.sendNumbers(FrameType.SNAPSHOT_REQUEST, range.firstSlot(), range.endSlot());
     visibleThrough = connection.receiveFrame().requireType(FrameType.SNAPSHOT_START).getLong();
-    Frame frame;
-    while ((frame = connection.receiveFrame()).type() != FrameType.END) {
+    Frame frame = connection.receiveFrame();
+    for (; frame.type() != FrameType.END; frame = connection.receiveFrame()) {
       writeRows(frame.requireType(FrameType.ROWS));
     }
     donorClock = Math.max(donorClock, frame.payload().getLong());
