@@ -1,0 +1,122 @@
+package dev.currant.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.cluster.LocalCluster;
+import dev.currant.cluster.process.Polling;
+import dev.currant.server.config.Address;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A one-shard cluster of real processes, driven through the command line. */
+final class TestCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int FIRST_BASE_PORT = 23_000;
+  private static final int BASE_PORT_STEP = 12;
+  private static final int BASE_PORT_COUNT = 40;
+
+  private final Path directory;
+
+  /** Holds an unused port of the cluster's range, so that concurrent test runs choose another. */
+  private final ServerSocket reservation;
+
+  /** Stops the cluster, which would outlive this JVM, if the test run is interrupted. */
+  private final Thread shutdownHook = new Thread(() -> runCommand("stop"));
+
+  TestCluster(Path directory) throws IOException {
+    this.directory = directory;
+    this.reservation = reservePortRange();
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  int getBasePort() {
+    return reservation.getLocalPort() + 1;
+  }
+
+  LocalCluster attachCluster() throws IOException {
+    return LocalCluster.attachCluster(directory);
+  }
+
+  CommandResult startCluster(String... options) {
+    Stream<Object> start = Stream.of("start", "--base-port", getBasePort());
+    return runCommand(Stream.concat(start, Stream.of(options)).toArray());
+  }
+
+  /** Runs {@code currant cluster ARGUMENTS --dir DIRECTORY}. */
+  CommandResult runCommand(Object... arguments) {
+    return CommandResult.runCommand(
+        Stream.of(List.of("cluster"), List.of(arguments), List.of("--dir", directory))
+            .flatMap(List::stream)
+            .toArray());
+  }
+
+  /** Sends an inline command as a client in {@code region}; returns a simple or bulk reply. */
+  String sendRequest(String region, String nodeId, String request) throws IOException {
+    Address address = Address.parseAddress(attachCluster().getNode(nodeId).getAddress(region));
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.getOutputStream().write((request + "\r\n").getBytes(UTF_8));
+      BufferedReader reader =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      String line = reader.readLine();
+      return line.matches("\\$\\d+") ? reader.readLine() : line;
+    }
+  }
+
+  /**
+   * Returns the first reply that is not an error. A slow machine may miss a deadline, which is
+   * allowed; a wrong value is not, and is never retried.
+   */
+  String requestUntilAnswered(String region, String request) throws IOException {
+    String[] reply = {""};
+    Polling.waitUntil(
+        () -> {
+          reply[0] = sendRequest(region, region + "0", request);
+          return !reply[0].startsWith("-");
+        },
+        TIMEOUT);
+    return reply[0];
+  }
+
+  /** Returns the command lines that mention the cluster's directory. */
+  List<String> listProcesses() throws IOException {
+    Process ps = new ProcessBuilder("ps", "-A", "-ww", "-o", "args=").start();
+    try (BufferedReader reader = ps.inputReader(UTF_8)) {
+      String path = directory.toRealPath().toString();
+      return reader.lines().filter(line -> line.contains(path)).toList();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    try (reservation) {
+      if (LocalCluster.containsCluster(directory)) {
+        runCommand("stop").assertSuccess();
+      }
+      assertThat(listProcesses()).isEmpty();
+    }
+  }
+
+  private static ServerSocket reservePortRange() throws IOException {
+    for (int index = 0; ; index++) {
+      try {
+        int port = FIRST_BASE_PORT + index * BASE_PORT_STEP;
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+      } catch (IOException exception) {
+        if (index == BASE_PORT_COUNT) {
+          throw exception;
+        }
+      }
+    }
+  }
+}
