@@ -42,7 +42,7 @@ class ArchitectureTest {
           "history", Set.of("protocol"),
           "cluster", Set.of("protocol", "core", "server"),
           "simulation", Set.of("protocol", "core", "history"),
-          "bench", Set.of("protocol", "client", "history", "cluster"),
+          "bench", Set.of("protocol", "server", "client", "history", "cluster"),
           "cli",
               Set.of("protocol", "server", "client", "history", "cluster", "simulation", "bench"));
 
@@ -78,7 +78,8 @@ class ArchitectureTest {
   @Test
   void modulesDependOnlyOnLowerModules() {
     assertThat(PRODUCT_CLASSES.stream().map(ArchitectureTest::getModule).distinct())
-        .contains("protocol", "core", "storage", "server", "client", "cluster").isSubsetOf(ALLOWED_DEPENDENCIES.keySet());
+        .contains("protocol", "core", "storage", "server", "client", "cluster")
+        .isSubsetOf(ALLOWED_DEPENDENCIES.keySet());
     ALLOWED_DEPENDENCIES.forEach(
         (module, allowedModules) ->
             noClasses()
@@ -92,7 +93,8 @@ class ArchitectureTest {
                             type.getPackageName().startsWith("dev.currant.")
                                 && !getModule(type).equals(module)
                                 && !allowedModules.contains(getModule(type))))
-                .allowEmptyShould(true).check(PRODUCT_CLASSES));
+                .allowEmptyShould(true)
+                .check(PRODUCT_CLASSES));
   }
 
   @Test

@@ -129,7 +129,7 @@ final class TcpSender {
     return lossCount;
   }
 
-  /** Returns CUBIC's mean window (RFC 9438, section 5.1), or infinity if loss does not limit it. */
+  /** Returns CUBIC's mean window (RFC 9438, section 5), or infinity if loss does not limit it. */
   private double computeCongestionWindowBytes() {
     LinkSettings settings = link.getSettings();
     if (settings.congestionControl() == CongestionControl.BBR || settings.lossPercent() == 0) {
