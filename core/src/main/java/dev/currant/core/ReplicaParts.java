@@ -47,7 +47,7 @@ final class ReplicaParts {
     replicator =
         new Replicator(local, peers, table, commit, hold, estimator, gate::getHorizonNanos);
     catchUp = new CatchUp(local, peers, replicator);
-    recovery = new Recovery(local, peers, replicator);
+    recovery = new Recovery(local, peers, commit, replicator);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
     writes = new WriteCoordinator(local, peers, table, commit, replicator, this::awaitQuorum);

@@ -204,14 +204,20 @@ public final class Peer {
 
   /** Starts a new stream with {@code head}, which does not count toward the buffer limit. */
   public void openOutgoing(Iterable<EntryRecord> head, long startClock) {
-    StreamSender sender =
+    outgoing =
         new StreamSender(
             new StreamIdentity(
                 ++lastStreamId, local.isVoting(), local.isDiskComplete(), startClock),
             pacer);
-    head.forEach(sender::appendRecord);
-    outgoingLimitBytes = sender.getBufferedBytes() + local.config.streamBufferBytes();
-    outgoing = sender;
+    appendUnlimited(head);
+  }
+
+  /** Appends to the open stream, whose buffer limit then counts from the end of {@code records}. */
+  public void appendUnlimited(Iterable<EntryRecord> records) {
+    if (outgoing != null) {
+      records.forEach(outgoing::appendRecord);
+      outgoingLimitBytes = outgoing.getBufferedBytes() + local.config.streamBufferBytes();
+    }
   }
 
   public void closeOutgoing() {

@@ -131,6 +131,7 @@ public final class CatchUp {
             local.clock.observeClock(donorVisibleThrough);
             local.raiseVisibleThrough(donorVisibleThrough);
             stream.markRowsFetched();
+            replicator.repeatPendingEntries(peers.getPeer(donorIndex));
           });
     }
 

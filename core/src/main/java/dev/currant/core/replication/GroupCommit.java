@@ -58,6 +58,11 @@ public final class GroupCommit {
     return Math.min(clock, durableClock + HybridClock.RESERVATION_NANOS);
   }
 
+  /** Returns whether everything that was queued before {@code clock} is on the disk. */
+  boolean isDurableThrough(long clock) {
+    return durableClock >= clock;
+  }
+
   /** Returns for how long the batch in flight has been waiting for the disk. */
   long getFlushAgeNanos(long nowNanos) {
     return inFlightClock == 0 ? 0 : nowNanos - lastSubmitNanos;

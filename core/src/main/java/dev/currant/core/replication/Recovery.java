@@ -22,18 +22,23 @@ public final class Recovery {
   /** Without clock offsets the replica serves all the same after this time, by quorum reads. */
   private static final long MAX_OFFSET_WAIT_NANOS = 1_500 * MILLISECOND;
 
+  private static final long NOT_CAUGHT_UP = Long.MAX_VALUE;
+
   private final LocalReplica local;
   private final PeerSet peers;
+  private final GroupCommit commit;
   private final Replicator replicator;
   private final long startNanos;
   private boolean forced;
+  private long caughtUpClock = NOT_CAUGHT_UP;
   private long votingStartClock;
   private long earliestServingNanos = Times.DISTANT_FUTURE;
   private long nextReportNanos;
 
-  public Recovery(LocalReplica local, PeerSet peers, Replicator replicator) {
+  public Recovery(LocalReplica local, PeerSet peers, GroupCommit commit, Replicator replicator) {
     this.local = local;
     this.peers = peers;
+    this.commit = commit;
     this.replicator = replicator;
     this.startNanos = local.getNowNanos();
     this.nextReportNanos = startNanos + REPORT_INTERVAL_NANOS;
@@ -45,7 +50,13 @@ public final class Recovery {
   }
 
   public void advanceState(long nowNanos) {
-    if (local.getState() == ReplicaState.RECOVERING && holdsEverySavedEntry()) {
+    if (caughtUpClock == NOT_CAUGHT_UP && holdsEverySavedEntry()) {
+      local.markDiskComplete();
+      caughtUpClock = local.clock.advanceClock(nowNanos, 0);
+      commit.requestBatch();
+    }
+    // Until the recovered rows are flushed, this disk still counts among the W-1 that may be lost.
+    if (local.getState() == ReplicaState.RECOVERING && commit.isDurableThrough(caughtUpClock)) {
       startVoting(nowNanos);
     }
     if (local.getState() == ReplicaState.VOTING) {
@@ -111,7 +122,6 @@ public final class Recovery {
     if (peers.countPeers(peer -> peer.isReachableVoter(nowNanos)) == 0) {
       local.clock.raiseShardOffset(local.clock.getWallOffsetNanos());
     }
-    local.markDiskComplete();
     local.setState(ReplicaState.VOTING);
     votingStartClock = local.clock.advanceClock(nowNanos, 0);
     earliestServingNanos = nowNanos + MAX_OFFSET_WAIT_NANOS;

@@ -91,7 +91,21 @@ public final class Replicator {
             peer.index, peer.convertToLatest(record.maturityNanos(), nowNanos));
       }
     }
+    int peerBit = 1 << peer.index;
+    inFlight.waitingPeerMask =
+        (inFlight.waitingPeerMask & ~peerBit) | (record.saved() ? 0 : peerBit);
     updateEntry(inFlight, record.saved());
+    if (inFlight.entry == null) {
+      notifyWaitingPeers(inFlight);
+    }
+  }
+
+  /**
+   * Sends the pending entries to {@code peer} again. The peer's report that one of them is saved
+   * may have been lost with its previous stream, and a snapshot import completes no pending entry.
+   */
+  void repeatPendingEntries(Peer peer) {
+    peer.appendUnlimited(describePendingEntries(local.getNowNanos()));
   }
 
   /** Logs and installs saved rows, and runs {@code onAccepted} once there is room for more. */
@@ -165,12 +179,14 @@ public final class Replicator {
   }
 
   private void openStream(Peer peer, long nowNanos) {
-    List<EntryRecord> head =
-        table.listPendingEntries().stream()
-            .map(inFlight -> createVoteRecord(inFlight, nowNanos))
-            .toList();
-    peer.openOutgoing(head, local.clock.advanceClock(nowNanos, 0));
+    peer.openOutgoing(describePendingEntries(nowNanos), local.clock.advanceClock(nowNanos, 0));
     commit.requestBatch();
+  }
+
+  private List<EntryRecord> describePendingEntries(long nowNanos) {
+    return table.listPendingEntries().stream()
+        .map(inFlight -> createVoteRecord(inFlight, nowNanos))
+        .toList();
   }
 
   private EntryRecord createVoteRecord(InFlightEntry inFlight, long nowNanos) {
@@ -194,7 +210,24 @@ public final class Replicator {
     acknowledgeIfDue(inFlight);
     if (saved && !inFlight.queuedForLog) {
       inFlight.entry = null;
+      notifyWaitingPeers(inFlight);
     }
+  }
+
+  /**
+   * A peer may never get W votes itself: some went to its previous incarnation or a lost stream.
+   */
+  private void notifyWaitingPeers(InFlightEntry inFlight) {
+    if (inFlight.waitingPeerMask == 0) {
+      return;
+    }
+    EntryRecord notice = new EntryRecord(inFlight.version, false, true, Times.DISTANT_FUTURE, null);
+    for (Peer peer : peers) {
+      if ((inFlight.waitingPeerMask & (1 << peer.index)) != 0) {
+        peer.appendRecord(notice);
+      }
+    }
+    inFlight.waitingPeerMask = 0;
   }
 
   private void publishVote(InFlightEntry inFlight, long nowNanos) {
@@ -203,6 +236,9 @@ public final class Replicator {
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
     for (Peer peer : peers) {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropEntry() : record);
+    }
+    if (record.saved()) {
+      inFlight.waitingPeerMask = 0;
     }
     if (inFlight.write != null) {
       inFlight.write.recordVote(localIndex, record.maturityNanos());

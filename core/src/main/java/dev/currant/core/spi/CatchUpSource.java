@@ -11,9 +11,11 @@ public interface CatchUpSource {
    * <p>If the donor's replay floor is at most {@code sinceClock}, it replays the saved entries of
    * all its batches whose clock exceeds {@code sinceClock}. Otherwise, or if that is faster, the
    * fetch first imports a snapshot straight into the {@link RowStore}, in chunks. Each chunk is
-   * read after noting the donor's durable {@code visibleThrough}; chunks may come from different
-   * donors and attempts. With G the lowest such value, the fetch durably raises the local replay
-   * floor to G and continues as a replay since the greater of G and {@code sinceClock}.
+   * read after noting the greater of the donor's durable {@code visibleThrough} and its replay
+   * floor, which is higher on a donor that has just imported a snapshot itself; chunks may come
+   * from different donors and attempts. With G the lowest such value, the fetch durably raises the
+   * local replay floor to G and continues as a replay since the greater of G and {@code
+   * sinceClock}.
    *
    * <p>A replay floor is the clock after which a log holds all saved entries. Deleting a log
    * segment raises it, but never above the log's durable {@code visibleThrough}.
