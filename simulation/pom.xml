@@ -14,5 +14,9 @@
       <groupId>dev.currant</groupId>
       <artifactId>currant-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-history</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       DemoCommand.class,
       BenchCommand.class,
+      SimulateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

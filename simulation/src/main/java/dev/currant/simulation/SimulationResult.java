@@ -1,0 +1,40 @@
+package dev.currant.simulation;
+
+import dev.currant.history.HistoryChecker;
+import dev.currant.protocol.ReadPath;
+import dev.currant.simulation.scenario.Scenario;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The outcome of one run.
+ *
+ * @param violations empty if every check passed; each starts with the name of its check
+ * @param dynamicReadCounts successful reads through the gate, by path
+ * @param worstBudgetShare the highest share of its stale budget that a window used
+ * @param eligibleRequestCount requests to a healthy quorum, of which {@code eligibleFailureCount}
+ *     failed
+ */
+public record SimulationResult(
+    Scenario scenario,
+    List<String> violations,
+    long traceHash,
+    long simulatedNanos,
+    Map<ReadPath, Long> dynamicReadCounts,
+    long acknowledgedWriteCount,
+    double worstBudgetShare,
+    long eligibleRequestCount,
+    long eligibleFailureCount) {
+
+  public long getDynamicReadCount(ReadPath path) {
+    return dynamicReadCounts.getOrDefault(path, 0L);
+  }
+
+  /** Returns whether the stale bound was checked on a whole window, in a run with every path. */
+  public boolean fillsWindowWithAllPaths() {
+    long readCount = dynamicReadCounts.values().stream().mapToLong(Long::longValue).sum();
+    return scenario.isWithinTimingAssumption()
+        && readCount >= HistoryChecker.WINDOW_SIZE
+        && dynamicReadCounts.values().stream().allMatch(count -> count > 0);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.currant.simulation.check;
+
+import dev.currant.simulation.network.Network;
+import dev.currant.simulation.node.Node;
+import dev.currant.simulation.node.NodeProcess;
+import dev.currant.simulation.node.Shard;
+import dev.currant.simulation.runtime.Durations;
+import java.util.Arrays;
+
+/**
+ * Checks that refusing requests is not how the promises are kept. A request is eligible if its
+ * replica belongs to W serving, unimpaired and fully connected nodes from one second before the
+ * request until its reply. At least 99% of the eligible requests must succeed.
+ */
+public final class AvailabilityCheck {
+  private static final long SETTLE_NANOS = Durations.SECOND;
+  private static final int MAX_FAILURE_PERCENT = 1;
+  private static final long UNHEALTHY = Long.MAX_VALUE;
+
+  private final Shard shard;
+
+  /** By the bit mask of a set of nodes: since when it has been healthy. */
+  private final long[] quorumHealthySinceNanos;
+
+  /** By node: the earliest such time among its quorums. */
+  private final long[] nodeHealthySinceNanos;
+
+  private long eligibleCount;
+  private long failureCount;
+  private String firstFailure = "";
+
+  public AvailabilityCheck(Shard shard) {
+    this.shard = shard;
+    this.nodeHealthySinceNanos = new long[shard.getNodes().size()];
+    this.quorumHealthySinceNanos = new long[1 << shard.getNodes().size()];
+    Arrays.fill(nodeHealthySinceNanos, UNHEALTHY);
+    Arrays.fill(quorumHealthySinceNanos, UNHEALTHY);
+  }
+
+  /** Samples the nodes and links. Call it often, and after each change of a fault. */
+  public void sampleHealth() {
+    int nodeCount = nodeHealthySinceNanos.length;
+    int[] neighborMasks = new int[nodeCount];
+    Arrays.setAll(neighborMasks, this::findHealthyNeighbors);
+    Arrays.fill(nodeHealthySinceNanos, UNHEALTHY);
+    for (int quorumMask = 1; quorumMask < quorumHealthySinceNanos.length; quorumMask++) {
+      boolean isHealthy = Integer.bitCount(quorumMask) == shard.getScenario().writeQuorum;
+      for (int index = 0; index < nodeCount && isHealthy; index++) {
+        isHealthy = (quorumMask >> index & 1) == 0 || (quorumMask & ~neighborMasks[index]) == 0;
+      }
+      long sinceNanos =
+          isHealthy
+              ? Math.min(quorumHealthySinceNanos[quorumMask], shard.getContext().getNowNanos())
+              : UNHEALTHY;
+      quorumHealthySinceNanos[quorumMask] = sinceNanos;
+      for (int index = 0; index < nodeCount; index++) {
+        if ((quorumMask >> index & 1) != 0) {
+          nodeHealthySinceNanos[index] = Math.min(nodeHealthySinceNanos[index], sinceNanos);
+        }
+      }
+    }
+  }
+
+  public void countSuccess(int nodeIndex, long sentNanos) {
+    eligibleCount += isEligible(nodeIndex, sentNanos) ? 1 : 0;
+  }
+
+  /** The text form of {@code request} describes the failure. */
+  public void countFailure(int nodeIndex, long sentNanos, Object request) {
+    if (isEligible(nodeIndex, sentNanos)) {
+      sampleHealth();
+    }
+    if (isEligible(nodeIndex, sentNanos)) {
+      eligibleCount++;
+      if (failureCount++ == 0) {
+        firstFailure = request.toString();
+      }
+    }
+  }
+
+  public void checkSuccessRate() {
+    if (100 * failureCount > MAX_FAILURE_PERCENT * eligibleCount) {
+      throw new Violation(
+          "AVAILABILITY",
+          "%d of %d requests to a healthy quorum failed; the first was %s"
+              .formatted(failureCount, eligibleCount, firstFailure));
+    }
+  }
+
+  public long getEligibleCount() {
+    return eligibleCount;
+  }
+
+  public long getFailureCount() {
+    return failureCount;
+  }
+
+  private boolean isEligible(int nodeIndex, long sentNanos) {
+    return nodeHealthySinceNanos[nodeIndex] <= sentNanos - SETTLE_NANOS;
+  }
+
+  /** Returns the mask of the nodes that a healthy node has intact links to, itself included. */
+  private int findHealthyNeighbors(int nodeIndex) {
+    Node node = shard.getNode(nodeIndex);
+    NodeProcess process = node.getProcess();
+    if (process == null
+        || process.isImpaired()
+        || !node.isServing()
+        || !node.getDiskConditions().isNormal()) {
+      return 0;
+    }
+    Network network = shard.getNetwork();
+    int neighborMask = 0;
+    for (int peerIndex = 0; peerIndex < nodeHealthySinceNanos.length; peerIndex++) {
+      neighborMask |= network.getLink(nodeIndex, peerIndex).isIntact() ? 1 << peerIndex : 0;
+    }
+    return neighborMask;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.currant.simulation.check;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.simulation.node.Node;
+import dev.currant.simulation.node.NodeProcess;
+import dev.currant.simulation.node.Shard;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the visible rows of all replicas, without a read that could repair them. */
+public final class ConvergenceCheck {
+  private ConvergenceCheck() {}
+
+  /** Describes the first key that differs or is behind an exposed version, if there is one. */
+  public static Optional<String> findDivergence(Shard shard, DiskCopyCheck diskCopyCheck) {
+    for (int keyIndex = 0; keyIndex < shard.getScenario().keyCount; keyIndex++) {
+      Entry firstRow = getVisibleRow(shard.getNode(0), keyIndex);
+      long expectedVersion =
+          Math.max(getVersion(firstRow), diskCopyCheck.getExposedVersion(keyIndex));
+      for (Node node : shard.getNodes()) {
+        Entry row = getVisibleRow(node, keyIndex);
+        if (getVersion(row) != expectedVersion
+            || !Arrays.equals(getValue(row), getValue(firstRow))) {
+          return Optional.of(
+              "node %d has version %d of key %d, which differs from the row of version %d"
+                  .formatted(node.getIndex(), getVersion(row), keyIndex, expectedVersion));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static @Nullable Entry getVisibleRow(Node node, int keyIndex) {
+    NodeProcess process = node.getProcess();
+    return process == null
+        ? null
+        : process.getStorage().getRowStore().getVisibleRows().getRow(keyIndex);
+  }
+
+  private static long getVersion(@Nullable Entry row) {
+    return row == null ? 0 : row.getVersion();
+  }
+
+  private static byte @Nullable [] getValue(@Nullable Entry row) {
+    return row == null ? null : row.getValue();
+  }
+}

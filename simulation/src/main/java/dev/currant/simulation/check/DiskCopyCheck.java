@@ -1,0 +1,68 @@
+package dev.currant.simulation.check;
+
+import dev.currant.simulation.node.Node;
+import dev.currant.simulation.node.Shard;
+import java.util.BitSet;
+
+/**
+ * Checks durability directly on the disks. A version that a client was told about must be on W
+ * disks, less one for each node that lost its disk and has not caught up yet.
+ */
+public final class DiskCopyCheck {
+  private final Shard shard;
+  private final long[] exposedVersions;
+  private int previousLostDiskCount;
+
+  public DiskCopyCheck(Shard shard) {
+    this.shard = shard;
+    this.exposedVersions = new long[shard.getScenario().keyCount];
+  }
+
+  /** Checks a version at the moment at which a node acknowledges it or returns it from a read. */
+  public void checkExposedVersion(int keyIndex, long version, boolean isAcknowledgement) {
+    if (isAcknowledgement || version > exposedVersions[keyIndex]) {
+      checkCopyCount(keyIndex, version, isAcknowledgement ? "acknowledged" : "read");
+      exposedVersions[keyIndex] = Math.max(exposedVersions[keyIndex], version);
+    }
+  }
+
+  /** Checks every key again if a node has caught up since the last call. */
+  public void checkAfterCatchUp() {
+    int lostDiskCount = shard.countLostDisks();
+    if (lostDiskCount < previousLostDiskCount) {
+      checkAllKeys();
+    }
+    previousLostDiskCount = lostDiskCount;
+  }
+
+  public void checkAllKeys() {
+    for (int keyIndex = 0; keyIndex < exposedVersions.length; keyIndex++) {
+      checkCopyCount(keyIndex, exposedVersions[keyIndex], "exposed earlier");
+    }
+  }
+
+  /** Returns the highest version of the key that a node has acknowledged or returned. */
+  public long getExposedVersion(int keyIndex) {
+    return exposedVersions[keyIndex];
+  }
+
+  private void checkCopyCount(int keyIndex, long version, String exposure) {
+    int holderMask = 0;
+    int lostMask = 0;
+    for (Node node : shard.getNodes()) {
+      holderMask |= node.getDisk().holdsVersion(keyIndex, version) ? 1 << node.getIndex() : 0;
+      lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
+    }
+    if (Integer.bitCount(holderMask | lostMask) < shard.getScenario().writeQuorum) {
+      throw new Violation(
+          "DISK_COPIES",
+          "version %d of key %d was %s, but the disks that hold it are %s and the lost ones are %s"
+              .formatted(
+                  version, keyIndex, exposure, formatMask(holderMask), formatMask(lostMask)));
+    }
+  }
+
+  private static String formatMask(int nodeMask) {
+    return BitSet.valueOf(new long[] {nodeMask}).toString();
+  }
+}

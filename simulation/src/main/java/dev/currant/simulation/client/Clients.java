@@ -1,0 +1,144 @@
+package dev.currant.simulation.client;
+
+import dev.currant.history.OperationBuffer;
+import dev.currant.history.ReadRecord;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ReadPath;
+import dev.currant.simulation.check.AvailabilityCheck;
+import dev.currant.simulation.check.DiskCopyCheck;
+import dev.currant.simulation.node.NodeProcess;
+import dev.currant.simulation.node.Request;
+import dev.currant.simulation.node.Shard;
+import dev.currant.simulation.runtime.MachineClock;
+import dev.currant.simulation.runtime.SimulationContext;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One client per region. They send calls, merge session tokens and record the history. */
+public final class Clients {
+  private static final double RECONNECT_PROBABILITY = 0.001;
+
+  private final Shard shard;
+  private final SimulationContext context;
+  private final DiskCopyCheck diskCopyCheck;
+  private final AvailabilityCheck availabilityCheck;
+  private final WrittenValues writtenValues;
+  private final OperationBuffer history = new OperationBuffer();
+  private final long[] clockSkewNanos;
+
+  /** Indexed by the client's region and then the node. */
+  private final @Nullable Connection[][] connections;
+
+  private final Map<ReadPath, Long> dynamicReadCounts = new EnumMap<>(ReadPath.class);
+  private long acknowledgedWriteCount;
+  private int openCallCount;
+
+  public Clients(Shard shard, DiskCopyCheck diskCopyCheck, AvailabilityCheck availabilityCheck) {
+    this.shard = shard;
+    this.context = shard.getContext();
+    this.diskCopyCheck = diskCopyCheck;
+    this.availabilityCheck = availabilityCheck;
+    this.writtenValues = new WrittenValues(context, shard.getScenario());
+    int regionCount = shard.getScenario().replicaCount;
+    long clockErrorNanos = shard.getScenario().clockErrorNanos;
+    this.connections = new Connection[regionCount][regionCount];
+    this.clockSkewNanos = new long[regionCount];
+    Arrays.setAll(clockSkewNanos, _ -> context.drawUpTo(clockErrorNanos) - clockErrorNanos / 2);
+  }
+
+  void sendCall(Call call) {
+    call.sentNanos = context.getNowNanos();
+    call.clientClockNanos =
+        shard.getScenario().clientsSendClock
+            ? MachineClock.EPOCH_NANOS + call.sentNanos + clockSkewNanos[call.regionIndex]
+            : Request.NO_CLIENT_CLOCK;
+    if (call.session != null) {
+      call.foreignSessionClock = call.session.token().getHighestForeignClock(call.nodeIndex);
+    }
+    if (call.isWrite) {
+      call.writeId = writtenValues.createWrite(call.keyIndex);
+    }
+    openCallCount++;
+    Connection connection = openConnection(call.regionIndex, call.nodeIndex);
+    if (connection == null) {
+      call.replyWithError(ErrorCode.UNAVAILABLE, "no connection");
+    } else {
+      long delayNanos = shard.getNetwork().drawDelayNanos(call.regionIndex, call.nodeIndex);
+      connection.sendRequest(context.events(), delayNanos, call);
+    }
+  }
+
+  /** Called on the node, at the moment at which it replies. */
+  void transmitReply(Call call) {
+    if (call.hasSucceeded()) {
+      diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
+    }
+    boolean isCounted =
+        call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS
+            && shard.getNetwork().isConnected(call.regionIndex, call.nodeIndex);
+    if (isCounted && call.hasSucceeded()) {
+      availabilityCheck.countSuccess(call.nodeIndex, call.sentNanos);
+    } else if (isCounted) {
+      availabilityCheck.countFailure(call.nodeIndex, call.sentNanos, call);
+    }
+    long delayNanos = shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex);
+    context.events().scheduleAfter(delayNanos, () -> receiveReply(call));
+  }
+
+  private void receiveReply(Call call) {
+    openCallCount--;
+    call.recordOperation(history, context.getNowNanos());
+    context.trace().recordValue(call.version ^ call.replySessionClock);
+    if (context.trace().isLogging()) {
+      context.trace().logLine(call.toString());
+    }
+    if (call.hasSucceeded()) {
+      if (call.session != null) {
+        call.session.token().mergeClock(call.nodeIndex, call.replySessionClock);
+      }
+      if (call.isWrite) {
+        acknowledgedWriteCount++;
+      } else if (call.mode == ReadRecord.Mode.DYNAMIC) {
+        dynamicReadCounts.merge(call.path, 1L, Long::sum);
+      }
+    }
+    call.completionListener.accept(call);
+  }
+
+  /** Returns null if the node is down or cut off from the region. */
+  private @Nullable Connection openConnection(int regionIndex, int nodeIndex) {
+    NodeProcess process = shard.getNode(nodeIndex).getProcess();
+    if (process == null || !shard.getNetwork().isConnected(regionIndex, nodeIndex)) {
+      return null;
+    }
+    Connection connection = connections[regionIndex][nodeIndex];
+    if (connection == null || connection.isClosed() || context.drawBoolean(RECONNECT_PROBABILITY)) {
+      connection = new Connection(process.drawRequestHandler());
+      connections[regionIndex][nodeIndex] = connection;
+    }
+    return connection;
+  }
+
+  WrittenValues getWrittenValues() {
+    return writtenValues;
+  }
+
+  public OperationBuffer getHistory() {
+    return history;
+  }
+
+  /** Returns how many calls still wait for their outcome. */
+  public int getOpenCallCount() {
+    return openCallCount;
+  }
+
+  public long getDynamicReadCount(ReadPath path) {
+    return dynamicReadCounts.getOrDefault(path, 0L);
+  }
+
+  public long getAcknowledgedWriteCount() {
+    return acknowledgedWriteCount;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.currant.simulation.client;
+
+import dev.currant.history.ReadRecord;
+import dev.currant.protocol.SessionToken;
+import dev.currant.simulation.node.Node;
+import dev.currant.simulation.node.NodeProcess;
+import dev.currant.simulation.node.Shard;
+import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.TrafficPhase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Generates the open-loop traffic of a scenario, and the reads that follow replies. */
+public final class Workload {
+  private static final int SESSION_COUNT = 16;
+  private static final double SESSION_PROBABILITY = 0.3;
+  private static final double SHORT_TIMEOUT_PROBABILITY = 0.01;
+
+  /** The other requests go to a node that is down, paused or catching up all the same. */
+  private static final double FAILOVER_PROBABILITY = 0.6;
+
+  private final Shard shard;
+  private final Scenario scenario;
+  private final SimulationContext context;
+  private final SplittableRandom random;
+  private final Clients clients;
+  private final List<Session> sessions = new ArrayList<>();
+
+  public Workload(Shard shard, Clients clients) {
+    this.shard = shard;
+    this.scenario = shard.getScenario();
+    this.context = shard.getContext();
+    this.random = context.random();
+    this.clients = clients;
+    for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
+      sessions.add(new Session(sessionId, new SessionToken("simulation", scenario.replicaCount)));
+    }
+  }
+
+  public void scheduleTraffic() {
+    for (TrafficPhase phase : scenario.trafficPhases) {
+      KeyDistribution readKeys =
+          new KeyDistribution(phase.firstKeyIndex(), phase.keyCount(), phase.readSkew());
+      KeyDistribution writeKeys =
+          new KeyDistribution(phase.firstKeyIndex(), phase.keyCount(), phase.writeSkew());
+      scheduleArrival(
+          phase,
+          phase.startNanos(),
+          phase.readsPerSecond(),
+          () -> sendRead(readKeys.drawKeyIndex(random)));
+      scheduleArrival(
+          phase,
+          phase.startNanos(),
+          phase.writesPerSecond(),
+          () -> sendWrite(writeKeys.drawKeyIndex(random), phase));
+    }
+  }
+
+  private void scheduleArrival(
+      TrafficPhase phase, long previousNanos, double ratePerSecond, Runnable arrival) {
+    double arrivalNanos =
+        previousNanos + random.nextExponential() * Durations.SECOND / ratePerSecond;
+    if (arrivalNanos < phase.endNanos()) {
+      Runnable arrivalAndNext =
+          () -> {
+            arrival.run();
+            scheduleArrival(phase, (long) arrivalNanos, ratePerSecond, arrival);
+          };
+      context.events().scheduleAt((long) arrivalNanos, arrivalAndNext);
+    }
+  }
+
+  private void sendRead(int keyIndex) {
+    Call call = createRoutedCall(false, keyIndex);
+    drawReadOptions(call);
+    call.completionListener = this::followInSession;
+    clients.sendCall(call);
+  }
+
+  private void sendWrite(int keyIndex, TrafficPhase phase) {
+    Call call = createRoutedCall(true, keyIndex);
+    call.completionListener =
+        _ -> {
+          followInSession(call);
+          if (call.hasSucceeded() && context.drawBoolean(phase.followerProbability())) {
+            context.events().scheduleAfter(1, () -> followWrite(call));
+          }
+        };
+    clients.sendCall(call);
+  }
+
+  private Call createRoutedCall(boolean isWrite, int keyIndex) {
+    Call call = new Call(clients, isWrite, keyIndex, random.nextInt(scenario.replicaCount));
+    if (context.drawBoolean(scenario.remoteRequestProbability)
+        || (isSuspected(shard.getNode(call.nodeIndex))
+            && context.drawBoolean(FAILOVER_PROBABILITY))) {
+      call.nodeIndex = drawOtherRegion(call.regionIndex);
+    }
+    if (context.drawBoolean(SESSION_PROBABILITY)) {
+      call.session = sessions.get(random.nextInt(SESSION_COUNT));
+    }
+    if (context.drawBoolean(SHORT_TIMEOUT_PROBABILITY)) {
+      call.timeoutNanos = Durations.MILLISECOND * random.nextInt(1, 100);
+    }
+    return call;
+  }
+
+  private void drawReadOptions(Call call) {
+    call.confidence = scenario.confidences.get(random.nextInt(scenario.confidences.size()));
+    if (context.drawBoolean(scenario.quorumReadProbability)) {
+      call.mode = ReadRecord.Mode.QUORUM;
+    }
+  }
+
+  /**
+   * Uses the key in another region right after the write's acknowledgement, without its token. Only
+   * the gate and the clocks then keep a read current and a write's version higher.
+   */
+  private void followWrite(Call write) {
+    boolean isWrite = context.drawBoolean(0.2);
+    Call call = new Call(clients, isWrite, write.keyIndex, drawOtherRegion(write.nodeIndex));
+    if (!isWrite && context.drawBoolean(0.3)) {
+      drawReadOptions(call);
+    }
+    clients.sendCall(call);
+  }
+
+  /** Lets the session read the same key in another region, at a p that leaves only the token. */
+  private void followInSession(Call previous) {
+    if (previous.session == null
+        || !previous.hasSucceeded()
+        || !context.drawBoolean(scenario.sessionHopProbability)) {
+      return;
+    }
+    Call call = new Call(clients, false, previous.keyIndex, random.nextInt(scenario.replicaCount));
+    call.session = previous.session;
+    call.confidence = 0;
+    call.completionListener = this::followInSession;
+    context.events().scheduleAfter(1, () -> clients.sendCall(call));
+  }
+
+  private int drawOtherRegion(int regionIndex) {
+    int regionCount = scenario.replicaCount;
+    return (regionIndex + 1 + random.nextInt(Math.max(1, regionCount - 1))) % regionCount;
+  }
+
+  private static boolean isSuspected(Node node) {
+    NodeProcess process = node.getProcess();
+    return process == null || process.isImpaired() || !node.isServing();
+  }
+}

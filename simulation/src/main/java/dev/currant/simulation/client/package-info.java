@@ -1,0 +1,2 @@
+/** Simulated clients and their traffic. */
+package dev.currant.simulation.client;

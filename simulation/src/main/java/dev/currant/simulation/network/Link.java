@@ -1,0 +1,23 @@
+package dev.currant.simulation.network;
+
+/** One direction between two regions. Faults add to these fields and later subtract the same. */
+public final class Link {
+  final long delayNanos;
+  public long extraDelayNanos;
+  public int cutCount;
+
+  /** Loss on top of the scenario's, in packets per thousand. */
+  public long extraLossPermille;
+
+  /** The end of the current loss burst. */
+  long burstEndNanos;
+
+  Link(long delayNanos) {
+    this.delayNanos = delayNanos;
+  }
+
+  /** Returns whether no fault drops or delays packets on this link. */
+  public boolean isIntact() {
+    return cutCount == 0 && extraLossPermille == 0 && extraDelayNanos == 0;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.currant.simulation.network;
+
+import dev.currant.core.spi.PeerTransport;
+import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.runtime.SimulationContext;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** The links between all regions. */
+public final class Network {
+  private final SimulationContext context;
+  private final NetworkProfile profile;
+  private final Link[][] links;
+
+  /** {@code delayNanos[from][to]} is a one-way delay; the diagonal applies within a region. */
+  public Network(SimulationContext context, NetworkProfile profile, long[][] delayNanos) {
+    this.context = context;
+    this.profile = profile;
+    this.links = new Link[delayNanos.length][];
+    Arrays.setAll(
+        links, from -> Arrays.stream(delayNanos[from]).mapToObj(Link::new).toArray(Link[]::new));
+  }
+
+  public Link getLink(int fromIndex, int toIndex) {
+    return links[fromIndex][toIndex];
+  }
+
+  /** Returns whether a TCP connection between the regions makes progress. */
+  public boolean isConnected(int regionIndex, int otherRegionIndex) {
+    return links[regionIndex][otherRegionIndex].cutCount == 0
+        && links[otherRegionIndex][regionIndex].cutCount == 0;
+  }
+
+  /** Returns the one-way delay of one message, jitter included. */
+  public long drawDelayNanos(int fromIndex, int toIndex) {
+    long delayNanos =
+        links[fromIndex][toIndex].delayNanos + links[fromIndex][toIndex].extraDelayNanos;
+    return delayNanos + context.drawUpTo(fromIndex == toIndex ? delayNanos : profile.jitterNanos());
+  }
+
+  /** Hands a copy of {@code packet} to {@code receiver} zero, one or two times. */
+  public void sendDatagram(
+      int fromIndex, int toIndex, byte[] packet, int length, Consumer<byte[]> receiver) {
+    if (length > PeerTransport.MAX_PACKET_BYTES || fromIndex == toIndex) {
+      throw new IllegalArgumentException(
+          "replica %d sent %d bytes to replica %d".formatted(fromIndex, length, toIndex));
+    }
+    context.trace().recordValue(length);
+    if (drawLoss(links[fromIndex][toIndex])) {
+      return;
+    }
+    byte[] payload = Arrays.copyOf(packet, length);
+    Runnable delivery = () -> receiver.accept(payload);
+    long delayNanos = drawDelayNanos(fromIndex, toIndex);
+    if (context.drawBoolean(profile.duplicateProbability())) {
+      context.events().scheduleAfter(delayNanos + drawReorderNanos(), delivery);
+    }
+    if (context.drawBoolean(profile.reorderProbability())) {
+      delayNanos += drawReorderNanos();
+    }
+    context.events().scheduleAfter(delayNanos, delivery);
+  }
+
+  private boolean drawLoss(Link link) {
+    if (link.cutCount > 0 || context.getNowNanos() < link.burstEndNanos) {
+      return true;
+    }
+    if (context.drawBoolean(profile.lossProbability())) {
+      link.burstEndNanos = context.getNowNanos() + context.drawUpTo(profile.burstNanos());
+      return true;
+    }
+    return context.drawBoolean(link.extraLossPermille / 1000.0);
+  }
+
+  private long drawReorderNanos() {
+    return Durations.drawLogUniform(
+        context.random(), 100 * Durations.MICROSECOND, profile.maxReorderNanos());
+  }
+}

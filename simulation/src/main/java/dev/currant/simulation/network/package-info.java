@@ -1,0 +1,2 @@
+/** Links between regions, with delay, loss, duplication, reordering and cuts. */
+package dev.currant.simulation.network;

@@ -1,0 +1,156 @@
+package dev.currant.simulation.node;
+
+import dev.currant.simulation.network.Link;
+import dev.currant.simulation.network.Network;
+import dev.currant.simulation.runtime.EventQueue;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.storage.Disk;
+
+/** Starts and ends the faults of a scenario. */
+public final class FaultInjector {
+  private final Shard shard;
+  private final SimulationContext context;
+
+  public FaultInjector(Shard shard) {
+    this.shard = shard;
+    this.context = shard.getContext();
+  }
+
+  /** Schedules every fault. {@code changeListener} runs after each start and end. */
+  public void scheduleFaults(Runnable changeListener) {
+    EventQueue events = context.events();
+    for (Fault fault : shard.getScenario().faults) {
+      if (fault.kind() == FaultKind.OLD_DISK) {
+        events.scheduleAt(fault.startNanos() - fault.magnitude(), () -> takeBackup(fault));
+      }
+      events.scheduleAt(
+          fault.startNanos(),
+          () -> {
+            context.trace().logLine("start of " + fault);
+            startFault(fault);
+            changeConditions(fault, 1);
+            changeListener.run();
+          });
+      events.scheduleAt(
+          fault.getEndNanos(),
+          () -> {
+            context.trace().logLine("end of " + fault);
+            changeConditions(fault, -1);
+            changeListener.run();
+          });
+    }
+  }
+
+  private void takeBackup(Fault fault) {
+    Disk backup = new Disk(shard.getNode(fault.nodeIndex()).getDisk());
+    context.events().scheduleAt(fault.startNanos(), () -> replaceDisk(fault, backup));
+  }
+
+  private void startFault(Fault fault) {
+    Node node = shard.getNode(fault.nodeIndex());
+    NodeProcess process = node.getProcess();
+    switch (fault.kind()) {
+      case CRASH -> {
+        node.delayRestartUntil(fault.getEndNanos());
+        node.killProcess();
+      }
+      case REBOOT -> rebootMachine(node, fault);
+      case POWER_LOSS -> shard.getNodes().forEach(eachNode -> rebootMachine(eachNode, fault));
+      case EMPTY_DISK -> replaceDisk(fault, new Disk(shard.getScenario().keyCount));
+      default -> {
+        if (process != null) {
+          startProcessFault(fault, node, process);
+        }
+      }
+    }
+  }
+
+  private void startProcessFault(Fault fault, Node node, NodeProcess process) {
+    long endNanos = fault.getEndNanos();
+    switch (fault.kind()) {
+      case SHUTDOWN -> {
+        node.delayRestartUntil(endNanos);
+        process.stopReplica();
+      }
+      case FAILED_FLUSH -> {
+        process.getStorage().failFlush();
+        context.events().scheduleAt(endNanos, process::stopReplica);
+      }
+      case FREEZE ->
+          process.injectPause(
+              endNanos, () -> process.getScheduler().pauseAllThreadsUntil(endNanos));
+      case FREEZE_WITH_STOPPED_CLOCK ->
+          process.injectPause(
+              endNanos,
+              () -> {
+                process.getScheduler().pauseAllThreadsUntil(endNanos);
+                node.getClock()
+                    .stopClocksUntil(
+                        endNanos, shard.getScenario().timingModel.allowsWallClockSkew());
+              });
+      case REPLICA_THREAD_PAUSE ->
+          process.injectPause(endNanos, () -> process.getReplicaThread().pauseUntil(endNanos));
+      case READER_THREAD_PAUSE ->
+          process.injectPause(
+              endNanos, () -> process.drawRequestHandler().getThread().pauseUntil(endNanos));
+      default -> {}
+    }
+  }
+
+  private void rebootMachine(Node node, Fault fault) {
+    node.delayRestartUntil(fault.getEndNanos());
+    node.rebootMachine();
+  }
+
+  /** Only reboots the machine if one more lost disk would make W of them. */
+  private void replaceDisk(Fault fault, Disk replacement) {
+    Node node = shard.getNode(fault.nodeIndex());
+    rebootMachine(node, fault);
+    if (node.hasLostDisk() || shard.countLostDisks() < shard.getScenario().writeQuorum - 1) {
+      node.replaceDisk(replacement);
+    }
+  }
+
+  /** Applies a fault that changes a setting with {@code sign} 1, and reverts it with -1. */
+  private void changeConditions(Fault fault, int sign) {
+    Node node = shard.getNode(fault.nodeIndex());
+    Link outgoing = shard.getNetwork().getLink(fault.nodeIndex(), fault.peerIndex());
+    Link incoming = shard.getNetwork().getLink(fault.peerIndex(), fault.nodeIndex());
+    long change = sign * fault.magnitude();
+    switch (fault.kind()) {
+      case THROTTLED_DISK -> node.getDiskConditions().throttleNanos += change;
+      case OVERLOADED_ROW_STORE -> node.getDiskConditions().overloadCount += sign;
+      case WALL_CLOCK_STEP -> node.getClock().stepWallClock(change);
+      case ONE_WAY_CUT -> outgoing.cutCount += sign;
+      case LINK_CUT -> {
+        outgoing.cutCount += sign;
+        incoming.cutCount += sign;
+      }
+      case PARTITION -> changePartition(fault.magnitude(), sign);
+      case HEAVY_LOSS -> {
+        outgoing.extraLossPermille += change;
+        incoming.extraLossPermille += change;
+      }
+      case SLOW_LINK -> {
+        outgoing.extraDelayNanos += change;
+        incoming.extraDelayNanos += change;
+      }
+      case ONE_WAY_SLOW_LINK -> outgoing.extraDelayNanos += change;
+      default -> {}
+    }
+  }
+
+  private void changePartition(long sideMask, int sign) {
+    Network network = shard.getNetwork();
+    int replicaCount = shard.getScenario().replicaCount;
+    for (int fromIndex = 0; fromIndex < replicaCount; fromIndex++) {
+      for (int toIndex = 0; toIndex < replicaCount; toIndex++) {
+        if ((sideMask >> fromIndex & 1) != (sideMask >> toIndex & 1)) {
+          network.getLink(fromIndex, toIndex).cutCount += sign;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.currant.simulation.node;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.runtime.MachineClock;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.storage.Disk;
+import dev.currant.simulation.storage.DiskConditions;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its clocks, its disk, and a supervisor that restarts its process. */
+public final class Node {
+  private static final long MAX_START_NANOS = 20 * Durations.MILLISECOND;
+
+  private final Shard shard;
+  private final SimulationContext context;
+  private final int index;
+  private final MachineClock clock;
+  private final DiskConditions diskConditions = new DiskConditions();
+  private Disk disk;
+  private boolean diskLost;
+  private @Nullable NodeProcess process;
+  private long downUntilNanos;
+
+  Node(Shard shard, int index) {
+    this.shard = shard;
+    this.context = shard.getContext();
+    this.index = index;
+    this.clock = new MachineClock(context, shard.getScenario().wallSkewNanos[index]);
+    this.disk = new Disk(shard.getScenario().keyCount);
+    scheduleStart();
+  }
+
+  /** Keeps the supervisor from starting a process before {@code timeNanos}. */
+  void delayRestartUntil(long timeNanos) {
+    downUntilNanos = Math.max(downUntilNanos, timeNanos);
+  }
+
+  /** Ends the process, if there is one. The supervisor starts another. */
+  void killProcess() {
+    NodeProcess killedProcess = process;
+    if (killedProcess != null) {
+      process = null;
+      killedProcess.killProcess();
+      logEvent("process ended");
+      scheduleStart();
+    }
+  }
+
+  void rebootMachine() {
+    killProcess();
+    disk.discardCompletenessProof();
+    clock.resetMonotonicOrigin();
+  }
+
+  /** Replaces the disk of a node without a process. It counts as lost until the node catches up. */
+  void replaceDisk(Disk replacement) {
+    disk = replacement;
+    diskLost = true;
+    logEvent("disk replaced");
+  }
+
+  /** Called by the process after each iteration of its replica thread. */
+  void observeState(ReplicaState state) {
+    if (state == ReplicaState.STOPPED) {
+      killProcess();
+    } else if (diskLost && (state != ReplicaState.RECOVERING || disk.isProvenComplete())) {
+      diskLost = false;
+    }
+  }
+
+  private void scheduleStart() {
+    long earliestNanos = Math.max(context.getNowNanos(), getEarliestStartNanos());
+    context
+        .events()
+        .scheduleAt(earliestNanos + context.drawUpTo(MAX_START_NANOS), this::startProcess);
+  }
+
+  private long getEarliestStartNanos() {
+    return Math.max(downUntilNanos, clock.getStopEndNanos());
+  }
+
+  private void startProcess() {
+    if (context.getNowNanos() < getEarliestStartNanos()) {
+      scheduleStart();
+      return;
+    }
+    logEvent("process started, diskComplete=" + disk.isProvenComplete());
+    process = new NodeProcess(shard, this);
+  }
+
+  void logEvent(String text) {
+    context.trace().logLine("node " + index + ": " + text);
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  MachineClock getClock() {
+    return clock;
+  }
+
+  public DiskConditions getDiskConditions() {
+    return diskConditions;
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  public boolean hasLostDisk() {
+    return diskLost;
+  }
+
+  public @Nullable NodeProcess getProcess() {
+    return process;
+  }
+
+  public boolean isServing() {
+    return process != null && process.getReplica().getState() == ReplicaState.SERVING;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.currant.simulation.node;
+
+import dev.currant.core.ReplicaNode;
+import dev.currant.core.api.Replica;
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.simulation.runtime.ProcessScheduler;
+import dev.currant.simulation.runtime.SimulatedThread;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.storage.SimulatedStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One incarnation of a node: the real replica, wired to the simulated environment. */
+public final class NodeProcess {
+  private static final int READER_THREAD_COUNT = 2;
+
+  private final Shard shard;
+  private final SimulationContext context;
+  private final Node node;
+  private final ProcessScheduler scheduler;
+  private final SimulatedThread replicaThread;
+  private final SimulatedThread catchUpThread;
+  private final SimulatedStorage storage;
+  private final Replica replica;
+  private final List<RequestHandler> requestHandlers = new ArrayList<>();
+  private final List<Consumer<byte[]>> peerSockets = new ArrayList<>();
+  private ReplicaState loggedState = ReplicaState.RECOVERING;
+  private long timerNanos = Long.MAX_VALUE;
+  private long faultPauseEndNanos;
+
+  NodeProcess(Shard shard, Node node) {
+    Scenario scenario = shard.getScenario();
+    this.shard = shard;
+    this.context = shard.getContext();
+    this.node = node;
+    scheduler = new ProcessScheduler(context, scenario.meanPointsPerPreemption);
+    replicaThread = scheduler.createThread(scenario.socketBufferPacketCount, this::pollReplica);
+    catchUpThread = scheduler.createThread(0, () -> {});
+    storage =
+        new SimulatedStorage(
+            context, scheduler, scenario.storageProfile, node.getDiskConditions(), node.getDisk());
+    for (Node peer : shard.getNodes()) {
+      peerSockets.add(packet -> deliverPacket(peer, packet));
+    }
+    ReplicaEnvironment environment =
+        new ReplicaEnvironment(
+            new PreemptibleClock(),
+            context.random().split(),
+            this::executeOnReplicaThread,
+            this::sendPacket,
+            storage,
+            storage.getRowStore(),
+            new SimulatedCatchUpSource(shard, node, scheduler, catchUpThread, storage));
+    replica =
+        new ReplicaNode(
+            scenario.createReplicaConfig(node.getIndex()),
+            environment,
+            node.getDisk().recoverState());
+    for (int count = 0; count < READER_THREAD_COUNT; count++) {
+      requestHandlers.add(new RequestHandler(shard, scheduler, replica));
+    }
+    replicaThread.scheduleIteration();
+  }
+
+  private void executeOnReplicaThread(Runnable task) {
+    replicaThread.execute(task);
+    scheduler.passPreemptionPoint();
+  }
+
+  private void sendPacket(int peerIndex, byte[] packet, int length) {
+    scheduler.passPreemptionPoint();
+    if (!scheduler.isKilled()) {
+      shard
+          .getNetwork()
+          .sendDatagram(node.getIndex(), peerIndex, packet, length, peerSockets.get(peerIndex));
+    }
+  }
+
+  private static void deliverPacket(Node receiver, byte[] packet) {
+    NodeProcess process = receiver.getProcess();
+    if (process != null) {
+      process.replicaThread.offerInput(() -> process.replica.receivePacket(packet, packet.length));
+    }
+  }
+
+  private void pollReplica() {
+    long dueNanos = node.getClock().convertToTrueNanos(replica.poll());
+    if (scheduler.isKilled()) {
+      return;
+    }
+    if (dueNanos < timerNanos) {
+      timerNanos = dueNanos;
+      context.events().scheduleAt(dueNanos, this::fireTimer);
+    }
+    ReplicaState state = replica.getState();
+    if (state != loggedState) {
+      loggedState = state;
+      node.logEvent(state.toString());
+    }
+    node.observeState(state);
+  }
+
+  private void fireTimer() {
+    if (context.getNowNanos() >= timerNanos) {
+      timerNanos = Long.MAX_VALUE;
+      replicaThread.scheduleIteration();
+    }
+  }
+
+  void stopReplica() {
+    replicaThread.execute(replica::stopReplica);
+  }
+
+  void killProcess() {
+    scheduler.killThreads();
+    storage.settleUnsyncedData();
+    requestHandlers.forEach(RequestHandler::resetConnections);
+  }
+
+  /**
+   * Runs {@code pauseAction}, which pauses threads until {@code endNanos}, inside a coming task.
+   */
+  void injectPause(long endNanos, Runnable pauseAction) {
+    faultPauseEndNanos = Math.max(faultPauseEndNanos, endNanos);
+    scheduler.deferPause(pauseAction);
+  }
+
+  /** Returns whether a fault pauses one of the threads, or has failed a flush. */
+  public boolean isImpaired() {
+    return context.getNowNanos() < faultPauseEndNanos || storage.hasFlushFailed();
+  }
+
+  /** Returns the handler of one of the reader threads. */
+  public RequestHandler drawRequestHandler() {
+    return requestHandlers.get(context.random().nextInt(requestHandlers.size()));
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public SimulatedStorage getStorage() {
+    return storage;
+  }
+
+  ProcessScheduler getScheduler() {
+    return scheduler;
+  }
+
+  SimulatedThread getReplicaThread() {
+    return replicaThread;
+  }
+
+  SimulatedThread getCatchUpThread() {
+    return catchUpThread;
+  }
+
+  /** The machine's clock, with a preemption point on each side of a reading. */
+  private final class PreemptibleClock implements Clock {
+    @Override
+    public long getMonotonicNanos() {
+      scheduler.passPreemptionPoint();
+      long monotonicNanos = node.getClock().getMonotonicNanos();
+      scheduler.passPreemptionPoint();
+      return monotonicNanos;
+    }
+
+    @Override
+    public long getWallNanos() {
+      long wallNanos = node.getClock().getWallNanos();
+      scheduler.passPreemptionPoint();
+      return wallNanos;
+    }
+  }
+}

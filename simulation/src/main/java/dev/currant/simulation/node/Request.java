@@ -1,0 +1,33 @@
+package dev.currant.simulation.node;
+
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's request as a node sees it. Exactly one of the reply methods is called, on the node.
+ */
+public interface Request {
+  long NO_CLIENT_CLOCK = -1;
+
+  boolean isWrite();
+
+  int getKeyIndex();
+
+  /** Returns the value of a write, or null for a delete. */
+  byte @Nullable [] getValue();
+
+  /** Returns the client's clock at sending, or {@link #NO_CLIENT_CLOCK}. */
+  long getClientClockNanos();
+
+  /** Sets every option that the client sends. */
+  void copyOptionsTo(RequestOptions options);
+
+  /** Must not retain {@code result}. */
+  void replyToRead(ReadResult result, long sessionClock);
+
+  void replyToWrite(long version, long sessionClock);
+
+  void replyWithError(ErrorCode code, String message);
+}

@@ -1,0 +1,158 @@
+package dev.currant.simulation.node;
+
+import dev.currant.core.api.ClientClockTracker;
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.Replica;
+import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.simulation.runtime.ProcessScheduler;
+import dev.currant.simulation.runtime.SimulatedThread;
+import dev.currant.simulation.storage.KeySpace;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One reader thread of a process. It calls the replica as the server does, except that it never
+ * looks at the replica's state first: a replica that does not serve must refuse by itself.
+ */
+public final class RequestHandler {
+  private static final int MAX_UNREAD_REQUEST_COUNT = 20_000;
+
+  private final KeySpace keySpace;
+  private final ProcessScheduler scheduler;
+  private final Replica replica;
+  private final SimulatedThread thread;
+  private final ReplicaReader reader;
+  private final List<Exchange> batch = new ArrayList<>();
+  private final Set<Exchange> openExchanges = new LinkedHashSet<>();
+  private final RequestOptions options = new RequestOptions();
+  private final ReadResult result = new ReadResult();
+
+  RequestHandler(Shard shard, ProcessScheduler scheduler, Replica replica) {
+    this.keySpace = shard.getKeySpace();
+    this.scheduler = scheduler;
+    this.replica = replica;
+    this.thread = scheduler.createThread(MAX_UNREAD_REQUEST_COUNT, this::handleBatch);
+    this.reader = replica.createReader(thread);
+  }
+
+  /** Returns the state that the node keeps for a new connection. */
+  public ClientClockTracker acceptConnection() {
+    return reader.createClientClockTracker();
+  }
+
+  public boolean isClosed() {
+    return scheduler.isKilled();
+  }
+
+  /**
+   * Puts a request into the socket buffer of the connection that {@code clockTracker} belongs to.
+   */
+  public void receiveRequest(Request request, ClientClockTracker clockTracker) {
+    Exchange exchange = new Exchange(request, clockTracker);
+    if (isClosed()) {
+      exchange.resetConnection();
+    } else if (thread.offerInput(() -> batch.add(exchange))) {
+      openExchanges.add(exchange);
+    } else {
+      request.replyWithError(ErrorCode.BUSY, "the socket buffer is full");
+    }
+  }
+
+  void resetConnections() {
+    openExchanges.forEach(Exchange::resetConnection);
+    openExchanges.clear();
+  }
+
+  SimulatedThread getThread() {
+    return thread;
+  }
+
+  private void handleBatch() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    reader.beginBatch();
+    for (Exchange exchange : batch) {
+      scheduler.passPreemptionPoint();
+      handleExchange(exchange);
+    }
+    batch.clear();
+  }
+
+  private void handleExchange(Exchange exchange) {
+    Request request = exchange.request;
+    request.copyOptionsTo(options);
+    long clientClockNanos = request.getClientClockNanos();
+    options.lostNanos =
+        clientClockNanos == Request.NO_CLIENT_CLOCK
+            ? 0
+            : exchange.clockTracker.measureLostNanos(clientClockNanos);
+    byte[] key = keySpace.getKey(request.getKeyIndex());
+    int slot = keySpace.getSlot(request.getKeyIndex());
+    if (request.isWrite()) {
+      replica.submitWrite(
+          key, request.getValue(), options, exchange.createCallback(request::replyToWrite));
+    } else if (!reader.tryRead(key, 0, key.length, slot, options, result)) {
+      reader.readAsync(key, slot, options, exchange.createCallback(request::replyToRead));
+    } else {
+      exchange.sendReply(result, request::replyToRead);
+    }
+  }
+
+  private interface ReplyFunction<T> {
+    void sendReply(T outcome, long sessionClock);
+  }
+
+  /** A request that has arrived and awaits its only reply. */
+  private final class Exchange {
+    private final Request request;
+    private final ClientClockTracker clockTracker;
+
+    Exchange(Request request, ClientClockTracker clockTracker) {
+      this.request = request;
+      this.clockTracker = clockTracker;
+    }
+
+    <T> RequestCallback<T> createCallback(ReplyFunction<T> replyFunction) {
+      return new RequestCallback<>() {
+        @Override
+        public void onSuccess(T outcome) {
+          sendReply(outcome, replyFunction);
+        }
+
+        @Override
+        public void onFailure(ErrorCode code, String message) {
+          if (closeExchange()) {
+            request.replyWithError(code, message);
+          }
+        }
+      };
+    }
+
+    <T> void sendReply(T outcome, ReplyFunction<T> replyFunction) {
+      long sessionClock = replica.getSessionClock();
+      if (closeExchange()) {
+        replyFunction.sendReply(outcome, sessionClock);
+      }
+    }
+
+    void resetConnection() {
+      request.replyWithError(
+          request.isWrite() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
+          "the connection was reset");
+    }
+
+    /** Returns false if the process was killed, which has already ended the exchange. */
+    private boolean closeExchange() {
+      if (!isClosed() && !openExchanges.remove(this)) {
+        throw new IllegalStateException("the replica gave one request two outcomes");
+      }
+      return !isClosed();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.currant.simulation.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads of one process. Every call from the replica into its environment is a preemption
+ * point: the calling thread can be suspended there while all other threads and nodes run on.
+ */
+public final class ProcessScheduler {
+  private static final long MAX_PREEMPTION_NANOS = 3 * Durations.MILLISECOND;
+  private static final int MAX_POINTS_BEFORE_PAUSE = 40;
+
+  private final SimulationContext context;
+  private final int meanPointsPerPreemption;
+  private final List<SimulatedThread> threads = new ArrayList<>();
+  private @Nullable SimulatedThread currentThread;
+  private @Nullable Runnable deferredPause;
+  private long pointsUntilDeferredPause;
+  private long pointsUntilPreemption;
+  private boolean killed;
+
+  /** A {@code meanPointsPerPreemption} of 0 disables short random preemptions. */
+  public ProcessScheduler(SimulationContext context, int meanPointsPerPreemption) {
+    this.context = context;
+    this.meanPointsPerPreemption = meanPointsPerPreemption;
+    this.pointsUntilPreemption = meanPointsPerPreemption == 0 ? Long.MAX_VALUE : 1;
+  }
+
+  /** Creates a thread whose socket buffer holds {@code inputCapacity} messages. */
+  public SimulatedThread createThread(int inputCapacity, Runnable iterationHook) {
+    SimulatedThread thread = new SimulatedThread(context, this, inputCapacity, iterationHook);
+    threads.add(thread);
+    return thread;
+  }
+
+  public void pauseAllThreadsUntil(long timeNanos) {
+    threads.forEach(thread -> thread.pauseUntil(timeNanos));
+  }
+
+  /**
+   * Runs {@code pauseAction} at one of the next preemption points, so that it hits inside a task.
+   */
+  public void deferPause(Runnable pauseAction) {
+    Runnable earlierPause = deferredPause;
+    deferredPause = pauseAction;
+    pointsUntilDeferredPause = context.drawUpTo(MAX_POINTS_BEFORE_PAUSE);
+    if (earlierPause != null) {
+      earlierPause.run();
+    }
+  }
+
+  /** Suspends the calling thread if a pause or a random preemption is due. */
+  public void passPreemptionPoint() {
+    SimulatedThread thread = currentThread;
+    if (thread == null || killed) {
+      return;
+    }
+    if (deferredPause != null && pointsUntilDeferredPause-- == 0) {
+      Runnable pauseAction = deferredPause;
+      deferredPause = null;
+      pauseAction.run();
+    }
+    if (--pointsUntilPreemption == 0) {
+      pointsUntilPreemption = 1 + context.drawUpTo(2L * meanPointsPerPreemption);
+      long durationNanos = Durations.drawLogUniform(context.random(), 1_000, MAX_PREEMPTION_NANOS);
+      thread.pauseUntil(context.getNowNanos() + durationNanos);
+    }
+    suspendWhilePaused(thread);
+  }
+
+  /**
+   * Suspensions nest on the Java stack, so an inner one must end first. A pause that would outlast
+   * an outer suspension takes effect at the end of the thread's iteration instead.
+   */
+  private void suspendWhilePaused(SimulatedThread thread) {
+    EventQueue events = context.events();
+    while (thread.getPausedUntilNanos() > events.getNowNanos()
+        && thread.getPausedUntilNanos() <= events.getHorizonNanos()
+        && !killed) {
+      currentThread = null;
+      events.runUntil(thread.getPausedUntilNanos());
+      currentThread = thread;
+    }
+  }
+
+  void setCurrentThread(@Nullable SimulatedThread thread) {
+    currentThread = thread;
+  }
+
+  /** Ends all threads. A suspended task runs to its end, so its effects must check this state. */
+  public void killThreads() {
+    killed = true;
+  }
+
+  public boolean isKilled() {
+    return killed;
+  }
+}

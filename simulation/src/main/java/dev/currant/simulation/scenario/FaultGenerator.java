@@ -1,0 +1,94 @@
+package dev.currant.simulation.scenario;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Draws the faults of a scenario. Each seed enables only some kinds, so that rare combinations are
+ * not drowned by the other kinds, and ties many faults to the start or the end of an earlier one,
+ * so that they overlap or hit a recovery.
+ */
+final class FaultGenerator {
+  private static final long EARLIEST_START_NANOS = 100 * MILLISECOND;
+  private static final long LATEST_INDEPENDENT_START_NANOS = 3 * SECOND;
+  private static final int MAX_FAULT_COUNT = 14;
+
+  private final RandomChoices choices;
+  private final Scenario scenario;
+
+  FaultGenerator(RandomChoices choices, Scenario scenario) {
+    this.choices = choices;
+    this.scenario = scenario;
+  }
+
+  void addFaults() {
+    List<FaultKind> kinds = drawEnabledKinds();
+    int faultCount = kinds.isEmpty() ? 0 : choices.drawInt(0, MAX_FAULT_COUNT);
+    for (int count = 0; count < faultCount; count++) {
+      scenario.faults.add(drawFault(choices.drawElement(kinds)));
+    }
+    scenario.faults.sort(Comparator.comparingLong(Fault::startNanos));
+  }
+
+  private List<FaultKind> drawEnabledKinds() {
+    double probability = choices.drawOneOf(0.15, 0.3, 0.6, 1);
+    List<FaultKind> kinds = new ArrayList<>();
+    for (FaultKind kind : FaultKind.values()) {
+      if (isAllowed(kind) && choices.drawBoolean(probability)) {
+        kinds.add(kind);
+      }
+    }
+    return kinds;
+  }
+
+  private boolean isAllowed(FaultKind kind) {
+    boolean hasPeers = scenario.replicaCount > 1;
+    return switch (kind) {
+      case WALL_CLOCK_STEP -> scenario.timingModel.allowsWallClockSkew();
+      case ONE_WAY_SLOW_LINK -> hasPeers && scenario.timingModel.allowsAsymmetricLinks();
+      case EMPTY_DISK, OLD_DISK, ONE_WAY_CUT, LINK_CUT, PARTITION, HEAVY_LOSS, SLOW_LINK ->
+          hasPeers;
+      default -> true;
+    };
+  }
+
+  private Fault drawFault(FaultKind kind) {
+    int replicaCount = scenario.replicaCount;
+    int nodeIndex = choices.drawInt(0, replicaCount - 1);
+    long startNanos = choices.drawLong(EARLIEST_START_NANOS, LATEST_INDEPENDENT_START_NANOS);
+    if (!scenario.faults.isEmpty() && choices.drawBoolean(0.6)) {
+      Fault earlierFault = choices.drawElement(scenario.faults);
+      startNanos =
+          choices.drawBoolean(0.6) ? earlierFault.getEndNanos() : earlierFault.startNanos();
+      startNanos += choices.drawLogUniform(MILLISECOND, 700 * MILLISECOND);
+      nodeIndex = choices.drawBoolean(0.3) ? earlierFault.nodeIndex() : nodeIndex;
+    }
+    int peerIndex = (nodeIndex + choices.drawInt(1, Math.max(1, replicaCount - 1))) % replicaCount;
+    return new Fault(
+        kind, startNanos, drawDurationNanos(), nodeIndex, peerIndex, drawMagnitude(kind));
+  }
+
+  private long drawDurationNanos() {
+    if (choices.drawBoolean(0.01)) {
+      return choices.drawLong(3 * SECOND, 9 * SECOND);
+    }
+    return choices.drawLogUniform(
+        choices.drawBoolean(0.4) ? MILLISECOND : 100 * MILLISECOND, 2 * SECOND);
+  }
+
+  private long drawMagnitude(FaultKind kind) {
+    return switch (kind) {
+      case OLD_DISK -> choices.drawLogUniform(5 * MILLISECOND, 2 * SECOND);
+      case THROTTLED_DISK -> choices.drawLogUniform(10 * MILLISECOND, SECOND);
+      case WALL_CLOCK_STEP -> choices.drawSigned(MILLISECOND, 100 * SECOND);
+      case PARTITION -> choices.drawInt(1, (1 << scenario.replicaCount) - 2);
+      case HEAVY_LOSS -> choices.drawInt(100, 900);
+      case SLOW_LINK, ONE_WAY_SLOW_LINK -> choices.drawLogUniform(MILLISECOND, 500 * MILLISECOND);
+      default -> 0;
+    };
+  }
+}

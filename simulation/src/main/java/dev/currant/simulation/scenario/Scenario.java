@@ -1,0 +1,146 @@
+package dev.currant.simulation.scenario;
+
+import static dev.currant.simulation.runtime.Durations.MICROSECOND;
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.simulation.network.NetworkProfile;
+import dev.currant.simulation.storage.StorageProfile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Everything that defines one run. The defaults are the product's; a script or {@link
+ * ScenarioGenerator} changes them before the run starts.
+ */
+public final class Scenario {
+  /** The one-way delay between a client and the node of its own region. */
+  private static final long LOCAL_DELAY_NANOS = 50 * MICROSECOND;
+
+  private static final long SHARD_FINGERPRINT = 0x43757272616e74L;
+
+  /** Seeds the choices within the run: delays, losses, arrivals and scheduling. */
+  public final long seed;
+
+  public final int replicaCount;
+  public final int writeQuorum;
+  public AckHold ackHold = AckHold.ALWAYS;
+  public long clockErrorNanos = ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS;
+  public long heartbeatNanos = ReplicaConfig.DEFAULT_HEARTBEAT_NANOS;
+  public long holdMarginNanos = ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS;
+  public long maxHoldNanos = ReplicaConfig.DEFAULT_MAX_HOLD_NANOS;
+  public long maxEstimateGapNanos = ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS;
+  public int streamBufferBytes = ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES;
+
+  public TimingModel timingModel = TimingModel.SYNCHRONIZED_WALL_CLOCKS;
+  public final long[] wallSkewNanos;
+
+  /** One-way delays, indexed by the sending region and then the receiving region. */
+  public final long[][] delayNanos;
+
+  public NetworkProfile networkProfile = NetworkProfile.createWithLoss(0);
+  public int socketBufferPacketCount = 4096;
+  public StorageProfile storageProfile = new StorageProfile(MILLISECOND, Integer.MAX_VALUE, 0);
+
+  /** The probability that a step of a catch-up fetch fails, until the last fault has ended. */
+  public double fetchFailureProbability;
+
+  /** The mean number of preemption points between short preemptions; 0 for none. */
+  public int meanPointsPerPreemption;
+
+  public int keyCount = 1000;
+  public boolean longKeys;
+
+  /** Most values have up to 300 bytes; one in ten has up to this many. */
+  public int maxValueBytes = 300;
+
+  public double deleteProbability = 0.05;
+
+  /** Each read draws one of these confidences. */
+  public List<Double> confidences = List.of(0.999);
+
+  public double quorumReadProbability = 0.01;
+
+  /** The share of requests that go to the replica of another region. */
+  public double remoteRequestProbability = 0.01;
+
+  /** The share of replies after which their session reads the same key in another region. */
+  public double sessionHopProbability = 0.01;
+
+  public boolean clientsSendClock = true;
+  public final List<TrafficPhase> trafficPhases = new ArrayList<>();
+  public final List<Fault> faults = new ArrayList<>();
+
+  /** Creates a scenario without traffic or faults, whose regions have no distance yet. */
+  public Scenario(long seed, int replicaCount, int writeQuorum) {
+    this.seed = seed;
+    this.replicaCount = replicaCount;
+    this.writeQuorum = writeQuorum;
+    this.wallSkewNanos = new long[replicaCount];
+    this.delayNanos = new long[replicaCount][replicaCount];
+    for (long[] delaysFromRegion : delayNanos) {
+      Arrays.fill(delaysFromRegion, LOCAL_DELAY_NANOS);
+    }
+  }
+
+  /** Sets symmetric links from round trips in the order 0-1, 0-2, 1-2, 0-3, 1-3, 2-3, 0-4, ... */
+  public void setRoundTripsMillis(double... roundTripsMillis) {
+    int pairIndex = 0;
+    for (int index = 1; index < replicaCount; index++) {
+      for (int otherIndex = 0; otherIndex < index; otherIndex++) {
+        delayNanos[index][otherIndex] = (long) (roundTripsMillis[pairIndex++] * MILLISECOND / 2);
+        delayNanos[otherIndex][index] = delayNanos[index][otherIndex];
+      }
+    }
+  }
+
+  public ReplicaConfig createReplicaConfig(int replicaIndex) {
+    return new ReplicaConfig(
+        replicaIndex,
+        replicaCount,
+        writeQuorum,
+        1,
+        SHARD_FINGERPRINT,
+        ackHold,
+        clockErrorNanos,
+        heartbeatNanos,
+        holdMarginNanos,
+        maxHoldNanos,
+        maxEstimateGapNanos,
+        streamBufferBytes);
+  }
+
+  public long getFaultsEndNanos() {
+    return faults.stream().mapToLong(Fault::getEndNanos).max().orElse(0);
+  }
+
+  public long getTrafficEndNanos() {
+    return trafficPhases.stream().mapToLong(TrafficPhase::endNanos).max().orElse(0);
+  }
+
+  /** Returns whether the promises about staleness and real-time version order apply. */
+  public boolean isWithinTimingAssumption() {
+    boolean stopsClock =
+        faults.stream().anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
+    return timingModel != TimingModel.UNCONSTRAINED && (clientsSendClock || !stopsClock);
+  }
+
+  /** Returns the settings as text, a few to a line. */
+  public List<String> describeScenario() {
+    List<String> lines = new ArrayList<>();
+    lines.add(createReplicaConfig(0).toString());
+    lines.add(timingModel + ", wallSkewNanos=" + Arrays.toString(wallSkewNanos));
+    lines.add("delayNanos=" + Arrays.deepToString(delayNanos));
+    lines.add(networkProfile + ", socketBufferPacketCount=" + socketBufferPacketCount);
+    lines.add(storageProfile + ", fetchFailureProbability=" + fetchFailureProbability);
+    lines.add(
+        "keyCount=%d, maxValueBytes=%d, confidences=%s, clientsSendClock=%b, meanPointsPerPreemption=%d"
+            .formatted(
+                keyCount, maxValueBytes, confidences, clientsSendClock, meanPointsPerPreemption));
+    trafficPhases.forEach(phase -> lines.add(phase.toString()));
+    faults.forEach(fault -> lines.add(fault.toString()));
+    return lines;
+  }
+}

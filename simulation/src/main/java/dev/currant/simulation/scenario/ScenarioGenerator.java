@@ -1,0 +1,208 @@
+package dev.currant.simulation.scenario;
+
+import static dev.currant.simulation.runtime.Durations.MICROSECOND;
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.simulation.network.NetworkProfile;
+import dev.currant.simulation.storage.StorageProfile;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Draws a whole scenario from a seed. */
+public final class ScenarioGenerator {
+  /** The share of seeds with enough reads to fill a window of the stale bound. */
+  private static final double HIGH_LOAD_PROBABILITY = 0.03;
+
+  private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5);
+  private static final List<Double> CONFIDENCES = List.of(0.0, 0.9, 0.99, 0.999, 0.9999, 1.0);
+  private static final List<double[]> NAMED_ROUND_TRIPS_MILLIS =
+      List.of(new double[] {12, 70, 62}, new double[] {11, 17, 26}, new double[] {85, 171, 235});
+
+  /** Traffic goes on for this long after the last fault, to show that the replicas serve again. */
+  private static final long TRAFFIC_TAIL_NANOS = 2 * SECOND;
+
+  private final RandomChoices choices;
+  private final Scenario scenario;
+
+  private ScenarioGenerator(long seed) {
+    SplittableRandom random = new SplittableRandom(seed).split();
+    choices = new RandomChoices(random);
+    int replicaCount = choices.drawElement(REPLICA_COUNTS);
+    int majority = replicaCount / 2 + 1;
+    int writeQuorum = choices.drawBoolean(0.7) ? majority : choices.drawInt(majority, replicaCount);
+    scenario = new Scenario(seed, replicaCount, writeQuorum);
+  }
+
+  public static Scenario generateScenario(long seed) {
+    ScenarioGenerator generator = new ScenarioGenerator(seed);
+    generator.drawReplicaSettings();
+    generator.drawClocks();
+    generator.drawGeometry();
+    generator.drawNetwork();
+    generator.drawMachines();
+    generator.drawClients();
+    new FaultGenerator(generator.choices, generator.scenario).addFaults();
+    generator.drawTraffic();
+    return generator.scenario;
+  }
+
+  private void drawReplicaSettings() {
+    scenario.ackHold = choices.drawElement(List.of(AckHold.values()));
+    scenario.clockErrorNanos = (long) (choices.drawOneOf(0.5, 2, 2, 2, 5) * MILLISECOND);
+    scenario.heartbeatNanos = (long) (choices.drawOneOf(2, 5, 10, 10, 20) * MILLISECOND);
+    scenario.holdMarginNanos = (long) (choices.drawOneOf(0, 2, 2, 20) * MILLISECOND);
+    scenario.maxHoldNanos = (long) (choices.drawOneOf(20, 400, 400) * MILLISECOND);
+    scenario.maxEstimateGapNanos = (long) (choices.drawOneOf(0, 32, 128, 128, 128) * MILLISECOND);
+    if (choices.drawBoolean(0.4)) {
+      scenario.streamBufferBytes = (int) choices.drawLogUniform(64 << 10, 1 << 20);
+    }
+  }
+
+  private void drawClocks() {
+    scenario.timingModel =
+        choices.drawBoolean(0.2)
+            ? TimingModel.UNCONSTRAINED
+            : choices.drawElement(
+                List.of(TimingModel.SYNCHRONIZED_WALL_CLOCKS, TimingModel.SYMMETRIC_LINKS));
+    long halfErrorNanos = scenario.clockErrorNanos / 2;
+    for (int index = 0; index < scenario.replicaCount; index++) {
+      scenario.wallSkewNanos[index] =
+          scenario.timingModel.allowsWallClockSkew() && choices.drawBoolean(0.5)
+              ? choices.drawSigned(MILLISECOND, 100 * SECOND)
+              : Math.clamp(
+                  choices.drawLong(-2 * halfErrorNanos, 2 * halfErrorNanos),
+                  -halfErrorNanos,
+                  halfErrorNanos);
+    }
+  }
+
+  private void drawGeometry() {
+    int replicaCount = scenario.replicaCount;
+    double[] roundTripsMillis = new double[replicaCount * (replicaCount - 1) / 2];
+    long maxMicros = (long) choices.drawOneOf(2_000, 30_000, 100_000, 100_000, 240_000);
+    for (int index = 0; index < roundTripsMillis.length; index++) {
+      roundTripsMillis[index] = choices.drawLogUniform(maxMicros / 30, maxMicros) / 1000.0;
+    }
+    boolean usesNamedGeometry = replicaCount == 3 && choices.drawBoolean(0.5);
+    scenario.setRoundTripsMillis(
+        usesNamedGeometry ? choices.drawElement(NAMED_ROUND_TRIPS_MILLIS) : roundTripsMillis);
+    boolean isAsymmetric = scenario.timingModel.allowsAsymmetricLinks() && choices.drawBoolean(0.6);
+    for (int index = 1; index < replicaCount; index++) {
+      for (int otherIndex = 0; otherIndex < index; otherIndex++) {
+        long maxShiftNanos = scenario.delayNanos[index][otherIndex] * 9 / 10;
+        if (!isAsymmetric) {
+          maxShiftNanos = Math.min(maxShiftNanos, scenario.clockErrorNanos / 4);
+        }
+        long shiftNanos = choices.drawLong(-maxShiftNanos, maxShiftNanos);
+        scenario.delayNanos[index][otherIndex] += shiftNanos;
+        scenario.delayNanos[otherIndex][index] -= shiftNanos;
+      }
+    }
+  }
+
+  private void drawNetwork() {
+    boolean isErratic = scenario.timingModel.allowsAsymmetricLinks();
+    long maxJitterNanos = isErratic ? 10 * MILLISECOND : scenario.clockErrorNanos / 2;
+    scenario.networkProfile =
+        new NetworkProfile(
+            choices.drawLogUniform(10 * MICROSECOND, maxJitterNanos),
+            choices.drawOneOf(0, 0, 0.001, 0.01, 0.03),
+            (long) (choices.drawOneOf(0, 0, 2, 10) * MILLISECOND),
+            choices.drawOneOf(0, 0, 0.01, 0.1),
+            isErratic ? choices.drawOneOf(0, 0.01, 0.1) : 0,
+            choices.drawLogUniform(MILLISECOND, 3 * SECOND));
+    scenario.socketBufferPacketCount = (int) choices.drawLogUniform(32, 8192);
+  }
+
+  private void drawMachines() {
+    scenario.storageProfile =
+        new StorageProfile(
+            choices.drawLogUniform(100 * MICROSECOND, 20 * MILLISECOND),
+            choices.drawBoolean(0.7) ? Integer.MAX_VALUE : (int) choices.drawLogUniform(1, 500),
+            choices.drawOneOf(0, 0, 0.01, 1));
+    scenario.fetchFailureProbability = choices.drawOneOf(0, 0, 0.02, 0.15);
+    scenario.meanPointsPerPreemption = (int) choices.drawOneOf(0, 30, 300, 3000);
+  }
+
+  private void drawClients() {
+    scenario.keyCount = (int) choices.drawLogUniform(2, 2000);
+    scenario.longKeys = choices.drawBoolean(0.1);
+    scenario.maxValueBytes = (int) choices.drawOneOf(300, 300, 300, 3000, 12_000);
+    scenario.deleteProbability = choices.drawOneOf(0, 0.05, 0.4);
+    scenario.confidences =
+        choices.drawBoolean(0.7) ? CONFIDENCES : List.of(choices.drawElement(CONFIDENCES), 1.0);
+    scenario.quorumReadProbability = choices.drawOneOf(0.01, 0.05, 0.3);
+    scenario.remoteRequestProbability = choices.drawOneOf(0, 0.02, 0.3);
+    scenario.sessionHopProbability = choices.drawOneOf(0.02, 0.2, 0.5);
+    scenario.clientsSendClock = choices.drawBoolean(0.8);
+  }
+
+  private void drawTraffic() {
+    long endNanos = Math.max(SECOND, scenario.getFaultsEndNanos()) + TRAFFIC_TAIL_NANOS;
+    if (choices.drawBoolean(HIGH_LOAD_PROBABILITY)) {
+      drawHighLoadTraffic(endNanos);
+      return;
+    }
+    addUniformPhase(endNanos, choices.drawLogUniform(100, 1500), choices.drawLogUniform(10, 300));
+    if (choices.drawBoolean(0.2)) {
+      addBurst(endNanos, choices.drawLogUniform(200, 3000));
+    }
+  }
+
+  /** Draws the traffic of a catalog, under which the estimator has enough evidence to answer. */
+  private void drawHighLoadTraffic(long endNanos) {
+    scenario.keyCount = (int) choices.drawLogUniform(10_000, 30_000);
+    scenario.longKeys = false;
+    scenario.maxValueBytes = 300;
+    scenario.streamBufferBytes = Math.max(scenario.streamBufferBytes, 1 << 20);
+    scenario.storageProfile =
+        new StorageProfile(
+            scenario.storageProfile.flushNanos(),
+            Integer.MAX_VALUE,
+            scenario.storageProfile.truncateProbability());
+    scenario.confidences =
+        choices.drawBoolean(0.5) ? CONFIDENCES : List.of(choices.drawOneOf(0.9, 0.99, 0.999));
+    scenario.meanPointsPerPreemption *= 100;
+    scenario.quorumReadProbability = 0.002;
+    scenario.remoteRequestProbability = choices.drawOneOf(0, 0.002);
+    scenario.sessionHopProbability = 0.001;
+    double readsPerSecond = choices.drawInt(170_000, 260_000) * (double) SECOND / endNanos;
+    addUniformPhase(
+        endNanos, readsPerSecond, readsPerSecond * choices.drawOneOf(0.001, 0.01, 0.03));
+    if (choices.drawBoolean(0.6)) {
+      addBurst(endNanos, choices.drawLogUniform(1000, 5000));
+    }
+  }
+
+  /** Adds traffic that stays the same for the whole run. */
+  private void addUniformPhase(long endNanos, double readsPerSecond, double writesPerSecond) {
+    scenario.trafficPhases.add(
+        new TrafficPhase(
+            0,
+            endNanos,
+            readsPerSecond,
+            writesPerSecond,
+            0,
+            scenario.keyCount,
+            choices.drawOneOf(0, 0.99, 0.99),
+            choices.drawOneOf(0, 0.6, 0.99),
+            Math.min(choices.drawOneOf(0.1, 1, 1), 300 / writesPerSecond)));
+  }
+
+  /** Adds a flash sale on one key, or a bulk write of all keys. */
+  private void addBurst(long trafficEndNanos, double writesPerSecond) {
+    long durationNanos = choices.drawLogUniform(20 * MILLISECOND, 500 * MILLISECOND);
+    long startNanos = choices.drawLong(0, trafficEndNanos - durationNanos);
+    long endNanos = startNanos + durationNanos;
+    int keyIndex = choices.drawBoolean(0.5) ? 0 : scenario.keyCount - 1;
+    double readsPerSecond = scenario.trafficPhases.getFirst().readsPerSecond() / 4;
+    scenario.trafficPhases.add(
+        choices.drawBoolean(0.7)
+            ? TrafficPhase.createFlashSale(
+                startNanos, endNanos, keyIndex, readsPerSecond, writesPerSecond)
+            : new TrafficPhase(
+                startNanos, endNanos, 0, writesPerSecond, 0, scenario.keyCount, 0, 0, 0.02));
+  }
+}

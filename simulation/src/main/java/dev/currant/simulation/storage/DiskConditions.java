@@ -1,0 +1,16 @@
+package dev.currant.simulation.storage;
+
+/**
+ * The faults in effect on one machine's disk. Faults add to a field and later subtract the same.
+ */
+public final class DiskConditions {
+  /** Added to every flush. */
+  public long throttleNanos;
+
+  /** While positive, the row store reports a backlog and half of its loads fail. */
+  public int overloadCount;
+
+  public boolean isNormal() {
+    return throttleNanos == 0 && overloadCount == 0;
+  }
+}

@@ -1,0 +1,156 @@
+package dev.currant.simulation.storage;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowStore;
+import dev.currant.simulation.runtime.ProcessScheduler;
+import dev.currant.simulation.runtime.SimulatedThread;
+import dev.currant.simulation.runtime.SimulationContext;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The visible rows of one process, behind a bounded cache with random eviction. */
+public final class SimulatedRowStore implements RowStore {
+  private final SimulationContext context;
+  private final ProcessScheduler scheduler;
+  private final SimulatedThread ioThread;
+  private final long maxLoadNanos;
+  private final DiskConditions conditions;
+  private final RowTable visibleRows;
+  private final boolean[] cachedFlags;
+  private final long[] writeHistories;
+  private final int[] readMarks;
+  private final int[] cachedKeyIndexes;
+  private int cachedKeyCount;
+
+  SimulatedRowStore(
+      SimulationContext context,
+      ProcessScheduler scheduler,
+      SimulatedThread ioThread,
+      StorageProfile profile,
+      DiskConditions conditions,
+      Disk disk) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.ioThread = ioThread;
+    this.maxLoadNanos = profile.flushNanos();
+    this.conditions = conditions;
+    this.visibleRows = disk.copySavedRows();
+    int keyCount = visibleRows.getKeyCount();
+    this.cachedFlags = new boolean[keyCount];
+    this.writeHistories = new long[keyCount];
+    this.readMarks = new int[keyCount];
+    this.cachedKeyIndexes = new int[Math.min(keyCount, profile.cacheRowCount())];
+  }
+
+  @Override
+  public void installRow(Entry entry, HistoryUpdater historyUpdater) {
+    scheduler.passPreemptionPoint();
+    int keyIndex = KeySpace.decodeKeyIndex(entry.getKey());
+    long previousVersion = cachedFlags[keyIndex] ? visibleRows.getVersion(keyIndex) : 0;
+    if (visibleRows.mergeRow(entry)) {
+      cacheRow(keyIndex);
+      writeHistories[keyIndex] =
+          historyUpdater.updateHistory(
+              previousVersion, writeHistories[keyIndex], readMarks[keyIndex], entry.getVersion());
+    }
+    scheduler.passPreemptionPoint();
+  }
+
+  void importRow(Entry entry) {
+    if (visibleRows.mergeRow(entry)) {
+      clearEstimatorState(KeySpace.decodeKeyIndex(entry.getKey()));
+    }
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return conditions.overloadCount > 0;
+  }
+
+  @Override
+  public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
+    scheduler.passPreemptionPoint();
+    int keyIndex = KeySpace.decodeKeyIndex(keyBuffer, keyOffset);
+    if (!cachedFlags[keyIndex]) {
+      return false;
+    }
+    copyRow(keyIndex, row);
+    scheduler.passPreemptionPoint();
+    return true;
+  }
+
+  @Override
+  public void loadRow(byte[] key, Consumer<@Nullable Row> callback) {
+    scheduler.passPreemptionPoint();
+    int keyIndex = KeySpace.decodeKeyIndex(key);
+    Row row = conditions.overloadCount > 0 && context.drawBoolean(0.5) ? null : new Row();
+    boolean copiesAtOnce = row == null || cachedFlags[keyIndex] || context.drawBoolean(0.5);
+    if (row != null && cachedFlags[keyIndex] && context.drawBoolean(0.5)) {
+      copyRow(keyIndex, row);
+      callback.accept(row);
+      return;
+    }
+    if (row != null && copiesAtOnce) {
+      cacheRow(keyIndex);
+      copyRow(keyIndex, row);
+    }
+    Runnable completion =
+        () -> {
+          if (row != null && !copiesAtOnce) {
+            cacheRow(keyIndex);
+            copyRow(keyIndex, row);
+          }
+          callback.accept(row);
+        };
+    context
+        .events()
+        .scheduleAfter(context.drawUpTo(maxLoadNanos), () -> ioThread.execute(completion));
+  }
+
+  @Override
+  public void writeReadMark(Row row, int readMark) {
+    if (row.cacheHandle != Row.NOT_CACHED && cachedFlags[(int) row.cacheHandle]) {
+      readMarks[(int) row.cacheHandle] = readMark;
+    }
+  }
+
+  public RowTable getVisibleRows() {
+    return visibleRows;
+  }
+
+  private void cacheRow(int keyIndex) {
+    if (cachedFlags[keyIndex]) {
+      return;
+    }
+    int cacheIndex = cachedKeyCount;
+    if (cacheIndex < cachedKeyIndexes.length) {
+      cachedKeyCount++;
+    } else {
+      cacheIndex = context.random().nextInt(cachedKeyCount);
+      cachedFlags[cachedKeyIndexes[cacheIndex]] = false;
+      clearEstimatorState(cachedKeyIndexes[cacheIndex]);
+    }
+    cachedKeyIndexes[cacheIndex] = keyIndex;
+    cachedFlags[keyIndex] = true;
+  }
+
+  private void clearEstimatorState(int keyIndex) {
+    writeHistories[keyIndex] = 0;
+    readMarks[keyIndex] = 0;
+  }
+
+  private void copyRow(int keyIndex, Row row) {
+    Entry entry = visibleRows.getRow(keyIndex);
+    byte[] value = entry == null ? null : entry.getValue();
+    row.version = visibleRows.getVersion(keyIndex);
+    row.writeHistory = writeHistories[keyIndex];
+    row.readMark = readMarks[keyIndex];
+    row.cacheHandle = keyIndex;
+    if (value == null) {
+      row.valueLength = Row.NO_VALUE;
+    } else {
+      System.arraycopy(value, 0, row.reserveValue(value.length), 0, value.length);
+    }
+  }
+}
