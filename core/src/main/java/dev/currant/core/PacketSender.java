@@ -57,8 +57,7 @@ final class PacketSender {
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
       sender.sealSegment();
-      sender.sendSegments(
-          peer.writer, peer.getRoundTripNanos() + local.config.heartbeatNanos(), nowNanos);
+      sender.sendSegments(peer.writer, nowNanos);
       new Watermark(
               sender.getIdentity(),
               sender.getSegmentCount(),

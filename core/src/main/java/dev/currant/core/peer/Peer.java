@@ -103,8 +103,7 @@ public final class Peer {
     // Following a lower bound keeps the replicas from pushing each other's clocks ahead.
     long lowestOffset = hasOffset ? clock.getLowestOffset(nowNanos) : header.sendNanos - nowNanos;
     local.clock.raiseShardOffset(newStatus.shardOffsetNanos() + lowestOffset);
-    pacer.recordDelivery(
-        newStatus.highestPacketNumber(), newStatus.receivedPacketCount(), roundTripNanos, nowNanos);
+    pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
   }
 
   public PeerStatus createStatus(long ackDelayNanos) {

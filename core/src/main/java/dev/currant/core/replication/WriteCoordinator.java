@@ -9,7 +9,9 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.ErrorCode;
 import java.nio.ByteBuffer;
@@ -34,6 +36,15 @@ public final class WriteCoordinator {
   private static final long MAX_FLUSH_AGE_NANOS = 500 * MILLISECOND;
   private static final long MAX_ADMITTED_BYTES = 32 << 20;
   private static final long MAX_PENDING_BYTES = 64 << 20;
+
+  /**
+   * While a live peer's stream is this far behind, its watermarks are too, and writes are slowed.
+   */
+  private static final long MAX_UNSENT_BYTES = 512 << 10;
+
+  /** They are not stopped, since the peer may be draining a freeze or have a slow disk. */
+  private static final double SLOWED_BYTES_PER_SECOND = 3e6;
+
   private static final int REQUEST_OVERHEAD_BYTES = 128;
   private static final long NO_FLOOR = Long.MAX_VALUE;
 
@@ -52,6 +63,7 @@ public final class WriteCoordinator {
   private final Replicator replicator;
   private final QuorumRoundTrip quorumRoundTrip;
   private final AtomicLong admittedBytes = new AtomicLong();
+  private final TokenBucket slowedBudget = new TokenBucket(0.1);
 
   /** Writes that wait for a round trip, and later writes of the same key, in order. */
   private final Map<ByteBuffer, ArrayDeque<UnstampedWrite>> unstampedByKey = new LinkedHashMap<>();
@@ -119,6 +131,8 @@ public final class WriteCoordinator {
       request.reportFailure(ErrorCode.UNAVAILABLE, refusal);
     } else if (commit.isBacklogged() || table.getPendingBytes() > MAX_PENDING_BYTES) {
       request.reportFailure(ErrorCode.BUSY, "too many writes wait for the disk or for votes");
+    } else if (isSlowedByPeer(write, nowNanos)) {
+      request.reportFailure(ErrorCode.BUSY, "writes arrive faster than a peer receives them");
     } else {
       long floor = computeVersionFloor(request, nowNanos);
       boolean keyBlocked =
@@ -129,6 +143,20 @@ public final class WriteCoordinator {
         stampWrite(write, floor, nowNanos);
       }
     }
+  }
+
+  private boolean isSlowedByPeer(UnstampedWrite write, long nowNanos) {
+    for (Peer peer : peers) {
+      StreamSender sender = peer.getOutgoing();
+      if (sender != null
+          && sender.getUnsentBytes() > MAX_UNSENT_BYTES
+          && peer.isReachableVoter(nowNanos)) {
+        byte[] value = write.value();
+        slowedBudget.refillTokens(SLOWED_BYTES_PER_SECOND, nowNanos);
+        return !slowedBudget.tryTakeTokens(write.key().length + (value == null ? 0 : value.length));
+      }
+    }
+    return false;
   }
 
   private @Nullable String findRefusal(WriteRequest request, long nowNanos) {

@@ -4,18 +4,26 @@ import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 
 import dev.currant.core.time.Times;
+import dev.currant.core.time.TokenBucket;
+import dev.currant.core.wire.PeerStatus;
+import java.util.ArrayDeque;
 
 /**
- * Sets the send rate and the redundancy of one link from its packet loss. Random loss is answered
- * with redundancy; only loss past {@link #CONGESTION_LOSS} lowers the rate. Owned by the replica
- * thread.
+ * Sets the send rate, the bytes in flight and the redundancy of one link. Random loss is answered
+ * with redundancy. A standing queue or heavy loss lowers the rate, since watermarks wait in the
+ * same queue. Owned by the replica thread.
  */
 public final class Pacer {
   private static final double MIN_BYTES_PER_SECOND = 1e6;
-  private static final double INITIAL_BYTES_PER_SECOND = 64e6;
+
+  /** Delay alone, which may just be a slower link, lowers the rate no further than this. */
+  private static final double MIN_DELAYED_BYTES_PER_SECOND = 6e6;
+
+  private static final double INITIAL_BYTES_PER_SECOND = 24e6;
   private static final double MAX_BYTES_PER_SECOND = 500e6;
   private static final double BURST_SECONDS = 0.003;
   private static final double CONGESTION_LOSS = 0.15;
+  private static final long MAX_QUEUE_DELAY_NANOS = 10 * MILLISECOND;
 
   /** The loss rate that is assumed until more is measured. */
   private static final double MIN_LOSS = 1e-4;
@@ -25,15 +33,28 @@ public final class Pacer {
 
   private static final int MAX_COPY_COUNT = 3;
 
-  /** Above this rate the traffic is a bulk load, which needs bandwidth more than low delay. */
-  private static final double MAX_REDUNDANT_SEGMENTS_PER_SECOND = 10_000;
+  /** Copies never take a link past this rate: a bulk load needs throughput more than low delay. */
+  private static final double MAX_REDUNDANT_BYTES_PER_SECOND = 16e6;
 
-  private static final long MIN_PACKETS_PER_INTERVAL = 32;
+  private static final long MIN_PACKETS_PER_INTERVAL = 16;
   private static final double LOSS_MEMORY_PACKETS = 4_000;
 
+  /** The bytes sent in one heartbeat. */
+  private static final class Burst {
+    final long sendNanos;
+    long byteCount;
+
+    Burst(long sendNanos) {
+      this.sendNanos = sendNanos;
+    }
+  }
+
+  private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
+  private final ArrayDeque<Burst> burstsInFlight = new ArrayDeque<>();
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
-  private double budgetBytes;
-  private long lastRefillNanos = Times.DISTANT_PAST;
+  private long bytesInFlight;
+  private long roundTripNanos = 100 * MILLISECOND;
+  private long echoNanos = Times.DISTANT_PAST;
   private double averageLoss;
   private int copyCount = 2;
 
@@ -41,27 +62,13 @@ public final class Pacer {
   private long intervalStartPacketNumber;
   private long intervalStartReceivedCount;
   private long intervalSegmentCount;
-  private boolean intervalRateLimited;
+  private long intervalNewBytes;
+  private long intervalShortestEchoNanos;
+  private boolean intervalLimited;
 
-  void refillBudget(long nowNanos) {
-    double elapsedSeconds = (double) (nowNanos - lastRefillNanos) / SECOND;
-    lastRefillNanos = nowNanos;
-    budgetBytes =
-        Math.min(budgetBytes + elapsedSeconds * bytesPerSecond, BURST_SECONDS * bytesPerSecond);
-  }
-
-  /** Takes {@code byteCount} from the budget, or returns false if the budget is spent. */
-  boolean trySpend(int byteCount) {
-    if (budgetBytes <= 0) {
-      intervalRateLimited = true;
-      return false;
-    }
-    budgetBytes -= byteCount;
-    return true;
-  }
-
-  void countNewSegment() {
-    intervalSegmentCount++;
+  /** Returns the latest send time of a packet that the peer has received. */
+  long getEchoNanos() {
+    return echoNanos;
   }
 
   /** Returns in how many consecutive heartbeats each segment is sent. */
@@ -73,51 +80,87 @@ public final class Pacer {
     return averageLoss;
   }
 
-  /** Records the peer's packet counters, and adjusts the link about once per round trip. */
-  public void recordDelivery(
-      long highestPacketNumber, long receivedCount, long roundTripNanos, long nowNanos) {
-    long packetCount = highestPacketNumber - intervalStartPacketNumber;
+  /** Accounts for {@code byteCount}, or returns false if the rate or the window forbids it. */
+  boolean trySpend(int byteCount, long nowNanos) {
+    budget.refillTokens(bytesPerSecond, nowNanos);
+    double windowBytes = bytesPerSecond * (roundTripNanos + 2 * MAX_QUEUE_DELAY_NANOS) / SECOND;
+    if (bytesInFlight > windowBytes || !budget.tryTakeTokens(byteCount)) {
+      intervalLimited = true;
+      return false;
+    }
+    if (burstsInFlight.isEmpty() || burstsInFlight.getLast().sendNanos != nowNanos) {
+      burstsInFlight.add(new Burst(nowNanos));
+    }
+    burstsInFlight.getLast().byteCount += byteCount;
+    bytesInFlight += byteCount;
+    return true;
+  }
+
+  void countNewSegment(int byteCount) {
+    intervalSegmentCount++;
+    intervalNewBytes += byteCount;
+  }
+
+  /** Records what the peer has received, and adjusts the link about once per round trip. */
+  public void recordDelivery(PeerStatus status, long newRoundTripNanos, long nowNanos) {
+    roundTripNanos = newRoundTripNanos;
+    echoNanos = Math.max(echoNanos, status.echoNanos());
+    while (!burstsInFlight.isEmpty() && burstsInFlight.element().sendNanos <= echoNanos) {
+      bytesInFlight -= burstsInFlight.remove().byteCount;
+    }
+    intervalShortestEchoNanos = Math.min(intervalShortestEchoNanos, nowNanos - echoNanos);
+    long packetCount = status.highestPacketNumber() - intervalStartPacketNumber;
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (packetCount < MIN_PACKETS_PER_INTERVAL
         || elapsedNanos < roundTripNanos + 10 * MILLISECOND) {
       return;
     }
     if (elapsedNanos < SECOND + roundTripNanos) {
-      double loss = 1 - (double) (receivedCount - intervalStartReceivedCount) / packetCount;
-      double segmentsPerSecond = (double) intervalSegmentCount * SECOND / elapsedNanos;
+      long receivedCount = status.receivedPacketCount() - intervalStartReceivedCount;
+      double loss = 1 - (double) receivedCount / packetCount;
       double weight = Math.min(1, packetCount / LOSS_MEMORY_PACKETS);
       averageLoss += weight * (Math.clamp(loss, -CONGESTION_LOSS, CONGESTION_LOSS) - averageLoss);
       adjustRate(loss);
-      copyCount = chooseCopyCount(segmentsPerSecond, roundTripNanos);
+      copyCount = chooseCopyCount((double) elapsedNanos / SECOND);
     }
     intervalStartNanos = nowNanos;
-    intervalStartPacketNumber = highestPacketNumber;
-    intervalStartReceivedCount = receivedCount;
+    intervalStartPacketNumber = status.highestPacketNumber();
+    intervalStartReceivedCount = status.receivedPacketCount();
     intervalSegmentCount = 0;
-    intervalRateLimited = false;
+    intervalNewBytes = 0;
+    intervalShortestEchoNanos = Long.MAX_VALUE;
+    intervalLimited = false;
   }
 
   private void adjustRate(double loss) {
     if (loss > CONGESTION_LOSS) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, 0.7 * bytesPerSecond);
-    } else if (intervalRateLimited) {
-      bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, 1.4 * bytesPerSecond);
+    } else if (intervalShortestEchoNanos > roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
+      bytesPerSecond =
+          Math.min(bytesPerSecond, Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.8 * bytesPerSecond));
+    } else if (intervalLimited) {
+      bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, 1.25 * bytesPerSecond);
+    } else if (bytesPerSecond < INITIAL_BYTES_PER_SECOND) {
+      bytesPerSecond *= 1.1;
     } else {
-      bytesPerSecond = Math.min(INITIAL_BYTES_PER_SECOND, 1.05 * bytesPerSecond);
+      bytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, 0.98 * bytesPerSecond);
     }
   }
 
   /** Losing every copy of a segment stalls the stream for one round trip. */
-  private int chooseCopyCount(double segmentsPerSecond, long roundTripNanos) {
-    if (segmentsPerSecond > MAX_REDUNDANT_SEGMENTS_PER_SECOND) {
-      return 1;
-    }
+  private int chooseCopyCount(double elapsedSeconds) {
     double loss = Math.max(MIN_LOSS, averageLoss);
     // A sale can start at any moment, so an idle link is protected as if it were busy.
-    double stallShare = loss * Math.max(1_000, segmentsPerSecond) * roundTripNanos / SECOND;
+    double segmentsPerSecond = Math.max(1_000, intervalSegmentCount / elapsedSeconds);
+    double stallShare = loss * segmentsPerSecond * roundTripNanos / SECOND;
+    double affordableCount =
+        Math.min(bytesPerSecond, MAX_REDUNDANT_BYTES_PER_SECOND)
+            * elapsedSeconds
+            / (1 + intervalNewBytes);
     int count = 1;
-    for (; stallShare > MAX_STALL_SHARE && count < MAX_COPY_COUNT; count++) {
+    while (stallShare > MAX_STALL_SHARE && count + 1 <= Math.min(MAX_COPY_COUNT, affordableCount)) {
       stallShare *= loss;
+      count++;
     }
     return count;
   }

@@ -1,5 +1,6 @@
 package dev.currant.core.stream;
 
+import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.Section;
@@ -22,6 +23,7 @@ public final class StreamSender {
   private static final int SEGMENT_BYTES = PacketWriter.MAX_SECTION_BYTES - SEGMENT_HEADER_BYTES;
   private static final int SEGMENT_OVERHEAD_BYTES = 64;
   private static final int MAX_RETRANSMISSION_SCAN = 4_096;
+  private static final long REORDERING_NANOS = Times.MILLISECOND;
 
   private static final class Segment {
     final long number;
@@ -48,6 +50,7 @@ public final class StreamSender {
   private long appliedCount;
   private long sentCount;
   private long bufferedBytes;
+  private long unsentBytes;
 
   public StreamSender(StreamIdentity identity, Pacer pacer) {
     this.identity = identity;
@@ -60,6 +63,10 @@ public final class StreamSender {
 
   public long getBufferedBytes() {
     return bufferedBytes;
+  }
+
+  public long getUnsentBytes() {
+    return unsentBytes;
   }
 
   public long getSentCount() {
@@ -100,6 +107,7 @@ public final class StreamSender {
       openSegment.flip().get(data).clear();
       segments.add(new Segment(getSegmentCount(), data));
       bufferedBytes += data.length + SEGMENT_OVERHEAD_BYTES;
+      unsentBytes += data.length;
     }
   }
 
@@ -121,14 +129,16 @@ public final class StreamSender {
   }
 
   /** Sends lost segments, then new ones, then redundant copies, as far as the pacer allows. */
-  public void sendSegments(PacketWriter writer, long retransmitAfterNanos, long nowNanos) {
-    pacer.refillBudget(nowNanos);
-    retransmitSegments(writer, nowNanos - retransmitAfterNanos, nowNanos);
+  public void sendSegments(PacketWriter writer, long nowNanos) {
+    // Only a packet sent later that did arrive shows a loss; a timeout would mistake a queue for
+    // one.
+    retransmitSegments(writer, pacer.getEchoNanos() - REORDERING_NANOS, nowNanos);
     int repeatCount = segmentsToRepeat.size();
     long sendLimit = Math.min(getSegmentCount(), appliedCount + WINDOW_SEGMENTS);
     while (sentCount < sendLimit && trySend(getSegment(sentCount), writer, nowNanos)) {
       Segment segment = getSegment(sentCount++);
-      pacer.countNewSegment();
+      pacer.countNewSegment(segment.data.length);
+      unsentBytes -= segment.data.length;
       segment.remainingCopyCount = pacer.getCopyCount();
       scheduleRepeat(segment);
     }
@@ -161,7 +171,7 @@ public final class StreamSender {
 
   private boolean trySend(Segment segment, PacketWriter writer, long nowNanos) {
     int bodyBytes = SEGMENT_HEADER_BYTES + segment.data.length;
-    if (!pacer.trySpend(bodyBytes)) {
+    if (!pacer.trySpend(bodyBytes, nowNanos)) {
       return false;
     }
     writer

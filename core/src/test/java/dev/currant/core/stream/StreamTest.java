@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketWriter;
+import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
 import java.nio.ByteBuffer;
@@ -35,7 +36,8 @@ class StreamTest {
             },
             0,
             _ -> {});
-    StreamSender sender = new StreamSender(IDENTITY, new Pacer());
+    Pacer pacer = new Pacer();
+    StreamSender sender = new StreamSender(IDENTITY, pacer);
     StreamReceiver receiver = new StreamReceiver(1);
     List<byte[]> sentValues = new ArrayList<>();
     List<byte[]> receivedValues = new ArrayList<>();
@@ -50,7 +52,12 @@ class StreamTest {
             new EntryRecord(round, true, false, 0, new Entry(new byte[] {1}, value, round)));
       }
       sender.sealSegment();
-      sender.sendSegments(writer, 3 * MILLISECOND, round * MILLISECOND);
+      long nowNanos = round * MILLISECOND;
+      pacer.recordDelivery(
+          new PeerStatus(true, 0, 0, nowNanos - 2 * MILLISECOND, 0, 0, 0, 0),
+          MILLISECOND,
+          nowNanos);
+      sender.sendSegments(writer, nowNanos);
       writer.flushPacket();
       receiver.receiveWatermark(
           new Watermark(
