@@ -123,6 +123,7 @@ public final class BenchmarkRun {
         measuredSeconds,
         statistics.buildRows(),
         faults.getPeriods().stream().map(period -> period.buildSummary(timeline)).toList(),
+        analyzer.getErrors().buildCounts(),
         analyzer.finishCheck(),
         differingPageCount,
         statistics.computeSendDelayP99Millis(),

@@ -6,6 +6,7 @@ import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
 import dev.currant.history.HistoryReport;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * All that a run measured.
  *
  * @param measuredSeconds from the end of the warm-up to the end of the traffic
+ * @param errorCounts failed items by message, in all phases of the run
  * @param differingPageCount pages of keys on which the replicas differ, or null if not compared
  * @param clientCpuSeconds of this whole process: generator, clients, verification and checker
  * @param serverCpuSeconds of all nodes; 0 for an existing cluster
@@ -23,6 +25,7 @@ public record Measurements(
     double measuredSeconds,
     List<RequestRow> requests,
     List<FaultPeriod.Summary> faults,
+    Map<String, Long> errorCounts,
     HistoryReport history,
     @Nullable Integer differingPageCount,
     double sendDelayP99Millis,

@@ -34,8 +34,7 @@ public final class ClientSet implements AutoCloseable {
           }
         }
         CurrantClient client = CurrantClient.connect(configuration.apply(builder).build());
-        set.clients.add(
-            new RecordingClient(client, set.clients.size(), dataset, analyzer.createRecorder()));
+        set.clients.add(new RecordingClient(client, set.clients.size(), dataset, analyzer));
       }
       return set;
     } catch (CurrantException exception) {

@@ -1,5 +1,7 @@
 package dev.currant.bench.load;
 
+import dev.currant.bench.measure.Analyzer;
+import dev.currant.bench.measure.ErrorCounter;
 import dev.currant.bench.measure.Recorder;
 import dev.currant.bench.measure.RequestSample;
 import dev.currant.client.BatchResult;
@@ -39,12 +41,14 @@ final class RecordingClient implements AutoCloseable {
   private final int regionIndex;
   private final Dataset dataset;
   private final Recorder recorder;
+  private final ErrorCounter errors;
 
-  RecordingClient(CurrantClient client, int regionIndex, Dataset dataset, Recorder recorder) {
+  RecordingClient(CurrantClient client, int regionIndex, Dataset dataset, Analyzer analyzer) {
     this.client = client;
     this.regionIndex = regionIndex;
     this.dataset = dataset;
-    this.recorder = recorder;
+    this.recorder = analyzer.createRecorder();
+    this.errors = analyzer.getErrors();
   }
 
   Session createSession() {
@@ -74,12 +78,10 @@ final class RecordingClient implements AutoCloseable {
     long sentNanos = recorder.startRequest();
     CompletableFuture<@Nullable ReadResult[]> results =
         keys.length == 1
-            ? call.commands()
-                .getAsync(keys[0], call.options())
-                .handle((result, _) -> new @Nullable ReadResult[] {result})
+            ? call.commands().getAsync(keys[0], call.options()).handle(this::unpackResult)
             : call.commands()
                 .getBatchAsync(keys, call.options())
-                .handle((batch, _) -> unpackBatch(batch, keys.length));
+                .handle((batch, failure) -> unpackBatch(batch, failure, keys.length));
     return results.whenComplete(
         (items, _) -> recordRead(call, keyIndexes, mode, shardMask, sentNanos, items));
   }
@@ -108,6 +110,7 @@ final class RecordingClient implements AutoCloseable {
                   classifyOutcome(failure),
                   version);
           recorder.addWrite(write);
+          countFailure(failure);
           recorder.finishRequest(
               new RequestSample(
                   call.trafficIndex(),
@@ -178,12 +181,27 @@ final class RecordingClient implements AutoCloseable {
             quorumCount));
   }
 
-  private static @Nullable ReadResult[] unpackBatch(@Nullable BatchResult batch, int itemCount) {
+  private @Nullable ReadResult[] unpackResult(
+      @Nullable ReadResult result, @Nullable Throwable failure) {
+    countFailure(failure);
+    return new @Nullable ReadResult[] {result};
+  }
+
+  private @Nullable ReadResult[] unpackBatch(
+      @Nullable BatchResult batch, @Nullable Throwable failure, int itemCount) {
     @Nullable ReadResult[] items = new ReadResult[itemCount];
     for (int index = 0; index < itemCount; index++) {
-      items[index] = batch == null || batch.getError(index) != null ? null : batch.getResult(index);
+      Throwable error = batch == null ? failure : batch.getError(index);
+      countFailure(error);
+      items[index] = batch == null || error != null ? null : batch.getResult(index);
     }
     return items;
+  }
+
+  private void countFailure(@Nullable Throwable failure) {
+    if (failure != null) {
+      errors.addError(failure);
+    }
   }
 
   private static WriteRecord.Outcome classifyOutcome(@Nullable Throwable failure) {

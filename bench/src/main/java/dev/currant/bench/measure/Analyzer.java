@@ -21,6 +21,7 @@ public final class Analyzer {
 
   private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
   private final List<Recorder.Batch> spareBatches = new CopyOnWriteArrayList<>();
+  private final ErrorCounter errors = new ErrorCounter();
   private final HistoryChecker checker;
   private volatile @Nullable RequestStatistics statistics;
   private volatile boolean isDraining;
@@ -34,6 +35,10 @@ public final class Analyzer {
     spareBatches.add(new Recorder.Batch());
     recorders.add(new Recorder());
     return recorders.getLast();
+  }
+
+  public ErrorCounter getErrors() {
+    return errors;
   }
 
   /** Sets where latency samples go. Call it before the first measured request. */

@@ -14,11 +14,13 @@ import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 
 /** Prints a {@link BenchmarkResult} for a terminal. The JSON result file has every window. */
 public final class TextReport {
   private static final int MAX_LISTED_ROW_COUNT = 30;
+  private static final int MAX_LISTED_ERROR_COUNT = 6;
 
   private final BenchmarkResult result;
   private final Measurements measurements;
@@ -34,6 +36,7 @@ public final class TextReport {
 
   public void printReport() {
     printRequests();
+    printErrors();
     printFaults();
     printStaleReads();
     printCalibration();
@@ -125,6 +128,15 @@ public final class TextReport {
     }
     reads.printTable(output, "Reads (ms from the scheduled send; paths as shares of items)");
     writes.printTable(output, "Writes (ms from the scheduled send)");
+  }
+
+  private void printErrors() {
+    TextTable table = new TextTable(2, "items", "message");
+    measurements.errorCounts().entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(MAX_LISTED_ERROR_COUNT)
+        .forEach(entry -> table.addRow(entry.getValue(), entry.getKey()));
+    table.printTable(output, "Most frequent errors (loading, warm-up and final reads included)");
   }
 
   private void printFaults() {

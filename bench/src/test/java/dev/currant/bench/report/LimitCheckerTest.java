@@ -14,6 +14,7 @@ import dev.currant.bench.scenario.ScenarioParser;
 import dev.currant.history.HistoryChecker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LimitCheckerTest {
@@ -74,7 +75,16 @@ class LimitCheckerTest {
             new Overrides());
     var measurements =
         new Measurements(
-            1, 60, rows, faults, new HistoryChecker(_ -> false).finishCheck(0), null, 0, 0, 0);
+            1,
+            60,
+            rows,
+            faults,
+            Map.of(),
+            new HistoryChecker(_ -> false).finishCheck(0),
+            null,
+            0,
+            0,
+            0);
     BenchmarkResult result = BenchmarkResult.judgeRun(scenario, measurements);
     List<String> missed =
         result.limits().stream().filter(limit -> !limit.isMet()).map(LimitResult::name).toList();
