@@ -37,7 +37,6 @@ final class EventLoop extends Thread {
   private final AtomicLong usage = new AtomicLong();
   private final AtomicBoolean needsWakeup = new AtomicBoolean();
   private volatile boolean stopping;
-  private boolean replyImminent;
 
   EventLoop(ClientContext context, int loopIndex) throws IOException {
     super("currant-client-io-" + loopIndex);
@@ -83,14 +82,6 @@ final class EventLoop extends Thread {
   void requestStop() {
     stopping = true;
     selector.wakeup();
-  }
-
-  /**
-   * Notes that a reply will soon end the next select. Callers then need not wake this thread: their
-   * requests wait for that reply, for at most 1 ms, and share one write. See journal/client-io.md.
-   */
-  void expectImminentReply() {
-    replyImminent = true;
   }
 
   void scheduleFlush(Node node) {
@@ -140,11 +131,7 @@ final class EventLoop extends Thread {
     Thread.interrupted();
     long timeoutMillis =
         MonotonicClock.convertToMillis(timers.getNextExpiryNanos() - context.clock.getNanos());
-    if (replyImminent) {
-      timeoutMillis = Math.min(timeoutMillis, 1);
-    }
-    needsWakeup.set(!replyImminent);
-    replyImminent = false;
+    needsWakeup.set(true);
     if (timeoutMillis > 0 && newestSubmission.get() == null && !stopping) {
       selector.select(this::handleReadiness, timeoutMillis);
     } else {

@@ -154,8 +154,6 @@ final class ShardRouter {
     if (node.regionBit != localNode.regionBit) {
       context.failoverCount.increment();
       remoteRoundTripNanos = node.getRoundTripNanos();
-    } else if (request.isRead() && !request.options.isQuorum()) {
-      loop.expectImminentReply();
     }
     Node alternative = request.isRead() ? selectNode(node.regionBit) : null;
     if (alternative != null) {
