@@ -37,6 +37,7 @@ public final class Node implements AutoCloseable {
   private final ClientResources resources;
   private final ReplicaSupervisor supervisor;
   private volatile boolean draining;
+  private volatile boolean warmingUp;
 
   /**
    * Listens on the node's ports. It forwards requests until {@link #startReplica} has been called
@@ -68,6 +69,11 @@ public final class Node implements AutoCloseable {
   /** Opens the data directory and starts to catch up, in the background. */
   public void startReplica() {
     supervisor.startSupervision();
+  }
+
+  /** While set, {@code PING} replies {@code LOADING}; the replica still votes and answers. */
+  void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
   }
 
   /** Completes if the data directory is not this node's. The node then has no replica. */
@@ -115,7 +121,8 @@ public final class Node implements AutoCloseable {
     Forwarder forwarder =
         new Forwarder(config, ioThreads.stream().map(IoThread::getEventLoop).toList());
     NodeServices services =
-        new NodeServices(config, supervisor, forwarder, resources, workers, () -> draining);
+        new NodeServices(
+            config, supervisor, forwarder, resources, workers, () -> draining, () -> warmingUp);
     List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
     for (IoThread thread : ioThreads) {
       CommandExecutor executor = new CommandExecutor(services, thread);

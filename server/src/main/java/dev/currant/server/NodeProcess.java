@@ -1,6 +1,7 @@
 package dev.currant.server;
 
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
@@ -24,7 +25,13 @@ public final class NodeProcess {
     try (Node node = new Node(config)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "currant-shutdown"));
       LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());
+      boolean warmUp = config.getSettings().getBoolean(Setting.WARM_UP);
+      node.setWarmingUp(warmUp);
       node.startReplica();
+      if (warmUp) {
+        WarmUp.runWarmUp(config);
+        node.setWarmingUp(false);
+      }
       throw node.getRefusal().get();
     } catch (ExecutionException exception) {
       throw new IOException(exception);

@@ -119,6 +119,16 @@ final class NodeFaultTest {
     }
   }
 
+  @Test
+  void warmUpRunsTrafficAndLeavesNoFiles() throws Exception {
+    try (TestCluster layout = new TestCluster(directory, REGIONS, 1, Map.of())) {
+      assertThat(WarmUp.runWarmUp(layout.createConfig("a0"))).isPositive();
+    }
+    assertThat(Path.of(System.getProperty("java.io.tmpdir"), "currant-warm-up-test-a0"))
+        .doesNotExist();
+    assertThat(directory).isEmptyDirectory();
+  }
+
   /** Blocks the threads until the returned future is completed. */
   private static CompletableFuture<Void> stallIoThreads(List<IoThread> threads) throws Exception {
     CompletableFuture<Void> stallEnd = new CompletableFuture<>();

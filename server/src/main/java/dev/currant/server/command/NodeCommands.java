@@ -49,6 +49,8 @@ final class NodeCommands {
       writer.writeError(ErrorCode.LOADING, "the node is shutting down");
     } else if (instance == null || !instance.isServing()) {
       writer.writeError(ErrorCode.LOADING, services.supervisor().describeOutage());
+    } else if (services.warmingUp().getAsBoolean()) {
+      writer.writeError(ErrorCode.LOADING, "warming up");
     } else if (arguments.getCount() == 2) {
       writer.writeBulk(arguments, 1);
     } else {

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param workers runs blocking tasks, with a bounded queue
  * @param draining true once the node is shutting down
+ * @param warmingUp true while the node serves but should not yet be sent traffic
  */
 public record NodeServices(
     NodeConfig config,
@@ -19,4 +20,5 @@ public record NodeServices(
     Forwarder forwarder,
     ClientResources resources,
     Executor workers,
-    BooleanSupplier draining) {}
+    BooleanSupplier draining,
+    BooleanSupplier warmingUp) {}

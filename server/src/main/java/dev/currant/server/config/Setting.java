@@ -93,7 +93,7 @@ public enum Setting {
   WARM_UP(
       "true",
       createBoolean(),
-      "Whether to compile the request paths on synthetic traffic before serving.");
+      "Whether to compile the request paths on synthetic traffic before the first `PONG`.");
 
   private final @Nullable String defaultValue;
 

@@ -143,6 +143,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     // The writer is shared: another connection must not send this one's partial output.
     writer.clearBytes();
+    ignoringInput = true;
     var _ = channel.close();
   }
 
@@ -244,7 +245,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       }
       sendOutput();
     } catch (RuntimeException | Error failure) {
-      writer.clearBytes();
       channel.pipeline().fireExceptionCaught(failure);
     }
     if (closingWhenIdle && (ignoringInput || !paused) && replies.isEmpty() && output.isEmpty()) {

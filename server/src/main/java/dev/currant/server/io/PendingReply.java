@@ -10,6 +10,7 @@ public abstract class PendingReply {
   byte[] prefix = {};
 
   long chargedBytes;
+  long queuedNanos;
   boolean tagged;
   boolean resp3;
   boolean started;

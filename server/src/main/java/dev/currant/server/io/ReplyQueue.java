@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
  */
 public final class ReplyQueue {
   private static final int REPLY_OVERHEAD_BYTES = 96;
-  private static final long MAX_UNTAGGED_BYTES = 8 << 20;
   private static final long MAX_UNTAGGED_BYTES_UNDER_PRESSURE = 32 << 10;
 
   private final RespWriter writer;
@@ -18,6 +17,7 @@ public final class ReplyQueue {
   private final Runnable flushRequester;
   private final ArrayDeque<PendingReply> untaggedReplies = new ArrayDeque<>(1);
   private final ArrayDeque<PendingReply> completedTaggedReplies = new ArrayDeque<>(1);
+  private final PipelineWindow window = new PipelineWindow();
   private long untaggedBytes;
   private long taggedBytes;
 
@@ -51,6 +51,7 @@ public final class ReplyQueue {
     reply.prefix = writer.removeBytes(start);
     reply.started = tagged || !reply.isBarrier() || untaggedReplies.isEmpty();
     if (!tagged) {
+      reply.queuedNanos = System.nanoTime();
       untaggedReplies.add(reply);
     }
     if (reply.started) {
@@ -65,7 +66,7 @@ public final class ReplyQueue {
   /** Returns true if the connection must not read further commands for now. */
   boolean isFull() {
     return untaggedBytes > MAX_UNTAGGED_BYTES_UNDER_PRESSURE
-        && (untaggedBytes > MAX_UNTAGGED_BYTES || budget.isUnderPressure());
+        && (untaggedBytes > window.getSizeBytes() || budget.isUnderPressure());
   }
 
   /** Writes one reply that may leave; returns false if there is none. */
@@ -81,6 +82,10 @@ public final class ReplyQueue {
         return false;
       }
       untaggedReplies.remove();
+      if (reply.started) {
+        window.observeReply(
+            reply.chargedBytes, System.nanoTime() - reply.queuedNanos, untaggedBytes);
+      }
     }
     writer.setResp3(reply.resp3);
     writer.writeRaw(reply.prefix);

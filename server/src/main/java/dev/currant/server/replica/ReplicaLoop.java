@@ -48,8 +48,8 @@ final class ReplicaLoop implements Executor {
   void detachReplica() {
     Replica stopped = replica;
     replica = null;
-    socket.setReceiver(null);
     if (stopped != null) {
+      socket.setReceiver(null);
       stopped.stopReplica();
     }
   }

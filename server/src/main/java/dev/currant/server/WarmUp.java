@@ -1,0 +1,119 @@
+package dev.currant.server;
+
+import dev.currant.server.config.Address;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.NodeSettings;
+import dev.currant.server.config.Setting;
+import dev.currant.server.config.Topology;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads and compiles the request paths by running traffic through a temporary three-node shard in
+ * this JVM, on loopback. It shares only code with the real node. See journal/warm-up.md.
+ */
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final List<String> REGIONS = List.of("a", "b", "c");
+
+  private WarmUp() {}
+
+  /** Returns the number of requests that were answered; a failure is only logged. */
+  static long runWarmUp(NodeConfig config) {
+    // A fixed name, so that the next start removes what a killed process left.
+    Path directory =
+        Path.of(
+            System.getProperty("java.io.tmpdir"),
+            "currant-warm-up-" + config.getTopology().clusterId() + "-" + config.getNode().id());
+    long startNanos = System.nanoTime();
+    try {
+      deleteDirectory(directory);
+      Files.createDirectory(directory);
+      try {
+        long requestCount = runShard(config, directory);
+        long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
+        LOG.info("warm-up ran {} requests in {} ms", requestCount, elapsedMillis);
+        return requestCount;
+      } finally {
+        deleteDirectory(directory);
+      }
+    } catch (IOException | RuntimeException exception) {
+      LOG.warn("warm-up failed, so the first requests will be slow: {}", exception.toString());
+      return 0;
+    }
+  }
+
+  private static long runShard(NodeConfig config, Path directory) throws IOException {
+    Topology topology = createTopology();
+    List<Node> nodes = new ArrayList<>();
+    try {
+      for (Topology.Node entry : topology.nodes()) {
+        NodeConfig nodeConfig = new NodeConfig(createSettings(config, entry, directory), topology);
+        nodes.add(new Node(nodeConfig));
+        nodes.getLast().startReplica();
+      }
+      return new WarmUpTraffic(topology).sendTraffic();
+    } finally {
+      nodes.parallelStream().forEach(Node::close);
+    }
+  }
+
+  private static Topology createTopology() throws IOException {
+    List<Topology.Node> entries = new ArrayList<>();
+    for (String region : REGIONS) {
+      entries.add(
+          new Topology.Node(
+              "warm-up-" + region,
+              region,
+              0,
+              Map.of(region, findFreeAddress()),
+              Map.of(region, findFreeAddress())));
+    }
+    return new Topology("warm-up", 0, REGIONS, Topology.createEvenShards(1), entries);
+  }
+
+  private static Address findFreeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+    }
+  }
+
+  private static NodeSettings createSettings(
+      NodeConfig config, Topology.Node entry, Path directory) {
+    Map<String, String> values = new HashMap<>();
+    Map.of(
+            Setting.NODE_ID, entry.id(),
+            Setting.TOPOLOGY_FILE, "unused",
+            Setting.DATA_DIRECTORY, directory.resolve(entry.id()).toString(),
+            Setting.MARKER_DIRECTORY, directory.resolve("markers").toString(),
+            Setting.LISTEN_HOST, entry.getAddress(entry.region()).host(),
+            Setting.ACK_HOLD, config.getSettings().getText(Setting.ACK_HOLD),
+            Setting.IO_THREADS, "1",
+            Setting.CACHE_SIZE_MB, "16",
+            Setting.HUGE_PAGES, "false")
+        .forEach((setting, value) -> values.put(setting.getName(), value));
+    return NodeSettings.parseSettings(values);
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}
