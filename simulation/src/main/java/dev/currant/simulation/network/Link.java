@@ -9,7 +9,8 @@ public final class Link {
   /** Loss on top of the scenario's, in packets per thousand. */
   public long extraLossPermille;
 
-  /** The end of the current loss burst. */
+  // The current or next loss burst.
+  long burstStartNanos;
   long burstEndNanos;
 
   Link(long delayNanos) {

@@ -62,14 +62,19 @@ public final class Network {
   }
 
   private boolean drawLoss(Link link) {
-    if (link.cutCount > 0 || context.getNowNanos() < link.burstEndNanos) {
+    if (link.cutCount > 0 || context.drawBoolean(link.extraLossPermille / 1000.0)) {
       return true;
     }
-    if (context.drawBoolean(profile.lossProbability())) {
-      link.burstEndNanos = context.getNowNanos() + context.drawUpTo(profile.burstNanos());
-      return true;
+    if (profile.burstNanos() == 0 || profile.lossProbability() == 0) {
+      return context.drawBoolean(profile.lossProbability());
     }
-    return context.drawBoolean(link.extraLossPermille / 1000.0);
+    while (link.burstEndNanos <= context.getNowNanos()) {
+      double meanIntervalNanos = profile.burstNanos() / 2.0 / profile.lossProbability();
+      link.burstStartNanos =
+          link.burstEndNanos + (long) (context.random().nextExponential() * meanIntervalNanos);
+      link.burstEndNanos = link.burstStartNanos + context.drawUpTo(profile.burstNanos());
+    }
+    return link.burstStartNanos <= context.getNowNanos();
   }
 
   private long drawReorderNanos() {

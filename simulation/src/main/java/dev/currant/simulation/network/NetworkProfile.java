@@ -4,7 +4,7 @@ package dev.currant.simulation.network;
  * The behavior of every link outside faults.
  *
  * @param jitterNanos the upper limit of a uniformly distributed extra delay
- * @param burstNanos a lost packet takes with it those that follow within up to this time
+ * @param burstNanos the loss comes as outages of up to this length; 0 for independent loss
  * @param reorderProbability the share of packets that get a long extra delay
  * @param maxReorderNanos the upper limit of that delay, and of a duplicate's
  */

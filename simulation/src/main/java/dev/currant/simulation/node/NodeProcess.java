@@ -73,11 +73,9 @@ public final class NodeProcess {
 
   private void sendPacket(int peerIndex, byte[] packet, int length) {
     scheduler.passPreemptionPoint();
-    if (!scheduler.isKilled()) {
-      shard
-          .getNetwork()
-          .sendDatagram(node.getIndex(), peerIndex, packet, length, peerSockets.get(peerIndex));
-    }
+    shard
+        .getNetwork()
+        .sendDatagram(node.getIndex(), peerIndex, packet, length, peerSockets.get(peerIndex));
   }
 
   private static void deliverPacket(Node receiver, byte[] packet) {
@@ -89,9 +87,7 @@ public final class NodeProcess {
 
   private void pollReplica() {
     long dueNanos = node.getClock().convertToTrueNanos(replica.poll());
-    if (scheduler.isKilled()) {
-      return;
-    }
+
     if (dueNanos < timerNanos) {
       timerNanos = dueNanos;
       context.events().scheduleAt(dueNanos, this::fireTimer);

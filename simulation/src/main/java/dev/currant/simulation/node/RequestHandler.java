@@ -127,18 +127,16 @@ public final class RequestHandler {
 
         @Override
         public void onFailure(ErrorCode code, String message) {
-          if (closeExchange()) {
-            request.replyWithError(code, message);
-          }
+          closeExchange();
+          request.replyWithError(code, message);
         }
       };
     }
 
     <T> void sendReply(T outcome, ReplyFunction<T> replyFunction) {
       long sessionClock = replica.getSessionClock();
-      if (closeExchange()) {
-        replyFunction.sendReply(outcome, sessionClock);
-      }
+      closeExchange();
+      replyFunction.sendReply(outcome, sessionClock);
     }
 
     void resetConnection() {
@@ -147,12 +145,10 @@ public final class RequestHandler {
           "the connection was reset");
     }
 
-    /** Returns false if the process was killed, which has already ended the exchange. */
-    private boolean closeExchange() {
-      if (!isClosed() && !openExchanges.remove(this)) {
+    private void closeExchange() {
+      if (!openExchanges.remove(this)) {
         throw new IllegalStateException("the replica gave one request two outcomes");
       }
-      return !isClosed();
     }
   }
 }

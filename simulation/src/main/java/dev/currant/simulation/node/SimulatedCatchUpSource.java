@@ -51,10 +51,8 @@ final class SimulatedCatchUpSource implements CatchUpSource {
   @Override
   public Fetch startFetch(int donorIndex, long sinceClock, Listener listener) {
     SimulatedFetch fetch = new SimulatedFetch(shard.getNode(donorIndex), sinceClock, listener);
-    if (!scheduler.isKilled()) {
-      node.logEvent("fetch from node " + donorIndex + " since " + sinceClock);
-      thread.execute(() -> fetch.callDonor(fetch::serveFirstRequest));
-    }
+    node.logEvent("fetch from node " + donorIndex + " since " + sinceClock);
+    thread.execute(() -> fetch.callDonor(fetch::serveFirstRequest));
     return fetch;
   }
 

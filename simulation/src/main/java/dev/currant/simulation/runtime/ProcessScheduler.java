@@ -54,7 +54,7 @@ public final class ProcessScheduler {
   /** Suspends the calling thread if a pause or a random preemption is due. */
   public void passPreemptionPoint() {
     SimulatedThread thread = currentThread;
-    if (thread == null || killed) {
+    if (thread == null) {
       return;
     }
     if (deferredPause != null && pointsUntilDeferredPause-- == 0) {
@@ -68,6 +68,9 @@ public final class ProcessScheduler {
       thread.pauseUntil(context.getNowNanos() + durationNanos);
     }
     suspendWhilePaused(thread);
+    if (killed) {
+      throw new ThreadKilledException();
+    }
   }
 
   /**
@@ -89,7 +92,16 @@ public final class ProcessScheduler {
     currentThread = thread;
   }
 
-  /** Ends all threads. A suspended task runs to its end, so its effects must check this state. */
+  /** Unwinds the task of a thread whose process was killed while it was suspended. */
+  static final class ThreadKilledException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ThreadKilledException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** Ends all threads. A suspended task is unwound at its preemption point. */
   public void killThreads() {
     killed = true;
   }

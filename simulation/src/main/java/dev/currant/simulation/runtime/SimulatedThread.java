@@ -80,8 +80,13 @@ public final class SimulatedThread implements Executor {
     iterationScheduled = false;
     running = true;
     scheduler.setCurrentThread(this);
-    runIteration();
-    scheduler.setCurrentThread(null);
+    try {
+      runIteration();
+    } catch (ProcessScheduler.ThreadKilledException _) {
+      return;
+    } finally {
+      scheduler.setCurrentThread(null);
+    }
     running = false;
     if (!tasks.isEmpty() || !inputs.isEmpty()) {
       scheduleIteration();
@@ -95,13 +100,11 @@ public final class SimulatedThread implements Executor {
     }
     runQueued(inputs, inputCount);
     runQueued(tasks, tasks.size());
-    if (!scheduler.isKilled()) {
-      iterationHook.run();
-    }
+    iterationHook.run();
   }
 
   private void runQueued(ArrayDeque<Runnable> queue, int maxCount) {
-    for (int count = 0; count < maxCount && !queue.isEmpty() && !scheduler.isKilled(); count++) {
+    for (int count = 0; count < maxCount && !queue.isEmpty(); count++) {
       queue.remove().run();
     }
   }

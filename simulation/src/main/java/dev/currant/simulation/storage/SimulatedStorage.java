@@ -40,9 +40,7 @@ public final class SimulatedStorage implements ReplicaLog {
   @Override
   public void appendBatch(LogBatch batch, Runnable onDurable) {
     scheduler.passPreemptionPoint();
-    if (scheduler.isKilled()) {
-      return;
-    }
+
     if (batchInFlight != null) {
       throw new IllegalStateException("appendBatch was called with a batch in flight");
     }

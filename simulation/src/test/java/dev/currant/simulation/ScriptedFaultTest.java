@@ -1,0 +1,187 @@
+package dev.currant.simulation;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.protocol.ReadPath;
+import dev.currant.simulation.network.NetworkProfile;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.TimingModel;
+import dev.currant.simulation.scenario.TrafficPhase;
+import dev.currant.simulation.storage.StorageProfile;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The hard cases as short scripts. Each run applies every check of the simulation. */
+class ScriptedFaultTest {
+  private static final int FAR_NODE = 2;
+
+  private final List<String> trace = new ArrayList<>();
+
+  @Test
+  void fiveReplicasSurviveTwoKillsAndRestarts() {
+    Scenario scenario = new Scenario(1, 5, 3);
+    scenario.setRoundTripsMillis(12, 70, 62, 30, 25, 50, 90, 85, 40, 65);
+    addTraffic(scenario, 7, 2000, 300);
+    scenario.faults.add(new Fault(FaultKind.CRASH, 2 * SECOND, 2 * SECOND, 0));
+    scenario.faults.add(new Fault(FaultKind.REBOOT, 2 * SECOND, 3 * SECOND, 4));
+
+    runAndCheck(scenario);
+  }
+
+  @ParameterizedTest
+  @EnumSource(AckHold.class)
+  void flashSaleOnLossyLinksKeepsTheStaleBound(AckHold ackHold) {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.ackHold = ackHold;
+    scenario.keyCount = 20_000;
+    scenario.networkProfile = NetworkProfile.createWithLoss(0.01);
+    scenario.trafficPhases.add(
+        new TrafficPhase(0, 5 * SECOND, 40_000, 1200, 0, scenario.keyCount, 0.99, 0.6, 0));
+    scenario.trafficPhases.add(
+        TrafficPhase.createFlashSale(4 * SECOND, 5 * SECOND, scenario.keyCount - 1, 10_000, 5000));
+
+    assertThat(runAndCheck(scenario).getDynamicReadCount(ReadPath.WATERMARK))
+        .isGreaterThan(100_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FREEZE", "FREEZE_WITH_STOPPED_CLOCK"})
+  void replicaFrozenForEightSecondsGetsNoTrust(FaultKind kind) {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    scenario.keyCount = 20;
+    scenario.confidences = List.of(0.999, 1.0);
+    addTraffic(scenario, 12, 2000, 200);
+    scenario.faults.add(new Fault(kind, 2 * SECOND, 8 * SECOND, FAR_NODE));
+
+    runAndCheck(scenario);
+  }
+
+  @Test
+  void restartedReplicaReplaysItsBacklogBeforeItAnswers() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.keyCount = 10_000;
+    addTraffic(scenario, 7, 2000, 3000);
+    scenario.faults.add(new Fault(FaultKind.CRASH, 2 * SECOND, 3 * SECOND, FAR_NODE));
+
+    runAndCheck(scenario);
+  }
+
+  @Test
+  void deletedKeysStayDeletedAfterTheLogWasTruncated() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.keyCount = 200;
+    scenario.deleteProbability = 0.5;
+    scenario.storageProfile = new StorageProfile(MILLISECOND, 50, 1);
+    addTraffic(scenario, 7, 1000, 100);
+    scenario.faults.add(
+        new Fault(FaultKind.OLD_DISK, 3 * SECOND, 2 * SECOND, FAR_NODE, FAR_NODE, SECOND));
+
+    runAndCheck(scenario);
+
+    assertThat(trace).anyMatch(line -> line.contains("node 2: imported chunk"));
+  }
+
+  @Test
+  void emptyReplicaNeverAnswersThatAKeyIsMissing() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.confidences = List.of(0.0, 1.0);
+    scenario.sessionHopProbability = 0.5;
+    addTraffic(scenario, 6, 2000, 500);
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 3 * SECOND, 10 * MILLISECOND, 1));
+
+    runAndCheck(scenario);
+  }
+
+  @Test
+  void laterWriteWinsThroughANodeWithASlowClock() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    scenario.wallSkewNanos[0] = 10 * SECOND;
+    scenario.wallSkewNanos[1] = -10 * SECOND;
+    scenario.keyCount = 5;
+    addTraffic(scenario, 6, 500, 300);
+    scenario.faults.add(
+        new Fault(FaultKind.WALL_CLOCK_STEP, 2 * SECOND, SECOND, FAR_NODE, FAR_NODE, 10 * SECOND));
+
+    runAndCheck(scenario);
+  }
+
+  @Test
+  void noVersionRepeatsAfterAWipeWithARewoundClock() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    scenario.keyCount = 2;
+    scenario.deleteProbability = 0.5;
+    addTraffic(scenario, 7, 500, 1000);
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 3 * SECOND, 10 * MILLISECOND, 0));
+    scenario.faults.add(
+        new Fault(FaultKind.WALL_CLOCK_STEP, 3 * SECOND, 4 * SECOND, 0, 0, -2 * SECOND));
+
+    runAndCheck(scenario);
+  }
+
+  @Test
+  void writeThatReachedOnlyAMinorityNeverMovesASessionBackwards() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.keyCount = 5;
+    scenario.confidences = List.of(0.0);
+    scenario.sessionHopProbability = 0.5;
+    addTraffic(scenario, 6, 2000, 200);
+    scenario.faults.add(new Fault(FaultKind.PARTITION, 2 * SECOND, SECOND, 0, 0, 0b001));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 2900 * MILLISECOND, 200 * MILLISECOND, 0));
+
+    runAndCheck(scenario);
+
+    assertThat(trace).anyMatch(line -> line.contains("to node 0") && line.contains("UNKNOWN"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILED_FLUSH", "THROTTLED_DISK"})
+  void otherReplicasServeWhileOneDiskFailsOrStalls(FaultKind kind) {
+    Scenario scenario = createThreeRegionScenario();
+    addTraffic(scenario, 7, 2000, 300);
+    scenario.faults.add(new Fault(kind, 2 * SECOND, 3 * SECOND, 0, 0, 2 * SECOND));
+
+    runAndCheck(scenario);
+
+    assertThat(trace).anyMatch(line -> line.contains("the disk is stalled"));
+  }
+
+  private static Scenario createThreeRegionScenario() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(12, 70, 62);
+    return scenario;
+  }
+
+  private static void addTraffic(
+      Scenario scenario, int seconds, int readsPerSecond, int writesPerSecond) {
+    scenario.trafficPhases.add(
+        new TrafficPhase(
+            0,
+            seconds * SECOND,
+            readsPerSecond,
+            writesPerSecond,
+            0,
+            scenario.keyCount,
+            0.99,
+            0.6,
+            0.2));
+  }
+
+  private SimulationResult runAndCheck(Scenario scenario) {
+    SimulationResult result = Simulation.runScenario(scenario, trace::add);
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.acknowledgedWriteCount()).isGreaterThan(300);
+    assertThat(result.eligibleRequestCount()).isGreaterThan(1000);
+    return result;
+  }
+}
