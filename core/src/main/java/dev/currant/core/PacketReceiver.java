@@ -7,10 +7,12 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.HoldRecord;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.Section;
 import dev.currant.core.wire.StreamAck;
+import dev.currant.core.wire.StreamRecord;
 import dev.currant.core.wire.Watermark;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -60,9 +62,7 @@ final class PacketReceiver {
       IncomingStream stream = peer.getIncoming();
       boolean applied = true;
       while (applied && !parts.commit.isBacklogged()) {
-        applied =
-            stream.receiver.applyNextSegment(
-                record -> parts.replicator.receiveRecord(peer, record, nowNanos));
+        applied = stream.receiver.applyNextSegment(record -> applyRecord(peer, record, nowNanos));
       }
       peer.adoptReachedWatermark(nowNanos);
     }
@@ -118,6 +118,13 @@ final class PacketReceiver {
         case QUORUM_REQUEST -> parts.quorumResponder.receiveRequest(peer, buffer);
         case QUORUM_REPLY -> parts.quorumReads.receiveReply(peer, buffer, nowNanos);
       }
+    }
+  }
+
+  private void applyRecord(Peer peer, StreamRecord record, long nowNanos) {
+    switch (record) {
+      case EntryRecord entry -> parts.replicator.receiveRecord(peer, entry, nowNanos);
+      case HoldRecord hold -> peer.getIncoming().requestedHolds.applyRecord(hold);
     }
   }
 

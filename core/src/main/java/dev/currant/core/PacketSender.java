@@ -4,6 +4,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.Watermark;
 import java.util.Arrays;
 
@@ -53,7 +54,7 @@ final class PacketSender {
   }
 
   private void writeHeartbeat(Peer peer, long nowNanos) {
-    long safeUntilNanos = parts.hold.announceSafeUntil(peer, nowNanos);
+    HoldPromise promise = parts.hold.announcePromise(peer, nowNanos);
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
       sender.sealSegment();
@@ -63,7 +64,8 @@ final class PacketSender {
               sender.getSegmentCount(),
               sender.getSentCount(),
               nowNanos,
-              safeUntilNanos,
+              peer.getNewestSendNanos(),
+              promise,
               parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos))
           .writeTo(peer.writer);
     }

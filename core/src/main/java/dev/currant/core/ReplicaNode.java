@@ -51,10 +51,15 @@ public final class ReplicaNode implements Replica {
     parts.writes.recordActivity(nowNanos);
     local.clock.slewTowardWallClock(nowNanos);
     receiver.applySegments(nowNanos);
+    if (parts.heldKeys.isUpdateDue(nowNanos)) {
+      parts.heldKeys.updateRequests(
+          parts.readers.getTotalAnswerCount(), parts.readers.getRefusalCount(), nowNanos);
+    }
     parts.gate.publishSnapshot(nowNanos);
     parts.waitingReads.releaseCoveredReads();
     parts.recovery.advanceState(nowNanos);
     parts.catchUp.startFetchIfNeeded(nowNanos);
+    parts.writes.stampReadyWrites(nowNanos);
     parts.replicator.pollReplication(nowNanos);
     local.timers.runDueActions(nowNanos);
     long nextRequestNanos = parts.quorumReads.sendDueRequests(nowNanos);

@@ -7,6 +7,8 @@ import dev.currant.core.gate.QuorumReads;
 import dev.currant.core.gate.QuorumResponder;
 import dev.currant.core.gate.ReaderFactory;
 import dev.currant.core.gate.WaitingReads;
+import dev.currant.core.hold.HeldKeys;
+import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.CatchUp;
@@ -14,7 +16,6 @@ import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.GroupCommit;
 import dev.currant.core.replication.Recovery;
 import dev.currant.core.replication.Replicator;
-import dev.currant.core.replication.VoteHold;
 import dev.currant.core.replication.WriteCoordinator;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
@@ -25,6 +26,7 @@ final class ReplicaParts {
   final PeerSet peers;
   final EntryTable table = new EntryTable();
   final Estimator estimator;
+  final HeldKeys heldKeys;
   final Gate gate;
   final GroupCommit commit;
   final VoteHold hold;
@@ -41,31 +43,19 @@ final class ReplicaParts {
     local = new LocalReplica(config, environment, recovered);
     peers = new PeerSet(local);
     estimator = new Estimator(config);
-    gate = new Gate(local, peers, table, estimator);
+    heldKeys = new HeldKeys(local, peers);
+    gate = new Gate(local, peers, table, estimator, heldKeys);
     commit = new GroupCommit(local);
     hold = new VoteHold(local, peers);
     replicator =
-        new Replicator(local, peers, table, commit, hold, estimator, gate::getHorizonNanos);
+        new Replicator(
+            local, peers, table, commit, hold, heldKeys, estimator, gate::getHorizonNanos);
     catchUp = new CatchUp(local, peers, replicator);
     recovery = new Recovery(local, peers, commit, replicator);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
-    writes = new WriteCoordinator(local, peers, table, commit, replicator, this::awaitQuorum);
+    writes = new WriteCoordinator(local, peers, table, commit, replicator);
     waitingReads = new WaitingReads(local, peers, table, gate, quorumReads);
     readers = new ReaderFactory(local, table, gate, waitingReads, estimator);
-  }
-
-  private void awaitQuorum(byte[] key, long deadlineNanos, Runnable onComplete) {
-    quorumReads.joinQuorumRead(
-        key,
-        deadlineNanos,
-        answeredPeerMask -> {
-          boolean complete =
-              Integer.bitCount(answeredPeerMask) >= local.config.getRequiredPeerCount();
-          if (complete) {
-            local.executeUnlessStopped(onComplete);
-          }
-          return complete;
-        });
   }
 }

@@ -28,7 +28,11 @@ final class StatusReport {
     status.put("reads_audited_stale", Long.toString(parts.estimator.getAuditedStaleCount()));
     status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
     status.put("pending_entries", Integer.toString(parts.table.getPendingCount()));
-    status.put("gap_ms", formatGap(parts.gate.getHorizonNanos(), nowNanos));
+    status.put("gap_ms", Times.formatMillis(nowNanos - parts.gate.getHorizonNanos()));
+    status.put("held_key_buckets", Integer.toString(parts.heldKeys.getHeldBucketCount()));
+    status.put(
+        "whole_shard_held",
+        parts.heldKeys.isWholeShardHeld(parts.heldKeys.getConfirmedSequence()) ? "1" : "0");
     status.put("catch_up_donor_index", Integer.toString(parts.catchUp.getDonorIndex()));
     for (Peer peer : parts.peers) {
       status.put("peer" + peer.index, describePeer(parts, peer, nowNanos));
@@ -44,22 +48,11 @@ final class StatusReport {
             + "buffered_bytes=%d",
         peer.isReachable(nowNanos) ? 1 : 0,
         peer.getTrustedWatermark() != null ? 1 : 0,
-        formatGap(peer.getSafeUntilNanos(nowNanos), nowNanos),
-        formatMillis(parts.hold.computeHoldNanos(peer, nowNanos)),
-        formatMillis(peer.getRoundTripNanos()),
+        Times.formatMillis(nowNanos - peer.getSafeUntilNanos(nowNanos)),
+        Times.formatMillis(parts.hold.computeHoldNanos(peer, nowNanos)),
+        Times.formatMillis(peer.getRoundTripNanos()),
         Math.max(0, peer.pacer.getAverageLoss()),
         peer.pacer.getCopyCount(),
         sender == null ? 0 : sender.getBufferedBytes());
-  }
-
-  private static String formatGap(long horizonNanos, long nowNanos) {
-    if (horizonNanos == Times.DISTANT_PAST) {
-      return "inf";
-    }
-    return horizonNanos == Times.DISTANT_FUTURE ? "-inf" : formatMillis(nowNanos - horizonNanos);
-  }
-
-  private static String formatMillis(long nanos) {
-    return String.format(Locale.ROOT, "%.2f", (double) nanos / Times.MILLISECOND);
   }
 }

@@ -25,6 +25,7 @@ public record ReplicaConfig(
     int shardCount,
     long shardFingerprint,
     AckHold ackHold,
+    ReadFanOut readFanOut,
     long clockErrorNanos,
     long heartbeatNanos,
     long holdMarginNanos,

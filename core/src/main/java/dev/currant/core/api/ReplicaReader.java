@@ -1,5 +1,7 @@
 package dev.currant.core.api;
 
+import java.util.SequencedMap;
+
 /**
  * Serves gated reads on one thread. Each I/O thread has its own reader, and every callback runs on
  * that reader's executor, never inline.
@@ -37,6 +39,13 @@ public interface ReplicaReader {
    * session, as a scan needs. The result is the session clock.
    */
   void awaitCurrentShard(RequestOptions options, RequestCallback<Long> callback);
+
+  /** Says what the gate would do with this read, and why. Counts as no read. */
+  void explainRead(
+      byte[] key,
+      int slot,
+      RequestOptions options,
+      RequestCallback<SequencedMap<String, String>> callback);
 
   ClientClockTracker createClientClockTracker();
 }

@@ -20,6 +20,8 @@ public final class RiskModel {
   /** The gap assumed when a read that needed no estimate is sampled for calibration. */
   private static final long MIN_CANDIDATE_GAP_NANOS = 4 * Times.MILLISECOND;
 
+  private static final double HOT_KEY_MARGIN = 8;
+
   private final float[] calibratedRisk;
   private final double readsPerNano;
   private final double writesPerNano;
@@ -37,6 +39,10 @@ public final class RiskModel {
     this.writesPerNano = writesPerSecond / Times.SECOND;
     this.maxGapNanos = Math.min(maxGapNanos, GapBuckets.MAX_NANOS);
     this.suspendedLevelMask = suspendedLevelMask;
+  }
+
+  public static double computeRiskLimit(double confidence) {
+    return (1 - confidence) * BUDGET_SHARE;
   }
 
   /** Returns the longest gap behind which history still says something. */
@@ -59,7 +65,7 @@ public final class RiskModel {
       return REFUSED;
     }
     double risk = computeRisk(row, clock - gapNanos, exposureNanos);
-    return risk <= budget * BUDGET_SHARE ? 1 - risk : REFUSED;
+    return risk <= computeRiskLimit(confidence) ? 1 - risk : REFUSED;
   }
 
   /** Returns the longest gap below {@code gapNanos} behind which the read would pass, or 0. */
@@ -94,6 +100,20 @@ public final class RiskModel {
   public static double computeWriteRate(Row row, long watermarkClock) {
     return WriteHistory.computeRate(
         row.writeHistory, WriteHistory.toSeconds(watermarkClock - row.version));
+  }
+
+  /**
+   * Returns whether a key is likely to be refused soon for its own history: it is read at intervals
+   * within {@link #HOT_KEY_MARGIN} times the exposure cap's, or its write rate alone uses the
+   * budget.
+   */
+  public boolean isHotKey(Row row, long clock, long gapNanos, double confidence) {
+    double budget = 1 - confidence;
+    long usualGapNanos = Math.min(gapNanos, maxGapNanos);
+    return (row.readMark != 0
+            && !passesExposureCap(row, clock, usualGapNanos, budget / HOT_KEY_MARGIN))
+        || computeWriteRate(row, clock) * WriteHistory.toSeconds(usualGapNanos)
+            > computeRiskLimit(confidence);
   }
 
   /** Returns whether the audit has stopped estimates at this confidence. */

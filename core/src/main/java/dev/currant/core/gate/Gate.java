@@ -4,6 +4,7 @@ import static dev.currant.core.time.Times.DISTANT_FUTURE;
 import static dev.currant.core.time.Times.DISTANT_PAST;
 
 import dev.currant.core.estimator.Estimator;
+import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -20,15 +21,19 @@ public final class Gate {
   private final PeerSet peers;
   private final EntryTable table;
   private final Estimator estimator;
+  final HeldKeys heldKeys;
   private long horizonNanos = DISTANT_PAST;
   private long streamClock;
+  private long holdSequence;
   private volatile GateSnapshot snapshot;
 
-  public Gate(LocalReplica local, PeerSet peers, EntryTable table, Estimator estimator) {
+  public Gate(
+      LocalReplica local, PeerSet peers, EntryTable table, Estimator estimator, HeldKeys heldKeys) {
     this.local = local;
     this.peers = peers;
     this.table = table;
     this.estimator = estimator;
+    this.heldKeys = heldKeys;
     this.snapshot = createSnapshot(local.getNowNanos());
   }
 
@@ -40,6 +45,15 @@ public final class Gate {
   /** Returns the hybrid clock by which every saved entry is visible or pending here. */
   long getStreamClock() {
     return Math.max(streamClock, local.getVisibleThrough());
+  }
+
+  /**
+   * Returns the time before which every saved entry is visible or pending here, by causality alone:
+   * N-W streams are applied up to a point after their senders heard from this replica. That is a
+   * quorum read of every key at once.
+   */
+  long getCausalHorizonNanos() {
+    return peers.getQuorumValue(Gate::getTrustedEchoNanos, DISTANT_FUTURE);
   }
 
   GateSnapshot getSnapshot() {
@@ -65,8 +79,31 @@ public final class Gate {
           Math.max(
               streamClock, peers.getQuorumValue(Gate::getTrustedClock, local.clock.getLastClock()));
       local.raiseVisibleThrough(Math.min(streamClock, table.getLowestPendingVersion() - 1));
+      holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
     }
     snapshot = createSnapshot(nowNanos);
+    heldKeys.confirmRequests(holdSequence);
+  }
+
+  /** Waits for every live peer, so that held keys keep all their streams to rely on. */
+  private long findConfirmedHoldSequence(long nowNanos) {
+    long lowestSequence = Long.MAX_VALUE;
+    for (Peer peer : peers) {
+      Watermark watermark = peer.getTrustedWatermark();
+      if (watermark != null && peer.isReachable(nowNanos)) {
+        lowestSequence = Math.min(lowestSequence, watermark.promise().holdSequence());
+      }
+    }
+    return lowestSequence == Long.MAX_VALUE ? 0 : lowestSequence;
+  }
+
+  private long computeHeldHorizon(long nowNanos) {
+    return holdSequence == 0
+        ? horizonNanos
+        : Math.max(
+            horizonNanos,
+            peers.getQuorumValue(
+                peer -> peer.getHeldSafeUntilNanos(holdSequence, nowNanos), DISTANT_FUTURE));
   }
 
   private GateSnapshot createSnapshot(long nowNanos) {
@@ -86,10 +123,12 @@ public final class Gate {
     long shardOffsetNanos = local.clock.getShardOffsetNanos();
     return new GateSnapshot(
         horizonNanos,
+        computeHeldHorizon(nowNanos),
+        heldKeys.isWholeShardHeld(holdSequence),
         table.getEarliestGateNanos(),
         expectedHorizonNanos,
         local.getVisibleThrough(),
-        peers.getQuorumValue(Gate::getEchoNanos, DISTANT_FUTURE),
+        peers.getQuorumEchoNanos(),
         shardOffsetNanos,
         estimator.refreshModel(
             nowNanos, nowNanos + shardOffsetNanos, nowNanos - horizonNanos, shortestAckDelayNanos));
@@ -100,8 +139,8 @@ public final class Gate {
     return watermark == null ? 0 : watermark.clock();
   }
 
-  private static long getEchoNanos(Peer peer) {
-    PeerStatus status = peer.getStatus();
-    return status == null ? DISTANT_PAST : status.echoNanos();
+  private static long getTrustedEchoNanos(Peer peer) {
+    Watermark watermark = peer.getTrustedWatermark();
+    return watermark == null ? DISTANT_PAST : watermark.echoNanos();
   }
 }

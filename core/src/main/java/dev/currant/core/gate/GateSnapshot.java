@@ -6,6 +6,8 @@ import dev.currant.core.estimator.RiskModel;
  * What reader threads need to gate a read. Times are on the local monotonic clock.
  *
  * @param horizonNanos every write acknowledged before this time is visible or pending here
+ * @param heldHorizonNanos the same, for the keys that the peers hold at this replica's request
+ * @param wholeShardHeld whether {@code heldHorizonNanos} covers every key
  * @param pendingGateNanos no pending entry can have been acknowledged before this time
  * @param expectedHorizonNanos as {@code horizonNanos}, if the peers acknowledge no faster than they
  *     did recently; an estimate, never a proof
@@ -16,6 +18,8 @@ import dev.currant.core.estimator.RiskModel;
  */
 record GateSnapshot(
     long horizonNanos,
+    long heldHorizonNanos,
+    boolean wholeShardHeld,
     long pendingGateNanos,
     long expectedHorizonNanos,
     long visibleThrough,
@@ -23,8 +27,7 @@ record GateSnapshot(
     long shardOffsetNanos,
     RiskModel model) {
 
-  /** Returns for how long within {@code gapNanos} an acknowledged write is likely missing. */
-  long computeExposure(long gapNanos) {
-    return Math.clamp(gapNanos - (expectedHorizonNanos - horizonNanos), gapNanos / 2, gapNanos);
+  long getHorizonNanos(boolean keyHeld) {
+    return keyHeld || wholeShardHeld ? heldHorizonNanos : horizonNanos;
   }
 }

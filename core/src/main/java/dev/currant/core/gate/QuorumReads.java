@@ -14,9 +14,11 @@ import dev.currant.core.wire.Section;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /**
  * Asks the peers for their highest version of a key. A peer has answered once that version, or a
@@ -26,23 +28,29 @@ import java.util.Map;
 public final class QuorumReads {
   private static final long MIN_SEND_INTERVAL_NANOS = MILLISECOND / 2;
 
-  /** Follows one quorum read. */
-  public interface Listener {
-    /** Called after each answer; returns true when it needs no more. */
-    boolean onAnswer(int answeredPeerMask);
-  }
+  /** Unbounded requests would starve the streams, which are the cheaper way to an answer. */
+  private static final int MAX_SENT_READS = 2_048;
+
+  /** {@code onAnswer} gets the mask of the peers that have answered, after each answer. */
+  private record Listener(WaitingRead reader, IntConsumer onAnswer) {}
 
   private static final class QuorumRead {
     final byte[] key;
     final List<Listener> listeners = new ArrayList<>(1);
     long id;
-    long deadlineNanos = Times.DISTANT_PAST;
+
     long knownVersion;
     int answeredPeerMask;
     int attemptCount;
 
     QuorumRead(byte[] key) {
       this.key = key;
+    }
+
+    /** Drops the readers that need no more answers, and returns whether any remain. */
+    boolean retainWaitingReaders() {
+      listeners.removeIf(listener -> !listener.reader().needsProof());
+      return !listeners.isEmpty();
     }
   }
 
@@ -65,14 +73,9 @@ public final class QuorumReads {
   }
 
   /** Follows a quorum read of {@code key} that starts after this call. */
-  public void joinQuorumRead(byte[] key, long deadlineNanos, Listener listener) {
-    if (local.config.getRequiredPeerCount() == 0) {
-      listener.onAnswer(0);
-      return;
-    }
+  void joinQuorumRead(WaitingRead reader, byte[] key, IntConsumer onAnswer) {
     QuorumRead read = unsentByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new QuorumRead(key));
-    read.deadlineNanos = Math.max(read.deadlineNanos, deadlineNanos);
-    read.listeners.add(listener);
+    read.listeners.add(new Listener(reader, onAnswer));
   }
 
   /** Sends the unsent reads if that is due, and returns when to call again. */
@@ -84,12 +87,16 @@ public final class QuorumReads {
       return lastSendNanos + MIN_SEND_INTERVAL_NANOS;
     }
     lastSendNanos = nowNanos;
-    for (QuorumRead read : unsentByKey.values()) {
+    for (Iterator<QuorumRead> unsent = unsentByKey.values().iterator(); unsent.hasNext(); ) {
+      QuorumRead read = unsent.next();
+      if (sentById.size() >= MAX_SENT_READS && read.retainWaitingReaders()) {
+        break;
+      }
+      unsent.remove();
       read.id = ++lastId;
       sentById.put(read.id, read);
       attemptRead(read);
     }
-    unsentByKey.clear();
     return Times.DISTANT_FUTURE;
   }
 
@@ -113,7 +120,7 @@ public final class QuorumReads {
 
   private void attemptRead(QuorumRead read) {
     long nowNanos = local.getNowNanos();
-    if (read.listeners.isEmpty() || nowNanos >= read.deadlineNanos) {
+    if (!read.retainWaitingReaders()) {
       sentById.remove(read.id);
       return;
     }
@@ -144,8 +151,9 @@ public final class QuorumReads {
 
   private void recordAnswer(QuorumRead read, int peerIndex) {
     read.answeredPeerMask |= 1 << peerIndex;
-    read.listeners.removeIf(listener -> listener.onAnswer(read.answeredPeerMask));
-    if (read.listeners.isEmpty()) {
+    List.copyOf(read.listeners)
+        .forEach(listener -> listener.onAnswer().accept(read.answeredPeerMask));
+    if (!read.retainWaitingReaders()) {
       sentById.remove(read.id);
     }
   }

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /** The outcomes of one reader's reads. Written by that reader's thread alone, read by any. */
 final class ReadCounters {
   private static final int FAILED_INDEX = ReadPath.values().length;
+  private static final int REFUSED_INDEX = FAILED_INDEX + 1;
 
   /** Longer than needed, so that two readers' counters never share a cache line. */
   private final AtomicLongArray counts = new AtomicLongArray(16);
@@ -22,6 +23,14 @@ final class ReadCounters {
   @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
   long getAnswerCount(ReadPath path) {
     return counts.getOpaque(path.ordinal());
+  }
+
+  void countRefusal() {
+    incrementCount(REFUSED_INDEX);
+  }
+
+  long getRefusalCount() {
+    return counts.getOpaque(REFUSED_INDEX);
   }
 
   long getFailureCount() {

@@ -3,6 +3,7 @@ package dev.currant.core.gate;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.estimator.ReadEvidence;
 import dev.currant.core.estimator.RiskModel;
+import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ReadPath;
@@ -19,66 +20,102 @@ final class ReadScorer {
   private static final int SAMPLING_PERIOD_SHIFT = 36;
 
   private final RowStore rowStore;
+  private final HeldKeys heldKeys;
   private final ReadEvidence evidence;
   private final ReadCounters counters;
 
-  ReadScorer(RowStore rowStore, ReadEvidence evidence, ReadCounters counters) {
+  ReadScorer(RowStore rowStore, HeldKeys heldKeys, ReadEvidence evidence, ReadCounters counters) {
     this.rowStore = rowStore;
+    this.heldKeys = heldKeys;
     this.evidence = evidence;
     this.counters = counters;
   }
 
-  /** Accepts a row that a quorum or the watermarks prove current. */
-  void acceptProven(ReadResult result, ReadPath path) {
-    acceptRead(result, path, 1);
-  }
-
-  /** Accepts a row at confidence 0, which claims nothing. */
-  void acceptUnscored(ReadResult result) {
-    result.path = ReadPath.ESTIMATE;
-    result.confidence = 0;
-    counters.countAnswer(ReadPath.ESTIMATE);
-  }
-
-  /** Accepts a row behind {@code gapNanos} if the estimator gives it {@code confidence}. */
-  boolean tryEstimate(
-      ReadResult result, GateSnapshot gate, long nowNanos, long gapNanos, double confidence) {
-    long clock = nowNanos + gate.shardOffsetNanos();
-    Row row = result.row;
-    double score =
-        gate.model().scoreRead(row, clock, gapNanos, gate.computeExposure(gapNanos), confidence);
+  /** Accepts the row if the watermarks prove it current or the estimator gives it confidence. */
+  boolean tryAccept(ReadResult result, GateCheck check) {
+    if (check.gapNanos <= 0) {
+      boolean sampled =
+          ((check.slot ^ (int) (check.nowNanos >> SAMPLING_PERIOD_SHIFT)) & SAMPLING_MASK) == 0;
+      if (sampled || check.unheldBucket != GateCheck.NO_BUCKET) {
+        replayRead(result.row, check);
+      }
+      acceptRead(result, ReadPath.WATERMARK, 1);
+      return true;
+    }
+    if (check.confidence == 0) {
+      acceptRead(result, ReadPath.ESTIMATE, 0);
+      return true;
+    }
+    double score = scoreRead(result.row, check, check.gapNanos);
     if (score == RiskModel.REFUSED) {
       return false;
     }
-    rowStore.writeReadMark(
-        row, RiskModel.recordCandidate(row, clock, 0, confidence, true, evidence));
+    requestHoldIfHot(result.row, check);
+    recordCandidate(result.row, check, 0, true);
     acceptRead(result, ReadPath.ESTIMATE, score);
     return true;
   }
 
-  static boolean isSampled(int slot, long nowNanos) {
-    return ((slot ^ (int) (nowNanos >> SAMPLING_PERIOD_SHIFT)) & SAMPLING_MASK) == 0;
+  /** Accepts a row that was proven current after a wait. */
+  void acceptAfterWait(ReadResult result, GateCheck check, ReadPath path) {
+    replayRead(result.row, check);
+    acceptRead(result, path, 1);
   }
 
-  /** Replays a proven read for calibration, if it could have been estimated behind a gap. */
-  void replayRead(Row row, GateSnapshot gate, long nowNanos, double confidence) {
-    long clock = nowNanos + gate.shardOffsetNanos();
-    long gapNanos = nowNanos - gate.horizonNanos();
-    RiskModel model = gate.model();
-    long cappedGapNanos = Math.min(gapNanos, model.getMaxGapNanos());
-    if (confidence > 0
-        && confidence < 1
-        && model.passesExposureCap(row, clock, cappedGapNanos, 1 - confidence)) {
-      long slackNanos = Math.clamp(-gapNanos, 0, model.getMaxGapNanos());
-      rowStore.writeReadMark(
-          row, RiskModel.recordCandidate(row, clock, slackNanos, confidence, false, evidence));
+  static double scoreRead(Row row, GateCheck check, long gapNanos) {
+    return check
+        .snapshot
+        .model()
+        .scoreRead(
+            row,
+            check.getShardClock(),
+            gapNanos,
+            check.computeExposure(gapNanos),
+            check.confidence);
+  }
+
+  /** Treats a proven read as if it had to be estimated, for calibration and the adaptive hold. */
+  private void replayRead(Row row, GateCheck check) {
+    RiskModel model = check.snapshot.model();
+    long gapNanos = check.getUnheldGapNanos();
+    if (check.unheldBucket != GateCheck.NO_BUCKET
+        && gapNanos > 0
+        && scoreRead(row, check, gapNanos) == RiskModel.REFUSED) {
+      counters.countRefusal();
     }
+    requestHoldIfHot(row, check);
+    long cappedGapNanos = Math.min(gapNanos, model.getMaxGapNanos());
+    if (check.confidence > 0
+        && check.confidence < 1
+        && model.passesExposureCap(
+            row, check.getShardClock(), cappedGapNanos, 1 - check.confidence)) {
+      recordCandidate(row, check, Math.clamp(-gapNanos, 0, model.getMaxGapNanos()), false);
+    }
+  }
+
+  private void requestHoldIfHot(Row row, GateCheck check) {
+    if (check.unheldBucket != GateCheck.NO_BUCKET
+        && check
+            .snapshot
+            .model()
+            .isHotKey(row, check.getShardClock(), check.getUnheldGapNanos(), check.confidence)) {
+      heldKeys.requestHold(check.unheldBucket);
+    }
+  }
+
+  private void recordCandidate(Row row, GateCheck check, long slackNanos, boolean estimated) {
+    rowStore.writeReadMark(
+        row,
+        RiskModel.recordCandidate(
+            row, check.getShardClock(), slackNanos, check.confidence, estimated, evidence));
   }
 
   private void acceptRead(ReadResult result, ReadPath path, double confidence) {
     result.path = path;
     result.confidence = confidence;
     counters.countAnswer(path);
-    evidence.countRead();
+    if (confidence > 0) {
+      evidence.countRead();
+    }
   }
 }

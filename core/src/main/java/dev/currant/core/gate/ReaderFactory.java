@@ -5,6 +5,7 @@ import dev.currant.core.estimator.Estimator;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.protocol.ReadPath;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -36,12 +37,22 @@ public final class ReaderFactory {
     ReadCounters counters = new ReadCounters();
     readerCounters.add(counters);
     ReadScorer scorer =
-        new ReadScorer(local.environment.rowStore(), estimator.createEvidence(), counters);
-    return new GatedReader(this, scorer, counters, readerExecutor);
+        new ReadScorer(
+            local.environment.rowStore(), gate.heldKeys, estimator.createEvidence(), counters);
+    return new GatedReader(new ReaderContext(this, scorer, counters, readerExecutor));
   }
 
   public long getAnswerCount(ReadPath path) {
     return readerCounters.stream().mapToLong(counters -> counters.getAnswerCount(path)).sum();
+  }
+
+  public long getTotalAnswerCount() {
+    return Arrays.stream(ReadPath.values()).mapToLong(this::getAnswerCount).sum();
+  }
+
+  /** Returns how many reads of keys without a hold of their own the estimator would refuse. */
+  public long getRefusalCount() {
+    return readerCounters.stream().mapToLong(ReadCounters::getRefusalCount).sum();
   }
 
   public long getFailureCount() {

@@ -19,6 +19,7 @@ final class WaitingRead {
   final byte @Nullable [] key;
 
   final int slot;
+  final long arrivalNanos;
   final long startNanos;
   final long deadlineNanos;
   final long toleratedGapNanos;
@@ -39,6 +40,7 @@ final class WaitingRead {
       RequestCallback<Permit> callback) {
     this.key = key;
     this.slot = slot;
+    this.arrivalNanos = arrivalNanos;
     this.startNanos = arrivalNanos + options.lostNanos;
     this.deadlineNanos = arrivalNanos + options.timeoutNanos;
     this.toleratedGapNanos = toleratedGapNanos;
@@ -54,6 +56,10 @@ final class WaitingRead {
   /** Returns true at confidence 0, where only the session can make a read wait. */
   boolean acceptsAnyGap() {
     return toleratedGapNanos == Times.DISTANT_FUTURE;
+  }
+
+  boolean needsProof() {
+    return !released && !isDone();
   }
 
   boolean isDone() {

@@ -2,12 +2,14 @@ package dev.currant.core.gate;
 
 import static dev.currant.core.time.Times.DISTANT_FUTURE;
 
+import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.LocalReplica;
-import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.InFlightEntry;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.HoldRecord;
 import dev.currant.protocol.ErrorCode;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -23,6 +25,9 @@ import java.util.function.Predicate;
 public final class WaitingReads {
   private static final int MIN_PURGE_SIZE = 4_096;
 
+  /** A stream whose echo is later than a round trip and this many heartbeats is stalled. */
+  private static final int ECHO_SLACK_HEARTBEATS = 5;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final EntryTable table;
@@ -31,8 +36,15 @@ public final class WaitingReads {
   private final Set<WaitingRead> activeReads = new LinkedHashSet<>();
   private final PriorityQueue<WaitingRead> awaitingHorizon =
       new PriorityQueue<>(Comparator.comparingLong(WaitingRead::getRequiredHorizonNanos));
+  private final PriorityQueue<WaitingRead> awaitingHeldHorizon =
+      new PriorityQueue<>(awaitingHorizon.comparator());
   private final PriorityQueue<WaitingRead> awaitingSession =
       new PriorityQueue<>(Comparator.comparingLong(read -> read.sessionClock));
+
+  private final PriorityQueue<WaitingRead> awaitingEcho =
+      new PriorityQueue<>(Comparator.comparingLong(read -> read.arrivalNanos));
+  private final List<PriorityQueue<WaitingRead>> queues =
+      List.of(awaitingHorizon, awaitingHeldHorizon, awaitingSession, awaitingEcho);
 
   public WaitingReads(
       LocalReplica local, PeerSet peers, EntryTable table, Gate gate, QuorumReads quorumReads) {
@@ -49,18 +61,23 @@ public final class WaitingReads {
 
   /** Releases the reads that the newest watermarks cover. */
   public void releaseCoveredReads() {
-    while (!awaitingHorizon.isEmpty()
-        && awaitingHorizon.element().getRequiredHorizonNanos() <= gate.getHorizonNanos()) {
-      evaluateRead(awaitingHorizon.remove());
-    }
+    evaluateCoveredReads(awaitingHorizon, gate.getHorizonNanos());
+    evaluateCoveredReads(awaitingHeldHorizon, gate.getSnapshot().heldHorizonNanos());
     while (!awaitingSession.isEmpty()
         && awaitingSession.element().sessionClock <= gate.getStreamClock()) {
       evaluateRead(awaitingSession.remove());
     }
-    int queuedCount = awaitingHorizon.size() + awaitingSession.size();
-    if (queuedCount > MIN_PURGE_SIZE + 2 * activeReads.size()) {
-      awaitingHorizon.removeIf(WaitingRead::isDone);
-      awaitingSession.removeIf(WaitingRead::isDone);
+    long causalHorizonNanos = gate.getCausalHorizonNanos();
+    while (!awaitingEcho.isEmpty() && awaitingEcho.element().arrivalNanos < causalHorizonNanos) {
+      WaitingRead read = awaitingEcho.remove();
+      if (read.needsProof()) {
+        releaseRead(read, true, DISTANT_FUTURE);
+      }
+    }
+    for (PriorityQueue<WaitingRead> queue : queues) {
+      if (queue.size() > MIN_PURGE_SIZE + 2 * activeReads.size()) {
+        queue.removeIf(WaitingRead::isDone);
+      }
     }
   }
 
@@ -74,21 +91,22 @@ public final class WaitingReads {
       return;
     }
     activeReads.add(read);
-    if (read.quorumRequired) {
+    boolean asksAtOnce = read.quorumRequired || local.config.readFanOut() == ReadFanOut.EAGER;
+    if (asksAtOnce) {
       escalateRead(read);
-      return;
     }
-    evaluateRead(read);
-    if (read.isDone()) {
+    if (!read.quorumRequired) {
+      evaluateRead(read);
+    }
+    if (asksAtOnce || read.isDone()) {
       return;
     }
     long nowNanos = local.getNowNanos();
     long expectedWaitNanos =
         Math.max(
-            read.getRequiredHorizonNanos() - gate.getHorizonNanos(),
+            read.getRequiredHorizonNanos() - gate.getSnapshot().getHorizonNanos(isHeld(read)),
             Math.min(DISTANT_FUTURE, read.sessionClock - gate.getStreamClock()));
-    long roundTripNanos = -peers.getQuorumValue(peer -> -getQuorumDelay(peer, nowNanos), 0);
-    if (expectedWaitNanos >= roundTripNanos) {
+    if (expectedWaitNanos >= getRoundTripNanos(nowNanos)) {
       escalateRead(read);
     } else {
       long overdueNanos =
@@ -98,20 +116,37 @@ public final class WaitingReads {
     }
   }
 
-  private static long getQuorumDelay(Peer peer, long nowNanos) {
-    return peer.isReachableVoter(nowNanos) ? peer.getRoundTripNanos() : DISTANT_FUTURE;
+  private void evaluateCoveredReads(PriorityQueue<WaitingRead> queue, long horizonNanos) {
+    while (!queue.isEmpty() && queue.element().getRequiredHorizonNanos() <= horizonNanos) {
+      evaluateRead(queue.remove());
+    }
+  }
+
+  private boolean isHeld(WaitingRead read) {
+    return gate.getSnapshot().wholeShardHeld()
+        || (gate.heldKeys.isEnabled()
+            && read.key != null
+            && gate.heldKeys.renewIfHeld(HoldRecord.findBucket(read.key, 0, read.key.length)));
+  }
+
+  /** Returns the round trip to the nearest N-W live peers. */
+  private long getRoundTripNanos(long nowNanos) {
+    return -peers.getQuorumValue(
+        peer -> peer.isReachableVoter(nowNanos) ? -peer.getRoundTripNanos() : -DISTANT_FUTURE, 0);
   }
 
   private void evaluateRead(WaitingRead read) {
-    if (read.released || read.isDone()) {
+    if (!read.needsProof()) {
       return;
     }
-    if (read.getRequiredHorizonNanos() > gate.getHorizonNanos()) {
-      awaitingHorizon.add(read);
+    boolean held = isHeld(read);
+    long horizonNanos = gate.getSnapshot().getHorizonNanos(held);
+    if (read.getRequiredHorizonNanos() > horizonNanos) {
+      (held ? awaitingHeldHorizon : awaitingHorizon).add(read);
     } else if (read.sessionClock > gate.getStreamClock()) {
       awaitingSession.add(read);
     } else {
-      releaseRead(read, false, gate.getHorizonNanos());
+      releaseRead(read, false, horizonNanos);
     }
   }
 
@@ -122,20 +157,35 @@ public final class WaitingReads {
     local.timers.scheduleAction(
         read.deadlineNanos,
         () -> failRead(read, ErrorCode.DEADLINE, "the confidence was not reached in time"));
-    if (read.key != null && !read.released) {
-      quorumReads.joinQuorumRead(
-          read.key, read.deadlineNanos, answeredPeerMask -> rescoreRead(read, answeredPeerMask));
+    awaitingEcho.add(read);
+    long nowNanos = local.getNowNanos();
+    long echoDelayNanos =
+        getRoundTripNanos(nowNanos) + ECHO_SLACK_HEARTBEATS * local.config.heartbeatNanos();
+    // While the streams flow they answer for every key, at no cost per read.
+    if (gate.getCausalHorizonNanos() + echoDelayNanos > nowNanos
+        && local.config.readFanOut() == ReadFanOut.LAZY) {
+      local.timers.scheduleAction(
+          Math.min(read.deadlineNanos, read.arrivalNanos + echoDelayNanos), () -> askPeers(read));
+    } else {
+      askPeers(read);
     }
   }
 
-  /** For this key, a peer's answer is a watermark that never expires. Returns true when done. */
-  private boolean rescoreRead(WaitingRead read, int answeredPeerMask) {
-    if (read.released || read.isDone()) {
-      return true;
+  private void askPeers(WaitingRead read) {
+    if (read.key != null && read.needsProof()) {
+      quorumReads.joinQuorumRead(
+          read, read.key, answeredPeerMask -> rescoreRead(read, answeredPeerMask));
+    }
+  }
+
+  /** For this key, a peer's answer is a watermark that never expires. */
+  private void rescoreRead(WaitingRead read, int answeredPeerMask) {
+    if (!read.needsProof()) {
+      return;
     }
     if (Integer.bitCount(answeredPeerMask) >= local.config.getRequiredPeerCount()) {
       releaseRead(read, true, DISTANT_FUTURE);
-      return true;
+      return;
     }
     long nowNanos = local.getNowNanos();
     long horizonNanos =
@@ -150,7 +200,6 @@ public final class WaitingReads {
         && read.sessionClock <= gate.getStreamClock()) {
       releaseRead(read, false, horizonNanos);
     }
-    return read.released;
   }
 
   /**
@@ -161,10 +210,12 @@ public final class WaitingReads {
     read.released = true;
     long gapNanos = read.acceptsAnyGap() ? DISTANT_FUTURE : read.startNanos - horizonNanos;
     WaitingRead.Permit permit = new WaitingRead.Permit(quorum, quorum ? 0 : Math.max(0, gapNanos));
+    // A quorum read rests on no clock, so it ignores the gate times.
+    long cutoffNanos =
+        quorum ? DISTANT_FUTURE : read.acceptsAnyGap() ? Times.DISTANT_PAST : read.startNanos;
     Predicate<InFlightEntry> required =
         inFlight ->
-            ((quorum || !read.acceptsAnyGap()) && inFlight.getGateNanos() < read.startNanos)
-                || inFlight.getVersion() <= read.sessionClock;
+            inFlight.getGateNanos() < cutoffNanos || inFlight.getVersion() <= read.sessionClock;
     if (read.key == null) {
       awaitEntries(read, permit, table.listPendingEntries().stream().filter(required).toList());
     } else {

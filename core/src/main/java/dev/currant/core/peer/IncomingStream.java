@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IncomingStream {
   public final StreamReceiver receiver;
+  public final RequestedHolds requestedHolds = new RequestedHolds();
 
   private @Nullable Watermark watermark;
   private long headReceivedNanos = Times.DISTANT_FUTURE;

@@ -9,11 +9,11 @@ import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
-import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.StreamIdentity;
+import dev.currant.core.wire.StreamRecord;
 import dev.currant.core.wire.Watermark;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +122,10 @@ public final class Peer {
     return status;
   }
 
+  public long getNewestSendNanos() {
+    return newestSendNanos;
+  }
+
   public long getStatusSendNanos() {
     return statusSendNanos;
   }
@@ -193,7 +197,15 @@ public final class Peer {
     Watermark watermark = getTrustedWatermark();
     return watermark == null
         ? DISTANT_PAST
-        : convertToEarliest(watermark.safeUntilNanos(), nowNanos);
+        : convertToEarliest(watermark.promise().safeUntilNanos(), nowNanos);
+  }
+
+  /** As {@link #getSafeUntilNanos}, for the keys whose hold was requested by {@code sequence}. */
+  public long getHeldSafeUntilNanos(long sequence, long nowNanos) {
+    Watermark watermark = getTrustedWatermark();
+    return watermark == null || watermark.promise().holdSequence() < sequence
+        ? getSafeUntilNanos(nowNanos)
+        : convertToEarliest(watermark.promise().heldSafeUntilNanos(), nowNanos);
   }
 
   /** Returns null while no stream is open. */
@@ -202,7 +214,7 @@ public final class Peer {
   }
 
   /** Starts a new stream with {@code head}, which does not count toward the buffer limit. */
-  public void openOutgoing(Iterable<EntryRecord> head, long startClock) {
+  public void openOutgoing(Iterable<StreamRecord> head, long startClock) {
     outgoing =
         new StreamSender(
             new StreamIdentity(
@@ -212,7 +224,7 @@ public final class Peer {
   }
 
   /** Appends to the open stream, whose buffer limit then counts from the end of {@code records}. */
-  public void appendUnlimited(Iterable<EntryRecord> records) {
+  public void appendUnlimited(Iterable<? extends StreamRecord> records) {
     if (outgoing != null) {
       records.forEach(outgoing::appendRecord);
       outgoingLimitBytes = outgoing.getBufferedBytes() + local.config.streamBufferBytes();
@@ -224,7 +236,7 @@ public final class Peer {
   }
 
   /** Appends to the open stream. A peer that is too far behind loses it, and must catch up. */
-  public void appendRecord(EntryRecord record) {
+  public void appendRecord(StreamRecord record) {
     if (outgoing != null) {
       outgoing.appendRecord(record);
       if (outgoing.getBufferedBytes() > outgoingLimitBytes) {

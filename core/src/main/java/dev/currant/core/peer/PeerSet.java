@@ -1,5 +1,7 @@
 package dev.currant.core.peer;
 
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.PeerStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -65,6 +67,19 @@ public final class PeerSet implements Iterable<Peer> {
     }
     Arrays.sort(sortedValues);
     return sortedValues[sortedValues.length - requiredCount];
+  }
+
+  /**
+   * Returns a local time such that N-W voting peers have since received a packet and answered it.
+   * The hybrid clock is then above every version that was saved before that time.
+   */
+  public long getQuorumEchoNanos() {
+    return getQuorumValue(
+        peer -> {
+          PeerStatus status = peer.getStatus();
+          return status != null && status.voting() ? status.echoNanos() : Times.DISTANT_PAST;
+        },
+        Times.DISTANT_FUTURE);
   }
 
   private int getListIndex(int replicaIndex) {

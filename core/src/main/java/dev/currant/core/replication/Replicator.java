@@ -1,5 +1,7 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.hold.HeldKeys;
+import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -8,8 +10,10 @@ import dev.currant.core.spi.RowStore;
 import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.StreamRecord;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -26,6 +30,7 @@ public final class Replicator {
   private final EntryTable table;
   private final GroupCommit commit;
   private final VoteHold hold;
+  private final HeldKeys heldKeys;
   private final RowStore.HistoryUpdater historyUpdater;
   private final LongSupplier horizonSupplier;
   private final int localIndex;
@@ -43,6 +48,7 @@ public final class Replicator {
       EntryTable table,
       GroupCommit commit,
       VoteHold hold,
+      HeldKeys heldKeys,
       RowStore.HistoryUpdater historyUpdater,
       LongSupplier horizonSupplier) {
     this.local = local;
@@ -50,6 +56,7 @@ public final class Replicator {
     this.table = table;
     this.commit = commit;
     this.hold = hold;
+    this.heldKeys = heldKeys;
     this.historyUpdater = historyUpdater;
     this.horizonSupplier = horizonSupplier;
     this.localIndex = local.config.replicaIndex();
@@ -179,7 +186,9 @@ public final class Replicator {
   }
 
   private void openStream(Peer peer, long nowNanos) {
-    peer.openOutgoing(describePendingEntries(nowNanos), local.clock.advanceClock(nowNanos, 0));
+    List<StreamRecord> head = new ArrayList<>(heldKeys.describeRequests());
+    head.addAll(describePendingEntries(nowNanos));
+    peer.openOutgoing(head, local.clock.advanceClock(nowNanos, 0));
     commit.requestBatch();
   }
 
@@ -194,7 +203,7 @@ public final class Replicator {
         inFlight.version,
         inFlight.hasVoteOf(localIndex),
         inFlight.visible,
-        hold.computeMaturityNanos(inFlight.version, nowNanos),
+        hold.computeMaturityNanos(inFlight.getEntry(), nowNanos),
         inFlight.getEntry());
   }
 
@@ -233,6 +242,7 @@ public final class Replicator {
   private void publishVote(InFlightEntry inFlight, long nowNanos) {
     // With this vote the write can be acknowledged whatever the peers' watermarks say.
     table.advanceGate(inFlight, nowNanos);
+    hold.countVote(nowNanos);
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
     for (Peer peer : peers) {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropEntry() : record);

@@ -5,6 +5,7 @@ import static dev.currant.core.time.Times.MILLISECOND;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -16,17 +17,16 @@ import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Admits clients' writes and stamps their versions, above every acknowledged write and above all
- * that the session has seen. When the clocks cannot show that, a quorum read merges the peers'
- * clocks first, so neither a token nor a client's clock ever moves this replica's clock. Owned by
- * the replica thread, except {@link #submitWrite}.
+ * that the session has seen. When the clocks cannot show that, a round trip to N-W peers merges
+ * their clocks first, so neither a token nor a client's clock ever moves this replica's clock.
+ * Owned by the replica thread, except {@link #submitWrite}.
  */
 public final class WriteCoordinator {
   /** A longer gap in the replica's activity is a pause, after which queued writes are refused. */
@@ -48,11 +48,6 @@ public final class WriteCoordinator {
   private static final int REQUEST_OVERHEAD_BYTES = 128;
   private static final long NO_FLOOR = Long.MAX_VALUE;
 
-  /** Starts a round trip to N-W peers. */
-  public interface QuorumRoundTrip {
-    void awaitQuorum(byte[] key, long deadlineNanos, Runnable onComplete);
-  }
-
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and nobody modifies the arrays.
   private record UnstampedWrite(WriteRequest request, byte[] key, byte @Nullable [] value) {}
 
@@ -61,12 +56,14 @@ public final class WriteCoordinator {
   private final EntryTable table;
   private final GroupCommit commit;
   private final Replicator replicator;
-  private final QuorumRoundTrip quorumRoundTrip;
+
   private final AtomicLong admittedBytes = new AtomicLong();
   private final TokenBucket slowedBudget = new TokenBucket(0.1);
 
   /** Writes that wait for a round trip, and later writes of the same key, in order. */
-  private final Map<ByteBuffer, ArrayDeque<UnstampedWrite>> unstampedByKey = new LinkedHashMap<>();
+  private final ArrayDeque<UnstampedWrite> unstampedWrites = new ArrayDeque<>();
+
+  private final Map<ByteBuffer, Integer> unstampedCountByKey = new HashMap<>();
 
   private long lastActivityNanos;
   private long refuseUntilNanos = Times.DISTANT_PAST;
@@ -76,14 +73,13 @@ public final class WriteCoordinator {
       PeerSet peers,
       EntryTable table,
       GroupCommit commit,
-      Replicator replicator,
-      QuorumRoundTrip quorumRoundTrip) {
+      Replicator replicator) {
     this.local = local;
     this.peers = peers;
     this.table = table;
     this.commit = commit;
     this.replicator = replicator;
-    this.quorumRoundTrip = quorumRoundTrip;
+
     this.lastActivityNanos = local.getNowNanos();
   }
 
@@ -115,11 +111,9 @@ public final class WriteCoordinator {
   }
 
   public void refuseUnstampedWrites(String reason) {
-    List<ArrayDeque<UnstampedWrite>> queues = List.copyOf(unstampedByKey.values());
-    unstampedByKey.clear();
-    for (ArrayDeque<UnstampedWrite> queue : queues) {
-      queue.forEach(write -> write.request().reportFailure(ErrorCode.UNAVAILABLE, reason));
-    }
+    unstampedWrites.forEach(write -> write.request().reportFailure(ErrorCode.UNAVAILABLE, reason));
+    unstampedWrites.clear();
+    unstampedCountByKey.clear();
   }
 
   private void admitWrite(UnstampedWrite write) {
@@ -136,7 +130,8 @@ public final class WriteCoordinator {
     } else {
       long floor = computeVersionFloor(request, nowNanos);
       boolean keyBlocked =
-          !unstampedByKey.isEmpty() && unstampedByKey.containsKey(ByteBuffer.wrap(write.key()));
+          !unstampedWrites.isEmpty()
+              && unstampedCountByKey.containsKey(ByteBuffer.wrap(write.key()));
       if (floor == NO_FLOOR || keyBlocked) {
         stampAfterRoundTrip(write);
       } else {
@@ -204,49 +199,31 @@ public final class WriteCoordinator {
   }
 
   private void stampAfterRoundTrip(UnstampedWrite write) {
-    WriteRequest request = write.request();
-    ByteBuffer key = ByteBuffer.wrap(write.key());
-    unstampedByKey.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(write);
-    quorumRoundTrip.awaitQuorum(
-        write.key(),
-        request.deadlineNanos,
-        () -> {
-          request.quorumClockMerged = true;
-          stampReadyWrites(key);
-        });
-    local.timers.scheduleAction(request.deadlineNanos, () -> stampReadyWrites(key));
+    unstampedWrites.add(write);
+    unstampedCountByKey.merge(ByteBuffer.wrap(write.key()), 1, Integer::sum);
+    local.timers.scheduleAction(
+        write.request().deadlineNanos, () -> write.request().refuseIfUnstamped());
   }
 
-  private void stampReadyWrites(ByteBuffer key) {
-    long nowNanos = local.getNowNanos();
-    recordActivity(nowNanos);
-    ArrayDeque<UnstampedWrite> queue = unstampedByKey.get(key);
-    if (queue == null) {
-      return;
-    }
-    // A later write's round trip also began after the earlier writes were submitted.
-    int readyCount = 0;
-    int index = 0;
-    for (UnstampedWrite write : queue) {
-      index++;
-      readyCount = write.request().quorumClockMerged ? index : readyCount;
-    }
-    for (; index > 0; index--, readyCount--) {
-      UnstampedWrite write = queue.remove();
-      if (nowNanos >= write.request().deadlineNanos) {
-        write.request().reportFailure(ErrorCode.UNAVAILABLE, "no quorum answered in time");
-      } else if (readyCount > 0) {
-        stampWrite(write, 0, nowNanos);
-      } else {
-        queue.add(write);
+  /** Stamps the waiting writes whose round trip is complete. */
+  public void stampReadyWrites(long nowNanos) {
+    while (!unstampedWrites.isEmpty()) {
+      UnstampedWrite write = unstampedWrites.element();
+      boolean expired = nowNanos >= write.request().deadlineNanos;
+      if (!expired && write.request().submitNanos >= peers.getQuorumEchoNanos()) {
+        return;
       }
-    }
-    if (queue.isEmpty()) {
-      unstampedByKey.remove(key);
+      unstampedWrites.remove();
+      unstampedCountByKey.compute(
+          ByteBuffer.wrap(write.key()), (_, count) -> count == 1 ? null : count - 1);
+      if (!expired) {
+        stampWrite(write, 0, nowNanos);
+      }
     }
   }
 
   private void stampWrite(UnstampedWrite write, long floor, long nowNanos) {
+    write.request().stamped = true;
     long version = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
     replicator.replicateWrite(
         new Entry(write.key(), write.value(), version), write.request(), nowNanos);

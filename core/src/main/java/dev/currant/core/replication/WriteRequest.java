@@ -13,8 +13,7 @@ final class WriteRequest {
   final long sessionClock;
   final long lostNanos;
 
-  /** Whether a quorum read that began after the submission has merged the peers' clocks. */
-  boolean quorumClockMerged;
+  boolean stamped;
 
   private final AtomicLong admittedBytes;
   private final int sizeBytes;
@@ -33,6 +32,12 @@ final class WriteRequest {
     this.admittedBytes = admittedBytes;
     this.sizeBytes = sizeBytes;
     this.callback = callback;
+  }
+
+  void refuseIfUnstamped() {
+    if (!stamped) {
+      reportFailure(ErrorCode.UNAVAILABLE, "no quorum answered before the deadline");
+    }
   }
 
   void reportSuccess(long version) {

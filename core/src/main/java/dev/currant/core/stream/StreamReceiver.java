@@ -2,6 +2,7 @@ package dev.currant.core.stream;
 
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.StreamAck;
+import dev.currant.core.wire.StreamRecord;
 import dev.currant.core.wire.Watermark;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -68,7 +69,7 @@ public final class StreamReceiver {
   }
 
   /** Delivers the records of the next segment, or returns false if it has not arrived. */
-  public boolean applyNextSegment(Consumer<EntryRecord> recordConsumer) {
+  public boolean applyNextSegment(Consumer<StreamRecord> recordConsumer) {
     byte[] data = unappliedSegments.remove(appliedCount);
     if (data == null) {
       return false;
@@ -83,7 +84,7 @@ public final class StreamReceiver {
       partialRecords.flip();
       do {
         partialRecords.getInt();
-        recordConsumer.accept(EntryRecord.decodeFrom(partialRecords));
+        recordConsumer.accept(StreamRecord.decodeFrom(partialRecords));
       } while (hasWholeRecord(partialRecords.position(), partialRecords.limit()));
       partialRecords.compact();
     }

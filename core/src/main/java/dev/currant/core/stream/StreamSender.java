@@ -1,11 +1,11 @@
 package dev.currant.core.stream;
 
 import dev.currant.core.time.Times;
-import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.Section;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamIdentity;
+import dev.currant.core.wire.StreamRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,7 +81,7 @@ public final class StreamSender {
     return openSegment.position() > 0 || sentCount < getSegmentCount();
   }
 
-  public void appendRecord(EntryRecord record) {
+  public void appendRecord(StreamRecord record) {
     int recordBytes = record.getEncodedBytes();
     if (Integer.BYTES + recordBytes <= openSegment.remaining()) {
       record.encodeTo(openSegment.putInt(recordBytes));

@@ -1,5 +1,7 @@
 package dev.currant.core.time;
 
+import java.util.Locale;
+
 /** Units and sentinels for times in nanoseconds. */
 public final class Times {
   public static final long MILLISECOND = 1_000_000;
@@ -12,6 +14,14 @@ public final class Times {
   public static final long DISTANT_FUTURE = 1L << 61;
 
   private Times() {}
+
+  /** Formats a duration in milliseconds, or as infinite if it involves a sentinel. */
+  public static String formatMillis(long nanos) {
+    if (Math.abs(nanos) > DISTANT_FUTURE / 2) {
+      return nanos > 0 ? "inf" : "-inf";
+    }
+    return String.format(Locale.ROOT, "%.2f", (double) nanos / MILLISECOND);
+  }
 
   /** Returns the most that two monotonic clocks drift apart in {@code elapsedNanos}: 100 ppm. */
   public static long computeMaxDrift(long elapsedNanos) {

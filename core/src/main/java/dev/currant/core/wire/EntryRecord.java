@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param entry the key and value, or null if the receiver has them or they do not fit
  */
 public record EntryRecord(
-    long version, boolean voted, boolean saved, long maturityNanos, @Nullable Entry entry) {
+    long version, boolean voted, boolean saved, long maturityNanos, @Nullable Entry entry)
+    implements StreamRecord {
   public static final int MAX_ENCODED_BYTES = 32 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
 
   private static final int VOTED = 1;
@@ -27,6 +28,7 @@ public record EntryRecord(
     return new EntryRecord(version, voted, saved, maturityNanos, null);
   }
 
+  @Override
   public int getEncodedBytes() {
     int bytes = 1 + 2 * Long.BYTES;
     if (entry != null) {
@@ -37,6 +39,7 @@ public record EntryRecord(
     return bytes;
   }
 
+  @Override
   public void encodeTo(ByteBuffer buffer) {
     byte[] value = entry == null ? null : entry.getValue();
     int flags = (voted ? VOTED : 0) | (saved ? SAVED : 0);

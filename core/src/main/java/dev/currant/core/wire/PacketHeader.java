@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 /** The start of every packet. Mutable for reuse. */
 public final class PacketHeader {
   /** Changes whenever the format of any packet or stream record changes. */
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
 
   public long shardFingerprint;
   public int senderIndex;

@@ -8,8 +8,7 @@ import java.nio.ByteBuffer;
  *
  * @param segmentCount the position: it counts once this many segments are applied
  * @param sentSegmentCount how many segments were transmitted, so that the receiver detects loss
- * @param safeUntilNanos no acknowledgement that counts a later vote of the sender comes earlier,
- *     unless all replicas voted or the receiver coordinates the write
+ * @param echoNanos the latest send time, on the receiver's clock, that the sender had received
  * @param clock every later vote has a higher hybrid clock; 0 while the sender's log does not yet
  *     cover the start of the stream, and then the watermark promises nothing
  */
@@ -18,17 +17,21 @@ public record Watermark(
     long segmentCount,
     long sentSegmentCount,
     long sendNanos,
-    long safeUntilNanos,
+    long echoNanos,
+    HoldPromise promise,
     long clock) {
 
   public void writeTo(PacketWriter writer) {
     stream
         .encodeTo(
-            writer.beginSection(Section.WATERMARK, StreamIdentity.ENCODED_BYTES + 5 * Long.BYTES))
+            writer.beginSection(Section.WATERMARK, StreamIdentity.ENCODED_BYTES + 8 * Long.BYTES))
         .putLong(segmentCount)
         .putLong(sentSegmentCount)
         .putLong(sendNanos)
-        .putLong(safeUntilNanos)
+        .putLong(echoNanos)
+        .putLong(promise.safeUntilNanos())
+        .putLong(promise.heldSafeUntilNanos())
+        .putLong(promise.holdSequence())
         .putLong(clock);
   }
 
@@ -39,6 +42,7 @@ public record Watermark(
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),
+        new HoldPromise(buffer.getLong(), buffer.getLong(), buffer.getLong()),
         buffer.getLong());
   }
 }

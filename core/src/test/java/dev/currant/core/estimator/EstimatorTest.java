@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.Row;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,19 @@ class EstimatorTest {
   private final Estimator estimator =
       new Estimator(
           new ReplicaConfig(
-              0, 3, 2, 1, 0, AckHold.OFF, 2 * MILLISECOND, 0, 0, 0, 128 * MILLISECOND, 0));
+              0,
+              3,
+              2,
+              1,
+              0,
+              AckHold.OFF,
+              ReadFanOut.LAZY,
+              2 * MILLISECOND,
+              0,
+              0,
+              0,
+              128 * MILLISECOND,
+              0));
   private final ReadEvidence evidence = estimator.createEvidence();
   private long clock = 1_800_000_000L * SECOND;
   private RiskModel model = advanceClock(STEP);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.StreamIdentity;
@@ -61,7 +62,13 @@ class StreamTest {
       writer.flushPacket();
       receiver.receiveWatermark(
           new Watermark(
-              IDENTITY, sender.getSegmentCount(), sender.getSentCount(), 0, 0, sentValues.size()));
+              IDENTITY,
+              sender.getSegmentCount(),
+              sender.getSentCount(),
+              0,
+              0,
+              new HoldPromise(0, 0, 0),
+              sentValues.size()));
       Collections.shuffle(packets, random);
       for (int count = (packets.size() + 1) / 2; count > 0; count--) {
         receiveSegments(receiver, ByteBuffer.wrap(packets.removeLast()));
@@ -69,7 +76,8 @@ class StreamTest {
       boolean applied = true;
       while (applied) {
         applied =
-            receiver.applyNextSegment(record -> receivedValues.add(record.entry().getValue()));
+            receiver.applyNextSegment(
+                record -> receivedValues.add(((EntryRecord) record).entry().getValue()));
       }
       Watermark reached = receiver.takeReachedWatermark();
       reachedClock = reached == null ? reachedClock : reached.clock();

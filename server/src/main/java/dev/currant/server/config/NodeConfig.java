@@ -1,6 +1,7 @@
 package dev.currant.server.config;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.storage.NodeIdentity;
 import dev.currant.storage.StorageOptions;
@@ -115,6 +116,7 @@ public final class NodeConfig {
         topology.shards().size(),
         computeHash(List.of(topology.clusterId(), topology.regions(), node.shard(), writeQuorum)),
         AckHold.valueOf(settings.getText(Setting.ACK_HOLD).toUpperCase(Locale.ROOT)),
+        ReadFanOut.valueOf(settings.getText(Setting.READ_FAN_OUT).toUpperCase(Locale.ROOT)),
         settings.getNanos(Setting.CLOCK_ERROR_MS),
         settings.getNanos(Setting.HEARTBEAT_MS),
         settings.getNanos(Setting.HOLD_MARGIN_MS),

@@ -8,6 +8,7 @@ import static dev.currant.server.config.ValueType.createInteger;
 import static dev.currant.server.config.ValueType.createText;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.protocol.Limits;
 import dev.currant.storage.StorageOptions;
@@ -37,6 +38,10 @@ public enum Setting {
       "always",
       createEnum(AckHold.values()),
       "Whether acknowledgements wait until far replicas can have received the write."),
+  READ_FAN_OUT(
+      "lazy",
+      createEnum(ReadFanOut.values()),
+      "Whether a read asks other replicas only when the gate refuses, or at once."),
   CLOCK_ERROR_MS(
       formatMillis(ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS),
       createDecimal("0", "1000"),

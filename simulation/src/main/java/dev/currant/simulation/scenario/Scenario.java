@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.MICROSECOND;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.storage.StorageProfile;
@@ -27,6 +28,7 @@ public final class Scenario {
   public final int replicaCount;
   public final int writeQuorum;
   public AckHold ackHold = AckHold.ALWAYS;
+  public ReadFanOut readFanOut = ReadFanOut.LAZY;
   public long clockErrorNanos = ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS;
   public long heartbeatNanos = ReplicaConfig.DEFAULT_HEARTBEAT_NANOS;
   public long holdMarginNanos = ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS;
@@ -104,6 +106,7 @@ public final class Scenario {
         1,
         SHARD_FINGERPRINT,
         ackHold,
+        readFanOut,
         clockErrorNanos,
         heartbeatNanos,
         holdMarginNanos,

@@ -1,0 +1,99 @@
+package dev.currant.core.gate;
+
+import dev.currant.core.api.ReadFanOut;
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Row;
+import dev.currant.core.time.Times;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ReadPath;
+
+/** One read that needs the disk or more replicas. Every method runs on the reader's thread. */
+final class AsyncRead implements RequestCallback<ReadResult> {
+  private final ReaderContext context;
+  private final byte[] key;
+  private final RequestOptions options;
+  private final GateCheck check;
+  private final long arrivalNanos;
+  private final RequestCallback<ReadResult> callback;
+  private final ReadResult result = new ReadResult();
+
+  AsyncRead(
+      ReaderContext context,
+      byte[] key,
+      RequestOptions options,
+      GateCheck check,
+      RequestCallback<ReadResult> callback) {
+    this.context = context;
+    this.key = key;
+    this.options = options.copyOptions();
+    this.check = check;
+    this.arrivalNanos = check.nowNanos;
+    this.callback = callback;
+    context.asyncReadCount++;
+  }
+
+  void startRead() {
+    if (context.shared.local.config.readFanOut() == ReadFanOut.EAGER && check.gapNanos <= 0) {
+      awaitPermit(0);
+    } else if (check.mayAnswer()) {
+      context.readRow(key, result.row, this::scoreFirstAnswer, this);
+    } else {
+      awaitPermit(options.confidence == 0 ? Times.DISTANT_FUTURE : 0);
+    }
+  }
+
+  @Override
+  public void onSuccess(ReadResult answer) {
+    context.asyncReadCount--;
+    callback.onSuccess(answer);
+  }
+
+  @Override
+  public void onFailure(ErrorCode code, String message) {
+    context.asyncReadCount--;
+    context.counters.countFailure();
+    callback.onFailure(code, message);
+  }
+
+  private void scoreFirstAnswer(Row row) {
+    result.row = row;
+    if (context.scorer.tryAccept(result, check)) {
+      context.executor.execute(() -> onSuccess(result));
+    } else {
+      awaitPermit(
+          check
+              .snapshot
+              .model()
+              .findToleratedGap(row, check.getShardClock(), check.gapNanos, options.confidence));
+    }
+  }
+
+  private void awaitPermit(long toleratedGapNanos) {
+    context.awaitPermit(
+        key,
+        check.slot,
+        options,
+        arrivalNanos,
+        toleratedGapNanos,
+        permit -> context.readRow(key, result.row, row -> scoreAgain(row, permit), this),
+        this);
+  }
+
+  private void scoreAgain(Row row, WaitingRead.Permit permit) {
+    result.row = row;
+    check.nowNanos = context.shared.local.getNowNanos();
+    check.snapshot = context.shared.gate.getSnapshot();
+    check.gapNanos = permit.gapNanos();
+    if (permit.gapNanos() == 0) {
+      context.scorer.acceptAfterWait(
+          result, check, permit.quorum() ? ReadPath.QUORUM : ReadPath.WATERMARK);
+      onSuccess(result);
+    } else if (context.scorer.tryAccept(result, check)) {
+      onSuccess(result);
+    } else {
+      awaitPermit(0);
+    }
+  }
+}

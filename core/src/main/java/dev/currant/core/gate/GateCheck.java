@@ -1,0 +1,90 @@
+package dev.currant.core.gate;
+
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.replication.EntryTable;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.HoldRecord;
+
+/**
+ * What the watermarks say about one read, taken before its row is read. Reusable; owned by one
+ * reader thread.
+ */
+final class GateCheck {
+  /** The gap of a read that only the replica thread can decide. */
+  static final long BLOCKED = Long.MAX_VALUE;
+
+  static final int NO_BUCKET = -1;
+
+  GateSnapshot snapshot;
+  long nowNanos;
+  int slot;
+  double confidence;
+
+  /** The unproven time before the read's start, or {@link #BLOCKED}. */
+  long gapNanos;
+
+  /** The key's bucket if the read needs an adaptive hold and has none of its own. */
+  int unheldBucket;
+
+  private final Gate gate;
+  private final EntryTable table;
+
+  GateCheck(Gate gate, EntryTable table) {
+    this.gate = gate;
+    this.table = table;
+    this.snapshot = gate.getSnapshot();
+  }
+
+  /** {@code batchSnapshot} must have been read after {@code batchNanos}. */
+  void measureGap(
+      byte[] keyBuffer,
+      int keyOffset,
+      int keyLength,
+      int slot,
+      RequestOptions options,
+      long batchNanos,
+      GateSnapshot batchSnapshot) {
+    this.snapshot = batchSnapshot;
+    this.nowNanos = batchNanos;
+    this.slot = slot;
+    this.confidence = options.confidence;
+    this.unheldBucket = NO_BUCKET;
+    long startNanos = batchNanos + options.lostNanos;
+    gapNanos = startNanos - snapshot.horizonNanos();
+    if (gapNanos > 0 && gate.heldKeys.isEnabled() && confidence > 0 && !options.quorum) {
+      int bucket = HoldRecord.findBucket(keyBuffer, keyOffset, keyLength);
+      boolean held = gate.heldKeys.renewIfHeld(bucket);
+      snapshot = gate.getSnapshot();
+      gapNanos = startNanos - snapshot.getHorizonNanos(held);
+      unheldBucket = held ? NO_BUCKET : bucket;
+    }
+    if (options.quorum || options.sessionClock > snapshot.visibleThrough()) {
+      gapNanos = BLOCKED;
+    } else if (startNanos > snapshot.pendingGateNanos() && table.isSlotGated(slot)) {
+      gapNanos = confidence == 0 ? Times.DISTANT_FUTURE : BLOCKED;
+    }
+  }
+
+  /** Returns whether some row could pass, so that reading it is worthwhile. */
+  boolean mayAnswer() {
+    return gapNanos <= 0
+        || (gapNanos != BLOCKED
+            && (confidence == 0
+                || (confidence < 1 && gapNanos <= snapshot.model().getMaxGapNanos())));
+  }
+
+  long getShardClock() {
+    return nowNanos + snapshot.shardOffsetNanos();
+  }
+
+  /** Returns the gap that a read starting now has if its key has no adaptive hold. */
+  long getUnheldGapNanos() {
+    return nowNanos - snapshot.horizonNanos();
+  }
+
+  /** Returns for how long within {@code gap} an acknowledged write is likely to be missing. */
+  long computeExposure(long gap) {
+    long startNanos = Math.max(nowNanos, snapshot.horizonNanos() + gap);
+    return Math.clamp(startNanos - snapshot.expectedHorizonNanos(), gap / 2, gap);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.currant.core.gate;
+
+import dev.currant.core.estimator.RiskModel;
+import dev.currant.core.spi.Row;
+import dev.currant.core.time.Times;
+import dev.currant.protocol.Versions;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.SequencedMap;
+
+/** Says what the gate would do with one read, and why, without counting it as a read. */
+final class ReadExplanation {
+  private ReadExplanation() {}
+
+  static SequencedMap<String, String> explainRead(
+      Row row, GateCheck check, boolean sessionCovered, boolean quorumRequested) {
+    RiskModel model = check.snapshot.model();
+    long gapNanos =
+        check.gapNanos < Times.DISTANT_FUTURE ? check.gapNanos : check.getUnheldGapNanos();
+    long scoredGapNanos = Math.clamp(gapNanos, 0, Times.SECOND);
+    long exposureNanos = check.computeExposure(scoredGapNanos);
+    long watermarkClock = check.getShardClock() - scoredGapNanos;
+    double risk = gapNanos <= 0 ? 0 : model.computeRisk(row, watermarkClock, exposureNanos);
+
+    SequencedMap<String, String> fields = new LinkedHashMap<>();
+    fields.put("version", Versions.formatVersion(row.version));
+    fields.put("gap_ms", Times.formatMillis(gapNanos));
+    fields.put("max_estimate_gap_ms", Times.formatMillis(model.getMaxGapNanos()));
+    fields.put("writes_per_second", formatNumber(RiskModel.computeWriteRate(row, watermarkClock)));
+    fields.put("exposure_ms", Times.formatMillis(exposureNanos));
+    fields.put("risk", formatNumber(Math.min(1, risk)));
+    fields.put("risk_limit", formatNumber(RiskModel.computeRiskLimit(check.confidence)));
+    boolean answers =
+        check.mayAnswer()
+            && (check.gapNanos <= 0
+                || check.confidence == 0
+                || ReadScorer.scoreRead(row, check, check.gapNanos) != RiskModel.REFUSED);
+    fields.put("decision", !answers ? "wait" : check.gapNanos <= 0 ? "watermark" : "estimate");
+    fields.put(
+        "reason",
+        answers ? explainAnswer(check) : explainWait(row, check, sessionCovered, quorumRequested));
+    return fields;
+  }
+
+  private static String explainAnswer(GateCheck check) {
+    if (check.gapNanos <= 0) {
+      return "the peers' watermarks prove that no acknowledged write is missing";
+    }
+    return check.confidence == 0
+        ? "confidence 0 takes the first replica's answer"
+        : "the risk is within the limit, and the key is within the exposure cap";
+  }
+
+  private static String explainWait(
+      Row row, GateCheck check, boolean sessionCovered, boolean quorumRequested) {
+    RiskModel model = check.snapshot.model();
+    if (quorumRequested) {
+      return "QUORUM was requested";
+    } else if (!sessionCovered) {
+      return "the session has seen another region later than this replica has heard from it";
+    } else if (check.gapNanos == GateCheck.BLOCKED) {
+      return "a write in this key's slot is pending and may have been acknowledged";
+    } else if (check.confidence == 1) {
+      return "confidence 1 takes no estimate";
+    } else if (check.gapNanos > model.getMaxGapNanos()) {
+      return "the gap is longer than history can speak for";
+    } else if (model.isSuspended(check.confidence)) {
+      return "the audit found too many stale estimates";
+    } else if (!model.passesExposureCap(
+        row, check.getShardClock(), check.gapNanos, 1 - check.confidence)) {
+      return "the key is read too often for the exposure cap";
+    }
+    return "the risk exceeds the limit, by the key's write rate or for lack of calibration";
+  }
+
+  private static String formatNumber(double value) {
+    return String.format(Locale.ROOT, "%.9f", value);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.currant.core.gate;
+
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowStore;
+import dev.currant.protocol.ErrorCode;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the reads of one thread share, and their ways to other threads. Owned by that thread. */
+final class ReaderContext {
+  final ReaderFactory shared;
+  final RowStore rowStore;
+  final ReadScorer scorer;
+  final ReadCounters counters;
+  final Executor executor;
+
+  int asyncReadCount;
+
+  ReaderContext(ReaderFactory shared, ReadScorer scorer, ReadCounters counters, Executor executor) {
+    this.shared = shared;
+    this.rowStore = shared.local.environment.rowStore();
+    this.scorer = scorer;
+    this.counters = counters;
+    this.executor = executor;
+  }
+
+  GateCheck createCheck() {
+    return new GateCheck(shared.gate, shared.table);
+  }
+
+  /** Passes the row to {@code onRead} on this thread: at once if it is cached. */
+  void readRow(byte[] key, Row target, Consumer<Row> onRead, RequestCallback<?> failureCallback) {
+    if (rowStore.readCachedRow(key, 0, key.length, target)) {
+      onRead.accept(target);
+      return;
+    }
+    rowStore.loadRow(
+        key,
+        row ->
+            executor.execute(
+                row == null
+                    ? () ->
+                        failureCallback.onFailure(ErrorCode.BUSY, "too many reads need the disk")
+                    : () -> onRead.accept(row)));
+  }
+
+  /** Hands a read to the replica thread, and its outcome back to this one. */
+  void awaitPermit(
+      byte @Nullable [] key,
+      int slot,
+      RequestOptions options,
+      long arrivalNanos,
+      long toleratedGapNanos,
+      Consumer<WaitingRead.Permit> onPermit,
+      RequestCallback<?> failureCallback) {
+    RequestCallback<WaitingRead.Permit> callback =
+        new RequestCallback<>() {
+          @Override
+          public void onSuccess(WaitingRead.Permit permit) {
+            executor.execute(() -> onPermit.accept(permit));
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            executor.execute(() -> failureCallback.onFailure(code, message));
+          }
+        };
+    WaitingRead read =
+        new WaitingRead(key, slot, options, arrivalNanos, toleratedGapNanos, callback);
+    shared.local.environment.executor().execute(() -> shared.waitingReads.addRead(read));
+  }
+}

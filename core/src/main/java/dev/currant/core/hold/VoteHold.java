@@ -1,0 +1,131 @@
+package dev.currant.core.hold;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.peer.RequestedHolds;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.HoldPromise;
+import dev.currant.core.wire.PeerStatus;
+import dev.currant.protocol.Versions;
+import java.util.Arrays;
+
+/**
+ * The promises that this replica makes about its votes, and the maturity that keeps them.
+ *
+ * <ul>
+ *   <li>The hold: a vote matures no earlier than the last {@code safe_until} announced, for its
+ *       key, to any peer but the entry's coordinator.
+ *   <li>Version order: for {@link #ORDER_HORIZON_NANOS} after a status, no acknowledgement counts a
+ *       vote for a version that is ahead of the shard time announced in it. A coordinator that
+ *       stamps above N-W peers' shard times therefore stamps above every acknowledged write.
+ * </ul>
+ *
+ * Owned by the replica thread.
+ */
+public final class VoteHold {
+  public static final long ORDER_HORIZON_NANOS = 500 * MILLISECOND;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final HoldPromise[] promises;
+
+  /** For each peer, the keys that its promise's {@code heldSafeUntilNanos} covers. */
+  private final RequestedHolds[] promisedKeys;
+
+  /** The previous incarnation's promises have all expired by this time. */
+  private final long inheritedSafeUntil;
+
+  private final WindowedMaximum negatedShardOffset = new WindowedMaximum(ORDER_HORIZON_NANOS);
+  private final SurgeDetector surgeDetector = new SurgeDetector();
+
+  public VoteHold(LocalReplica local, PeerSet peers) {
+    this.local = local;
+    this.peers = peers;
+    this.promises = new HoldPromise[local.config.replicaCount()];
+    this.promisedKeys = new RequestedHolds[promises.length];
+    Arrays.fill(promises, new HoldPromise(Times.DISTANT_PAST, Times.DISTANT_PAST, 0));
+    Arrays.fill(promisedKeys, new RequestedHolds());
+    this.inheritedSafeUntil =
+        local.getNowNanos() + Math.max(local.config.maxHoldNanos(), ORDER_HORIZON_NANOS);
+  }
+
+  /** Makes and records the promises of a heartbeat to {@code peer}. */
+  public HoldPromise announcePromise(Peer peer, long nowNanos) {
+    HoldPromise last = promises[peer.index];
+    if (!local.isVoting()) {
+      return last;
+    }
+    negatedShardOffset.addSample(-local.clock.getShardOffsetNanos(), nowNanos);
+    RequestedHolds keys = peer.getIncoming().requestedHolds;
+    // A new stream starts a new set, so the promise for the old one is extended to all keys.
+    long promisedNanos =
+        keys.equals(promisedKeys[peer.index]) ? last.safeUntilNanos() : last.heldSafeUntilNanos();
+    long safeUntilNanos = Math.max(promisedNanos, nowNanos + computeHoldNanos(peer, nowNanos));
+    long heldSafeUntilNanos =
+        keys.getSequence() == 0
+            ? safeUntilNanos
+            : Math.max(last.heldSafeUntilNanos(), nowNanos + computeFullHoldNanos(peer, nowNanos));
+    promisedKeys[peer.index] = keys;
+    promises[peer.index] =
+        new HoldPromise(
+            safeUntilNanos, Math.max(safeUntilNanos, heldSafeUntilNanos), keys.getSequence());
+    return promises[peer.index];
+  }
+
+  /** Returns how far past its send time a watermark to {@code peer} reaches for every key. */
+  public long computeHoldNanos(Peer peer, long nowNanos) {
+    long fullHoldNanos = computeFullHoldNanos(peer, nowNanos);
+    boolean holdsEveryKey =
+        switch (local.config.ackHold()) {
+          case OFF -> false;
+          case ADAPTIVE -> surgeDetector.isSurging(nowNanos);
+          case ALWAYS -> true;
+        };
+    return holdsEveryKey ? fullHoldNanos : Math.clamp(computeFreeHoldNanos(peer), 0, fullHoldNanos);
+  }
+
+  public void countVote(long nowNanos) {
+    surgeDetector.countWrite(nowNanos);
+  }
+
+  /** Returns the time before which a vote cast now for {@code entry} must not be counted. */
+  public long computeMaturityNanos(Entry entry, long nowNanos) {
+    negatedShardOffset.addSample(-local.clock.getShardOffsetNanos(), nowNanos);
+    long lowestShardOffset = -negatedShardOffset.getMaximum(nowNanos);
+    long maturityNanos =
+        Math.min(nowNanos + ORDER_HORIZON_NANOS, entry.getVersion() - lowestShardOffset);
+    for (int index = 0; index < promises.length; index++) {
+      if (index != Versions.getCoordinatorIndex(entry.getVersion())) {
+        HoldPromise promise = promises[index];
+        boolean held = promisedKeys[index].containsKey(entry.getKey());
+        maturityNanos =
+            Math.max(maturityNanos, held ? promise.heldSafeUntilNanos() : promise.safeUntilNanos());
+      }
+    }
+    return Math.max(maturityNanos, inheritedSafeUntil);
+  }
+
+  private long computeFullHoldNanos(Peer peer, long nowNanos) {
+    PeerStatus status = peer.getStatus();
+    if (status == null || !peer.isReachable(nowNanos) || local.config.getRequiredPeerCount() == 0) {
+      return 0;
+    }
+    return Math.clamp(status.requestedHoldNanos(), 0, local.config.maxHoldNanos());
+  }
+
+  /** A vote that {@code peer} relies on must first cross a link to or from a third replica. */
+  private long computeFreeHoldNanos(Peer peer) {
+    long nearestRoundTripNanos = Times.DISTANT_FUTURE;
+    for (Peer other : peers) {
+      if (other.index != peer.index) {
+        nearestRoundTripNanos = Math.min(nearestRoundTripNanos, other.getRoundTripNanos());
+      }
+    }
+    return nearestRoundTripNanos / 2 - local.config.clockErrorNanos();
+  }
+}
