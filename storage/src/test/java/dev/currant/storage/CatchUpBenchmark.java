@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.currant.core.spi.Entry;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,8 +14,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Times a bulk load, and then three catch-ups of an empty replica while the donor takes further
- * writes. Arguments: a directory that does not exist yet, and the number of rows.
+ * Times a bulk load, and then catch-ups of an empty replica while the donor takes further writes.
+ * Arguments: a directory that does not exist yet, the row count and the catch-up count.
  */
 final class CatchUpBenchmark {
   private static final int BATCH_ROW_COUNT = 2000;
@@ -34,11 +35,21 @@ final class CatchUpBenchmark {
         donor.saveEntries(createBatch(donor, first, random));
       }
       System.out.printf("load: %.0f rows/s%n", rowCount / getSecondsSince(startNanos));
-      for (int round = 0; round < 3; round++) {
+      printThreadCosts(rowCount);
+      for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
         timeCatchUp(shard, rowCount, random);
       }
     } finally {
       DurableFiles.deleteDirectory(root);
+    }
+  }
+
+  private static void printThreadCosts(int rowCount) {
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+      if (cpuNanos > 20L * rowCount) {
+        System.out.printf("  %s: %d ns per row%n", thread.getName(), cpuNanos / rowCount);
+      }
     }
   }
 

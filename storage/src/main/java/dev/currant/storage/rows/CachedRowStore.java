@@ -36,7 +36,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     loader = new RowLoader(cache, unwrittenRows, database);
     scanner = new RowScanner(database, unwrittenRows);
     warmer = new CacheWarmer(cache, scanner, threads);
-    threads.startThread("row-writer", () -> unwrittenRows.runWriteLoop(threads));
+    unwrittenRows.startWriters(threads);
   }
 
   @Override

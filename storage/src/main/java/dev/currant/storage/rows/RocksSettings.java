@@ -20,7 +20,8 @@ final class RocksSettings implements AutoCloseable {
 
   private final LRUCache blockCache = new LRUCache(32 * MEBIBYTE);
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final WriteOptions writeOptions =
+      new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
   private final Options options = new Options();
 
   RocksSettings() {
@@ -28,6 +29,7 @@ final class RocksSettings implements AutoCloseable {
     options
         .setCreateIfMissing(true)
         .setMergeOperatorName("max")
+        .setUnorderedWrite(true)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(128 * MEBIBYTE)
         .setArenaBlockSize(MEBIBYTE)

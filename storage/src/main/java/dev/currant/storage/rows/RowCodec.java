@@ -38,10 +38,14 @@ public final class RowCodec {
     return (long) buffer.getChar() << 32 | Integer.toUnsignedLong(buffer.getInt());
   }
 
-  static byte[] encodeKey(int slot, byte[] key) {
+  static long computePosition(int slot, byte[] key) {
     CRC32C checksum = new CRC32C();
     checksum.update(key);
-    return startKey(getSlotPosition(slot) | checksum.getValue(), key.length).put(key).array();
+    return getSlotPosition(slot) | checksum.getValue();
+  }
+
+  static byte[] encodeKey(long position, byte[] key) {
+    return startKey(position, key.length).put(key).array();
   }
 
   static byte[] encodeValue(Entry entry) {

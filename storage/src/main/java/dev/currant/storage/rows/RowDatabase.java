@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -38,6 +37,9 @@ public final class RowDatabase implements AutoCloseable {
   private interface Operation {
     void runOperation() throws RocksDBException, IOException;
   }
+
+  /** A position times this fits in a {@code long}. */
+  private static final int MAX_BATCH_ROW_COUNT = 1 << 17;
 
   private final Path directory;
   private final RocksSettings settings;
@@ -83,32 +85,19 @@ public final class RowDatabase implements AutoCloseable {
 
   /** Returns an entry with version 0 for a key that was never written. */
   Entry readRow(int slot, byte[] key) throws IOException {
-    byte[] storedValue = readValue(RowCodec.encodeKey(slot, key));
+    byte[] storedValue = readValue(RowCodec.encodeKey(RowCodec.computePosition(slot, key), key));
     return storedValue == null
         ? new Entry(key, null, Versions.NEVER_WRITTEN)
         : RowCodec.decodeEntry(key, storedValue, storedValue.length);
   }
 
-  /** Writes in key order, which makes memtable insertion several times faster. */
+  /** Writes {@code entries} in bounded batches, each in position order for faster insertion. */
   void writeRows(List<Entry> entries) throws IOException {
-    List<byte[][]> rows = new ArrayList<>(entries.size());
-    long maxVersion = 0;
-    for (Entry entry : entries) {
-      byte[] storedKey = RowCodec.encodeKey(entry.getSlot(), entry.getKey());
-      rows.add(new byte[][] {storedKey, RowCodec.encodeValue(entry)});
-      maxVersion = Math.max(maxVersion, entry.getVersion());
+    for (int start = 0; start < entries.size(); start += MAX_BATCH_ROW_COUNT) {
+      List<Entry> rows =
+          entries.subList(start, Math.min(entries.size(), start + MAX_BATCH_ROW_COUNT));
+      runOperation(() -> writeBatch(rows));
     }
-    rows.sort((left, right) -> Arrays.compareUnsigned(left[0], right[0]));
-    rows.add(new byte[][] {Metadata.MAX_VERSION.getStoredKey(), encodeLong(maxVersion)});
-    runOperation(
-        () -> {
-          try (WriteBatch batch = new WriteBatch()) {
-            for (byte[][] row : rows) {
-              batch.merge(row[0], row[1]);
-            }
-            database.write(settings.getWriteOptions(), batch);
-          }
-        });
   }
 
   /** Visits one consistent view of the rows from {@code startPosition} to before the end. */
@@ -255,6 +244,28 @@ public final class RowDatabase implements AutoCloseable {
       throw converted;
     } finally {
       closeLock.readLock().unlock();
+    }
+  }
+
+  private void writeBatch(List<Entry> entries) throws RocksDBException {
+    long[] positionsAndIndexes = new long[entries.size()];
+    long maxVersion = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      long position = RowCodec.computePosition(entry.getSlot(), entry.getKey());
+      positionsAndIndexes[index] = position * MAX_BATCH_ROW_COUNT + index;
+      maxVersion = Math.max(maxVersion, entry.getVersion());
+    }
+    Arrays.sort(positionsAndIndexes);
+    try (WriteBatch batch = new WriteBatch()) {
+      for (long positionAndIndex : positionsAndIndexes) {
+        Entry entry = entries.get((int) (positionAndIndex % MAX_BATCH_ROW_COUNT));
+        batch.merge(
+            RowCodec.encodeKey(positionAndIndex / MAX_BATCH_ROW_COUNT, entry.getKey()),
+            RowCodec.encodeValue(entry));
+      }
+      batch.merge(Metadata.MAX_VERSION.getStoredKey(), encodeLong(maxVersion));
+      database.write(settings.getWriteOptions(), batch);
     }
   }
 

@@ -75,10 +75,11 @@ final class RowLoader implements AutoCloseable {
     if (cache.readRowLocked(key, row)) {
       return row;
     }
+    int slot = Slots.computeSlot(key);
     long sequence = cache.getChangeSequence();
     // In this order, a row that moves to the database between the two reads is seen.
-    Entry unwritten = unwrittenRows.findRow(key);
-    Entry stored = database.readRow(Slots.computeSlot(key), key);
+    Entry unwritten = unwrittenRows.findRow(slot, key);
+    Entry stored = database.readRow(slot, key);
     diskReadCount.increment();
     Entry entry =
         unwritten != null && unwritten.getVersion() > stored.getVersion() ? unwritten : stored;

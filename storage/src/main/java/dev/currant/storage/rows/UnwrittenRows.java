@@ -21,33 +21,36 @@ final class UnwrittenRows {
   private static final long BACKLOG_BYTES = 64L << 20;
 
   /** A hot key reaches the database at most once per interval. */
-  private static final long WRITE_INTERVAL_NANOS = 20_000_000;
+  private static final long WRITE_INTERVAL_NANOS = 100_000_000;
 
   private final RowDatabase database;
   private final long hashSeed = new SecureRandom().nextLong();
-  private final ConcurrentHashMap<RowKey, Entry> rows = new ConcurrentHashMap<>();
+  private final Stripe[] stripes =
+      new Stripe[Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)];
   private final AtomicLong sizeBytes = new AtomicLong();
-  private final ReentrantLock writeLock = new ReentrantLock(true);
 
   UnwrittenRows(RowDatabase database) {
     this.database = database;
+    Arrays.setAll(stripes, _ -> new Stripe());
   }
 
   void addRow(Entry entry) {
-    rows.compute(
-        createKey(entry.getKey()),
-        (key, previous) -> {
-          if (previous != null && previous.getVersion() >= entry.getVersion()) {
-            return previous;
-          }
-          sizeBytes.addAndGet(
-              entry.getSizeBytes() - (previous == null ? 0L : previous.getSizeBytes()));
-          return entry;
-        });
+    RowKey key = createKey(entry.getKey());
+    sizeBytes.addAndGet(entry.getSizeBytes());
+    getStripe(entry.getSlot())
+        .rows
+        .merge(
+            key,
+            entry,
+            (previous, added) -> {
+              boolean isNewer = added.getVersion() > previous.getVersion();
+              sizeBytes.addAndGet(-(isNewer ? previous : added).getSizeBytes());
+              return isNewer ? added : previous;
+            });
   }
 
-  @Nullable Entry findRow(byte[] key) {
-    return rows.get(createKey(key));
+  @Nullable Entry findRow(int slot, byte[] key) {
+    return getStripe(slot).rows.get(createKey(key));
   }
 
   long getSizeBytes() {
@@ -58,24 +61,36 @@ final class UnwrittenRows {
     return sizeBytes.get() > BACKLOG_BYTES;
   }
 
-  void runWriteLoop(StorageThreads threads) throws IOException {
-    long startNanos;
-    do {
-      startNanos = System.nanoTime();
-      writeRows();
-    } while (threads.sleepUnlessStopping(startNanos + WRITE_INTERVAL_NANOS - System.nanoTime()));
+  void startWriters(StorageThreads threads) {
+    for (Stripe stripe : stripes) {
+      threads.startThread("row-writer", () -> runWriteLoop(stripe, threads));
+    }
   }
 
   /** Returns once the database has every row added before the call, or a higher version. */
   void writeRows() throws IOException {
-    if (sizeBytes.get() == 0) {
-      return;
+    for (Stripe stripe : stripes) {
+      writeStripe(stripe);
     }
-    writeLock.lock();
+  }
+
+  private void runWriteLoop(Stripe stripe, StorageThreads threads) throws IOException {
+    long startNanos;
+    do {
+      startNanos = System.nanoTime();
+      writeStripe(stripe);
+    } while (threads.sleepUnlessStopping(startNanos + WRITE_INTERVAL_NANOS - System.nanoTime()));
+  }
+
+  private void writeStripe(Stripe stripe) throws IOException {
+    stripe.writeLock.lock();
     try {
+      if (sizeBytes.get() == 0) {
+        return;
+      }
       List<RowKey> keys = new ArrayList<>();
       List<Entry> entries = new ArrayList<>();
-      rows.forEach(
+      stripe.rows.forEach(
           (key, entry) -> {
             keys.add(key);
             entries.add(entry);
@@ -83,18 +98,29 @@ final class UnwrittenRows {
       database.writeRows(entries);
       long removedBytes = 0;
       for (int index = 0; index < keys.size(); index++) {
-        if (rows.remove(keys.get(index), entries.get(index))) {
+        if (stripe.rows.remove(keys.get(index), entries.get(index))) {
           removedBytes += entries.get(index).getSizeBytes();
         }
       }
       sizeBytes.addAndGet(-removedBytes);
     } finally {
-      writeLock.unlock();
+      stripe.writeLock.unlock();
     }
+  }
+
+  /** Whole slots keep the rows of one batch adjacent in the memtable. */
+  private Stripe getStripe(int slot) {
+    return stripes[slot % stripes.length];
   }
 
   private RowKey createKey(byte[] key) {
     return new RowKey(key, (int) KeyHash.hashBytes(hashSeed, key, 0, key.length));
+  }
+
+  /** The rows of one writer thread. */
+  private static final class Stripe {
+    final ConcurrentHashMap<RowKey, Entry> rows = new ConcurrentHashMap<>();
+    final ReentrantLock writeLock = new ReentrantLock(true);
   }
 
   private static final class RowKey {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -65,11 +66,12 @@ final class RowCacheBenchmark {
   private static long timeReads(RowCache cache, byte[] keys, boolean prefetches) {
     RowPrefetcher prefetcher = cache.createPrefetcher();
     Row row = new Row();
-    long startNanos = System.nanoTime();
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     for (int offset = 0; offset < keys.length; offset += PAGE_KEY_COUNT * KEY_BYTES) {
       readPage(cache, keys, offset, prefetches ? prefetcher : null, row);
     }
-    return (System.nanoTime() - startNanos) / READ_COUNT;
+    return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos)
+        / READ_COUNT;
   }
 
   private static void readPage(
