@@ -119,6 +119,37 @@ class CatchUpTest {
   }
 
   @Test
+  void donorThatImportedButHasNotFinishedItsReplayPassesTheRowsOn() throws IOException {
+    donor.logRetentionBytes = SHORT_RETENTION_BYTES;
+    startDonorAndReceiver();
+    writePastRetention(10_000);
+    receiver.appliesFetchResult = false;
+    awaitResult(receiver.fetchRows(0));
+    TestNode third = shard.startNode(2);
+    third.lagging = true;
+
+    assertThat(awaitResult(third.fetchRows(1))).isZero();
+
+    assertThat(third.computeDigest()).isEqualTo(donor.computeDigest());
+  }
+
+  @Test
+  void donorWithAReplacedLogClaimsNothingThatItLost() throws IOException {
+    startDonorAndReceiver();
+    donor.saveKeys(0, 100, 100);
+    TestNode third = shard.startNode(2);
+    awaitResult(third.fetchRows(0));
+    donor.close();
+    DurableFiles.deleteDirectory(donor.dataDirectory.resolve("rows"));
+    shard.startNode(0);
+
+    assertThat(awaitResult(receiver.fetchRows(0))).isZero();
+    awaitResult(receiver.fetchRows(2));
+
+    assertThat(receiver.computeDigest()).isEqualTo(third.computeDigest()).startsWith("100:");
+  }
+
+  @Test
   void interruptedSnapshotResumesAfterBothSidesRestart() throws IOException {
     donor.logRetentionBytes = SHORT_RETENTION_BYTES;
     startDonorAndReceiver();

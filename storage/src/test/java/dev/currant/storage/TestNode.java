@@ -43,6 +43,9 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   /** While set, batches do not advance {@code visibleThrough}, as during a catch-up. */
   volatile boolean lagging;
 
+  /** When false, the node is left as if it had crashed just before the end of its fetch. */
+  volatile boolean appliesFetchResult = true;
+
   private final String nodeId;
   private long visibleThrough;
 
@@ -203,7 +206,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
 
           @Override
           public void completeFetch(long donorVisibleThrough) {
-            raiseVisibleThrough(donorVisibleThrough);
+            raiseVisibleThrough(appliesFetchResult ? donorVisibleThrough : 0);
             result.complete(donorVisibleThrough);
           }
 

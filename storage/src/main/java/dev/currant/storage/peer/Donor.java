@@ -67,11 +67,9 @@ final class Donor {
     boolean acceptsFasterSnapshot = request.getLong() != 0;
     long startClock = resumes ? Math.max(sinceClock, resumeClock) : sinceClock;
     LogReplay replay = log.openReplay();
-    // Past visibleThrough this disk claims nothing, so no replay can fall short of a claim there.
-    long requiredClock =
-        Math.min(
-            Math.max(replay.getDeletedThrough(), importProgress.getMinimumClock()),
-            replay.getVisibleThrough());
+    // A log that was replaced after damage starts later than any snapshot of this disk reaches.
+    long logFloor = Math.min(replay.getDeletedThrough(), replay.getVisibleThrough());
+    long requiredClock = Math.max(logFloor, importProgress.getMinimumClock());
     RowDatabase database = rowStore.getDatabase();
     long storeBytes = database.getSizeBytes();
     long maxReplayBytes = Math.max(MIN_SNAPSHOT_REPLAY_BYTES, storeBytes / SNAPSHOT_SPEED_RATIO);
@@ -106,7 +104,7 @@ final class Donor {
     if (firstSlot < 0 || firstSlot >= endSlot || endSlot > Slots.SLOT_COUNT) {
       throw new ProtocolException("invalid slot range " + firstSlot + " to " + endSlot);
     }
-    long visibleThrough = log.getInstalledThrough();
+    long visibleThrough = Math.max(log.getInstalledThrough(), importProgress.getMinimumClock());
     log.pinLog(visibleThrough);
     connection.sendNumbers(FrameType.SNAPSHOT_START, visibleThrough);
     RowSender sender = new RowSender(connection, replica, FrameType.ROWS);
