@@ -23,8 +23,8 @@ public final class Demo {
   static final String DYNAMIC = "dynamic";
   static final String WRITES = "writes";
 
-  private static final int KEY_COUNT_PER_CORE = 10_000;
-  private static final int READ_RATE_PER_CORE = 750;
+  private static final int KEY_COUNT_PER_CORE = 2_500;
+  private static final int READ_RATE_PER_CORE = 200;
   private static final int MAX_CORE_COUNT = 16;
 
   private static final String INTRODUCTION =
@@ -94,7 +94,7 @@ public final class Demo {
                 ackHold,
                 KEY_COUNT_PER_CORE * scale,
                 3 * readRate * 3 / 100,
-                Math.min(5000, readRate / 5)));
+                readRate / 4));
     Map<String, String> readers =
         new TreeMap<>(
             Map.of(

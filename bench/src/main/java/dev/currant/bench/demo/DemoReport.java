@@ -61,8 +61,23 @@ record DemoReport(Measurements withoutHold, Measurements withHold) {
     writes.printTable(output, "Writes: p50 / p99 in ms");
     TextReport.printPromises(withoutHold.history(), "Promises without the hold", output);
     TextReport.printPromises(withHold.history(), "Promises with the hold", output);
-    printSummary(output);
+    if (isOverloaded(withoutHold) || isOverloaded(withHold)) {
+      output.printf(
+          "%nOver 1%% of some requests failed outside the freeze, so these figures show an overloaded%ncluster. Stop other work on this machine and run the demo again.%n");
+    } else {
+      printSummary(output);
+    }
+    output.println(
+        keepsAllPromises() ? "Every promise was kept." : "A promise was BROKEN; see above.");
     output.flush();
+  }
+
+  private static boolean isOverloaded(Measurements run) {
+    return run.streamTotals()
+        .anyMatch(
+            row ->
+                row.group().condition() == Condition.NO_FAULT
+                    && Double.isInfinite(row.summary().p99Millis()));
   }
 
   private void printSummary(PrintWriter output) {
@@ -87,8 +102,6 @@ record DemoReport(Measurements withoutHold, Measurements withHold) {
         countWorstStaleReads(withHold, Demo.DYNAMIC),
         TextTable.formatNumber(findWrites(withHold, 0).p50Millis()),
         TextTable.formatNumber(findWrites(withoutHold, 0).p50Millis()));
-    output.println(
-        keepsAllPromises() ? "Every promise was kept." : "A promise was BROKEN; see above.");
   }
 
   private static void addRows(String hold, Measurements run, TextTable reads, TextTable writes) {
