@@ -120,7 +120,8 @@ public final class ClientConfig {
     /**
      * Completes futures on {@code callbackExecutor} instead of an I/O thread, so that a slow
      * dependent action delays no other call. Off by default because it adds a thread handoff to
-     * every call (journal/client-io.md). Set it when dependent actions can block.
+     * every call and needs threads that the application manages (journal/client-io.md). Set it when
+     * dependent actions can block.
      */
     public Builder setCallbackExecutor(Executor callbackExecutor) {
       this.callbackExecutor = callbackExecutor;

@@ -113,6 +113,9 @@ final class Connection {
       }
     }
     detector.recordReceive(nowNanos, inFlight.hasReads());
+    if (inFlight.hasWrites()) {
+      detector.recordUnansweredWrites(nowNanos);
+    }
     if (sender.hasQueuedRequests()) {
       node.requestFlush();
     }

@@ -125,6 +125,11 @@ final class FailureDetector {
     periodicProbeNanos = nowNanos + (probeReplyCount < INITIAL_SAMPLE_COUNT ? 0 : intervalNanos);
   }
 
+  /** Shortens the probe interval. Sent writes cannot fail over, but later ones can. */
+  void recordUnansweredWrites(long nowNanos) {
+    periodicProbeNanos = Math.min(periodicProbeNanos, nowNanos + SHORT_PROBE_INTERVAL_NANOS);
+  }
+
   /** Records an UNAVAILABLE reply. A probe then tells whether the node has stopped serving. */
   void recordRefusal(long nowNanos) {
     periodicProbeNanos = Math.min(periodicProbeNanos, nowNanos);

@@ -34,6 +34,10 @@ final class InFlightTable {
     return size == maxSize;
   }
 
+  boolean hasWrites() {
+    return size > readCount;
+  }
+
   boolean hasReads() {
     return readCount > 0;
   }

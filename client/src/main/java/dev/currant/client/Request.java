@@ -31,8 +31,11 @@ abstract class Request extends TimerWheel.Timer {
   /** The replicas that answered with an error. */
   int refusedMask;
 
-  /** When the read may be hedged, unless that was already decided. */
+  /** When the read may be hedged. */
   long hedgeNanos = MonotonicClock.NEVER;
+
+  /** Whether the budget has granted or denied this read a hedge. */
+  boolean hedgeDecided;
 
   @Nullable CurrantException lastError;
   boolean finished;

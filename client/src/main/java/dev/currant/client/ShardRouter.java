@@ -140,31 +140,38 @@ final class ShardRouter {
         long delayNanos =
             ThreadLocalRandom.current().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
         retryNanos = nowNanos + delayNanos;
-      } else if (node != null && (request.attemptMask & node.regionBit) == 0) {
-        startAttempt(request, node, nowNanos);
+      } else if (node != null) {
+        ensureAttempt(request, node, nowNanos);
       }
     }
     loop.timers.advanceTimer(
         request, Math.min(request.deadlineNanos, Math.min(retryNanos, request.hedgeNanos)));
   }
 
-  private void startAttempt(Request request, Node node, long nowNanos) {
-    node.enqueueRequest(request);
-    long remoteRoundTripNanos = 0;
-    if (node.regionBit != localNode.regionBit) {
-      context.failoverCount.increment();
-      remoteRoundTripNanos = node.getRoundTripNanos();
+  /** Ensures that {@code node} has an attempt, and that a read has a hedge time if it can. */
+  private void ensureAttempt(Request request, Node node, long nowNanos) {
+    boolean remote = node.regionBit != localNode.regionBit;
+    if ((request.attemptMask & node.regionBit) == 0) {
+      node.enqueueRequest(request);
+      request.hedgeNanos = NEVER;
+      if (remote) {
+        context.failoverCount.increment();
+      }
     }
-    Node alternative = request.isRead() ? selectNode(node.regionBit) : null;
-    if (alternative != null) {
-      request.hedgeNanos =
-          nowNanos + remoteRoundTripNanos + alternative.getRoundTripNanos() + HEDGE_MARGIN_NANOS;
+    if (request.isRead() && !request.hedgeDecided && request.hedgeNanos == NEVER) {
+      Node alternative = selectNode(node.regionBit);
+      if (alternative != null) {
+        long roundTripNanos =
+            alternative.getRoundTripNanos() + (remote ? node.getRoundTripNanos() : 0);
+        request.hedgeNanos = nowNanos + roundTripNanos + HEDGE_MARGIN_NANOS;
+      }
     }
   }
 
   /** Starts an attempt at another replica if the budget allows, and returns whether it did. */
   private boolean hedgeRead(Request request) {
     Node node = selectNode(request.attemptMask | request.refusedMask);
+    request.hedgeDecided |= node != null;
     if (node == null || hedgeCredit < 1) {
       return false;
     }

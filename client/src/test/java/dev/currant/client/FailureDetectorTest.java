@@ -53,6 +53,14 @@ class FailureDetectorTest {
   }
 
   @Test
+  void keepsProbingWhileOnlyWritesAreUnanswered() {
+    FailureDetector detector = createServingDetector();
+    assertThat(detector.getProbeDueNanos()).isEqualTo(1000 * MILLI);
+    detector.recordUnansweredWrites(MILLI);
+    assertThat(detector.getProbeDueNanos()).isEqualTo(101 * MILLI);
+  }
+
+  @Test
   void freezeDoesNotRaiseTheRoundTrip() throws Exception {
     FailureDetector detector = createServingDetector();
     answerProbe(detector, MILLI, 8000 * MILLI);

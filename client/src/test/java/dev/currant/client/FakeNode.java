@@ -33,6 +33,7 @@ final class FakeNode implements AutoCloseable {
   private final int regionIndex;
   private final ServerSocket listener = new ServerSocket();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> acceptEnded = new CompletableFuture<>();
   private volatile CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
 
   /** A tagged command that the test has yet to answer. */
@@ -138,6 +139,8 @@ final class FakeNode implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    // The port accepts connections until the blocked accept call has returned.
+    acceptEnded.join();
     dropConnections();
     resumeNode();
   }
@@ -151,7 +154,7 @@ final class FakeNode implements AutoCloseable {
         startThread(() -> serveConnection(socket));
       }
     } catch (IOException exception) {
-      // The listener was closed.
+      acceptEnded.complete(null);
     }
   }
 

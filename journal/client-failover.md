@@ -1,0 +1,56 @@
+# Client failover and hedging
+
+## Problem
+
+When the local node freezes, its socket stays open and silent. Reads of its keys must still succeed within the nearest round
+trip plus 10 ms, counted from the first moment, so detection has under 10 ms. Yet a healthy node holds a read for 20 to 40 ms
+at the gate under `ack_hold=off`, and any JVM pauses for a few milliseconds now and then.
+
+All figures come from `client/benchmarks/run FailoverLatency` (10,000 reads/s and 300 writes/s, two shards, round trips of
+12, 70 and 62 ms). The 32-vCPU machine had a load average of 45 to 70, so tails are noisy. Each variant is a one-line change
+and was run once unless two figures are given.
+
+## Options
+
+| Option | Test | Result |
+| --- | --- | --- |
+| Hedging alone, 2% budget (`getSuspicionDueNanos` returns `NEVER`) | `a0` frozen for 2 s | More than half of the shard's reads fail at their deadline. A budget cannot carry a failover. |
+| **Probe after 2 ms of silence, suspect after 3 ms more** | `a0` frozen for 8 s | p99 18.9 and 19.5 ms (limit 22) |
+| | `c0` frozen for 8 s | p99 69.3 and 66.4 ms (limit 72) |
+| During a suspicion, new reads go only to the remote replica and stay there | `c0` paused for 30 ms | Reads sent in the pause: p50 63.2, p99 65.6 ms |
+| **The same, but recovery sends the outstanding reads to the local node too** | `c0` paused for 30 ms | p50 19.7, p99 34.3 ms: a short pause costs only its own length |
+
+Rejected without a measurement:
+
+- **Suspicion by read latency, or by silence without a probe.** The median read in `c` takes 22 ms under `ack_hold=off`, so a
+  5 ms limit would suspect a healthy node. A `TAG PING` bypasses the gate.
+- **Sending every read to both nodes during a suspicion.** After 8 s, the node would wake to a backlog of expired reads.
+- **A hedge threshold from a latency percentile.** It learns from the delays that it should bound. The threshold is the
+  nearest other replica's round trip plus 10 ms, because a legitimate wait ends with a quorum read of about that round trip.
+  Round trips are the minimum of the last 16 probes; no read and no local measurement feeds the threshold.
+  With the median read in `c` at 22 ms, three runs hedged 106, 0 and 0 of at least 100,000 reads.
+
+## Keeping false suspicions cheap
+
+- The client reads the socket once more before it suspects a node, and stamps a probe after the write system call.
+  Its own pause is therefore never charged to the node.
+- Only a reply that completes a call enters the session token, so a losing attempt slows nothing.
+- Writes cannot race. They wait 20 ms for a suspected node before they move.
+- Each suspicion copies all outstanding reads, which could spread an overload. Past 10 suspicions a second, the probe timeout
+  is 40 ms. A real freeze in that state costs 0.5% of the reads of an 8-second fault.
+
+A wrong guess: at first only unanswered reads kept the probes going, since a sent write cannot fail over anyway. A test on two
+cores showed the gap. A node that froze with only writes outstanding went unnoticed for a second, and the next write was sent to
+it and ended as `UNKNOWN`. Such a connection is now probed every 100 ms.
+
+## What remains
+
+- **False suspicions under `ack_hold=off`.** About 100 reads per connection wait at the gate, and each suspicion copies them. Without any
+  fault, a cluster that had just started gave 61 suspicions and copied 12% of the reads; the next run gave 17 and 2.6%.
+  Read p99 stayed under 40 ms in both. Copying only the reads that are overdue would reduce this.
+- **The first 30 ms of a fault in `a`.** The guess was that detection would dominate. But p99 over the first 100 ms was 20, 28,
+  36, 45, 50 and 61 ms in six runs, and 16, 22, 28 and 30 ms when each read used an empty session. The likely cause: the token holds
+  `a`'s clock at its last reply, which is later than its last packet to `b`. Then `b` waits until `c`'s stream passes that
+  clock, 31 ms later. Those reads are 0.4% of an 8-second fault, but one of three 4-second runs with a killed node missed the limit
+  (27.3 against 22 ms). A token that covers only what the reply needs, or a node that sends its clock to its peers before it
+  puts it in a token, would remove the wait. The client cannot.
