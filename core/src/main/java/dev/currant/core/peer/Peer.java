@@ -28,6 +28,9 @@ public final class Peer {
   private static final int AGE_WINDOW_SIZE = 256;
   private static final double AGE_FRACTION = 0.9;
 
+  /** A longer delay is a backlog, as after a freeze, which no hold should make writers wait for. */
+  private static final long MAX_QUEUEING_NANOS = 20 * MILLISECOND;
+
   public final int index;
   public final PeerClock clock;
   public final Pacer pacer = new Pacer();
@@ -177,7 +180,10 @@ public final class Peer {
     }
     Watermark previous = incoming.getWatermark();
     if (previous != null && clock.hasOffset(nowNanos)) {
-      watermarkAge.addSample(nowNanos - convertToEarliest(previous.sendNanos(), nowNanos));
+      long ageNanos = nowNanos - convertToEarliest(previous.sendNanos(), nowNanos);
+      long maxAgeNanos =
+          clock.getShortestPacketAge(nowNanos) + local.config.heartbeatNanos() + MAX_QUEUEING_NANOS;
+      watermarkAge.addSample(Math.min(ageNanos, maxAgeNanos));
     }
     incoming.setWatermark(reached, nowNanos);
   }

@@ -107,6 +107,11 @@ public final class PeerClock {
     return Math.max(0, -(adoptedSample + adoptedReport));
   }
 
+  /** Returns how old the fastest packet can be on arrival, with the clock uncertainty counted. */
+  public long getShortestPacketAge(long nowNanos) {
+    return getHighestOffset(nowNanos) - adoptedSample;
+  }
+
   public long getLowestOffset(long nowNanos) {
     long estimate = Math.min(getMidpoint(), getPlausibleWallClockOffset(nowNanos));
     return Math.max(adoptedSample, estimate - clockErrorNanos) - getDrift(nowNanos);
