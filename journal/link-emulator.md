@@ -74,3 +74,10 @@ asymmetry that matters beside a clock error of 2 ms.
 Wrong guess: that 120 µs of CPU per datagram at low rates meant a spinning timer. It is two thread wake-ups per datagram, two thirds
 of it in the kernel; the C program pays 63 µs for its own two. `-XX:+UseSerialGC` and C1 alone changed the CPU by less than a quarter and
 the median by less than 0.1 ms, so the emulator keeps the nodes' collector.
+
+## A defect in Netty's epoll handler
+
+A 48 MiB transfer followed by a half-close was sometimes reset, with `epoll_ctl` failing with ENOENT. In Netty 4.2.21, a socket that
+waits for no event is deleted from the epoll set but stays recorded as added, so the next change is a modification of a missing entry.
+It needs a half-closed socket and then a blocked write or a resumed read. `halfClosedClientReceivesALargeReply` reproduces it;
+`HalfCloseSafeIoHandler` keeps the socket in the set, and can go when that test passes without it.

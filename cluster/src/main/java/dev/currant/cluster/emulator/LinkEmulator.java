@@ -2,12 +2,15 @@ package dev.currant.cluster.emulator;
 
 import dev.currant.cluster.link.DirectedLink;
 import dev.currant.server.config.Address;
+import dev.currant.server.io.Transport;
 import io.netty.bootstrap.AbstractBootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.Ticker;
 import java.io.IOException;
@@ -51,9 +54,9 @@ public final class LinkEmulator implements AutoCloseable {
           new Link(link.settings(), Ticker.systemTicker().nanoTime()));
     }
     int coreCount = Runtime.getRuntime().availableProcessors();
-    datagramLoops = Transport.createEventLoops("datagrams", Math.clamp(coreCount / 4, 1, 6));
-    clientStreamLoops = Transport.createEventLoops("clients", Math.clamp(coreCount / 8, 1, 4));
-    peerStreamLoops = Transport.createEventLoops("peers", Math.clamp(coreCount / 8, 1, 4));
+    datagramLoops = RelayTransport.createEventLoops("datagrams", Math.clamp(coreCount / 4, 1, 6));
+    clientStreamLoops = RelayTransport.createEventLoops("clients", Math.clamp(coreCount / 8, 1, 4));
+    peerStreamLoops = RelayTransport.createEventLoops("peers", Math.clamp(coreCount / 8, 1, 4));
   }
 
   /** Relays TCP. */
@@ -74,7 +77,7 @@ public final class LinkEmulator implements AutoCloseable {
                     new DatagramRelay(
                         channel, link, target, datagramBudget, new SplittableRandom()));
     bindRoute(
-        Transport.createDatagramBootstrap()
+        RelayTransport.createDatagramBootstrap()
             .group(datagramLoops)
             .handler(createInitializer(addRelay)),
         route);
@@ -112,7 +115,7 @@ public final class LinkEmulator implements AutoCloseable {
     bindRoute(
         new ServerBootstrap()
             .group(loops)
-            .channel(Transport.getServerChannelClass())
+            .channelFactory((ChannelFactory<ServerChannel>) Transport::createServerChannel)
             .childHandler(
                 createInitializer(client -> acceptClient((SocketChannel) client, target, path))),
         route);

@@ -83,6 +83,21 @@ class LinkEmulatorTest {
     }
   }
 
+  /** The reply exceeds the socket buffers, so the write to the half-closed client blocks. */
+  @Test
+  void halfClosedClientReceivesALargeReply() throws IOException {
+    byte[] reply = new byte[24 << 20];
+    try (Socket client = connectClient();
+        Socket server = acceptConnection()) {
+      client.getOutputStream().write(new byte[100 << 10]);
+      client.shutdownOutput();
+      assertThat(server.getInputStream().readAllBytes().length).isEqualTo(100 << 10);
+      server.getOutputStream().write(reply);
+      server.shutdownOutput();
+      assertThat(client.getInputStream().readAllBytes().length).isEqualTo(reply.length);
+    }
+  }
+
   @Test
   void deadTargetResetsAfterOneRoundTrip() throws IOException {
     target.close();

@@ -1,60 +1,50 @@
 package dev.currant.cluster.emulator;
 
+import dev.currant.server.io.Transport;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.ServerSocketChannel;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
 /**
- * Selects Netty's epoll transport, whose timers have nanosecond resolution, or else NIO, whose
- * timers have millisecond resolution.
+ * Event loops and datagram sockets for relays. Timers have nanosecond resolution with epoll, and
+ * millisecond resolution with NIO.
  */
-final class Transport {
+final class RelayTransport {
   /** Larger than any permitted datagram, so that an oversized one is not truncated to fit. */
   private static final int DATAGRAM_BUFFER_BYTES = 2_048;
 
   private static final int DATAGRAMS_PER_RECEIVE_CALL = 16;
   private static final int DATAGRAM_SOCKET_BUFFER_BYTES = 4 << 20;
 
-  private Transport() {}
+  private RelayTransport() {}
 
   static EventLoopGroup createEventLoops(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-  }
-
-  static Class<? extends ServerSocketChannel> getServerChannelClass() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
-  }
-
-  static SocketChannel createSocketChannel() {
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+        Transport.isEpoll()
+            ? executor ->
+                new HalfCloseSafeIoHandler(EpollIoHandler.newFactory().newHandler(executor))
+            : NioIoHandler.newFactory());
   }
 
   static Bootstrap createDatagramBootstrap() {
     Bootstrap bootstrap =
-        new Bootstrap().option(ChannelOption.SO_RCVBUF, DATAGRAM_SOCKET_BUFFER_BYTES);
-    if (!Epoll.isAvailable()) {
-      return bootstrap.channel(NioDatagramChannel.class);
+        new Bootstrap()
+            .channelFactory((ChannelFactory<Channel>) Transport::createDatagramChannel)
+            .option(ChannelOption.SO_RCVBUF, DATAGRAM_SOCKET_BUFFER_BYTES);
+    if (!Transport.isEpoll()) {
+      return bootstrap;
     }
     return bootstrap
-        .channel(EpollDatagramChannel.class)
         .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, DATAGRAM_BUFFER_BYTES)
         .option(
             ChannelOption.RECVBUF_ALLOCATOR,
