@@ -61,7 +61,7 @@ public final class NodeProcess {
             environment,
             node.getDisk().recoverState());
     for (int count = 0; count < READER_THREAD_COUNT; count++) {
-      requestHandlers.add(new RequestHandler(shard, scheduler, replica));
+      requestHandlers.add(new RequestHandler(shard, scheduler, replica, storage.getRowStore()));
     }
     replicaThread.scheduleIteration();
   }

@@ -14,6 +14,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowStore;
+import dev.currant.simulation.runtime.SimulationContext;
 
 /**
  * One reader thread of a process. It calls the replica as the server does, except that it never
@@ -21,8 +26,11 @@ import java.util.Set;
  */
 public final class RequestHandler {
   private static final int MAX_UNREAD_REQUEST_COUNT = 20_000;
+ private static final double SCAN_PROBABILITY = 0.02;
 
-  private final KeySpace keySpace;
+  private final SimulationContext context;
+ private final RowStore rowStore;
+ private final KeySpace keySpace;
   private final ProcessScheduler scheduler;
   private final Replica replica;
   private final SimulatedThread thread;
@@ -32,7 +40,9 @@ public final class RequestHandler {
   private final RequestOptions options = new RequestOptions();
   private final ReadResult result = new ReadResult();
 
-  RequestHandler(Shard shard, ProcessScheduler scheduler, Replica replica) {
+  RequestHandler(Shard shard, ProcessScheduler scheduler, Replica replica, RowStore rowStore) {
+ this.context = shard.getContext();
+ this.rowStore = rowStore;
     this.keySpace = shard.getKeySpace();
     this.scheduler = scheduler;
     this.replica = replica;
@@ -97,11 +107,41 @@ public final class RequestHandler {
     if (request.isWrite()) {
       replica.submitWrite(
           key, request.getValue(), options, exchange.createCallback(request::replyToWrite));
+    } else if (options.confidence == 1 && !options.quorum && context.drawBoolean(SCAN_PROBABILITY)) {
+      scanKey(key, exchange.createCallback(request::replyToRead));
     } else if (!reader.tryRead(key, 0, key.length, slot, options, result)) {
       reader.readAsync(key, slot, options, exchange.createCallback(request::replyToRead));
     } else {
       exchange.sendReply(result, request::replyToRead);
     }
+  }
+
+  /** Reads a key as a scan does: straight from the store, once the whole shard is current. */
+  private void scanKey(byte[] key, RequestCallback<ReadResult> callback) {
+    Consumer<@Nullable Row> rowConsumer =
+        row -> {
+          if (row == null) {
+            callback.onFailure(ErrorCode.BUSY, "the row store refused the load");
+            return;
+          }
+          ReadResult scanResult = new ReadResult();
+          scanResult.row = row;
+          scanResult.confidence = 1;
+          callback.onSuccess(scanResult);
+        };
+    reader.awaitCurrentShard(
+        options,
+        new RequestCallback<>() {
+          @Override
+          public void onSuccess(Long sessionClock) {
+            rowStore.loadRow(key, rowConsumer);
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            callback.onFailure(code, "scan: " + message);
+          }
+        });
   }
 
   private interface ReplyFunction<T> {

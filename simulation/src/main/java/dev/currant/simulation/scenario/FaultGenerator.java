@@ -16,6 +16,9 @@ final class FaultGenerator {
   private static final long EARLIEST_START_NANOS = 100 * MILLISECOND;
   private static final long LATEST_INDEPENDENT_START_NANOS = 3 * SECOND;
   private static final int MAX_FAULT_COUNT = 14;
+  private static final double DEGRADED_LINK_PROBABILITY = 0.25;
+  private static final List<FaultKind> LINK_FAULT_KINDS = List.of(FaultKind.LINK_CUT, FaultKind.ONE_WAY_CUT, FaultKind.SLOW_LINK);
+  private static final List<FaultKind> RESTART_KINDS = List.of(FaultKind.CRASH, FaultKind.CRASH, FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
 
   private final RandomChoices choices;
   private final Scenario scenario;
@@ -27,11 +30,36 @@ final class FaultGenerator {
 
   void addFaults() {
     List<FaultKind> kinds = drawEnabledKinds();
+    if (scenario.replicaCount > 2 && choices.drawBoolean(DEGRADED_LINK_PROBABILITY)) {
+      addQuickRestartsBesideDegradedLinks();
+      kinds = choices.drawBoolean(0.5) ? List.of() : kinds;
+    }
     int faultCount = kinds.isEmpty() ? 0 : choices.drawInt(0, MAX_FAULT_COUNT);
     for (int count = 0; count < faultCount; count++) {
       scenario.faults.add(drawFault(choices.drawElement(kinds)));
     }
     scenario.faults.sort(Comparator.comparingLong(Fault::startNanos));
+  }
+
+  /**
+   * Degrades some links for seconds, and meanwhile restarts nodes faster than their promises and
+   * their packets in flight expire.
+   */
+  private void addQuickRestartsBesideDegradedLinks() {
+    long startNanos = choices.drawLong(EARLIEST_START_NANOS, SECOND);
+    for (int count = choices.drawInt(1, scenario.replicaCount - 1); count > 0; count--) {
+      FaultKind kind = choices.drawElement(LINK_FAULT_KINDS);
+      int nodeIndex = choices.drawInt(0, scenario.replicaCount - 1);
+      scenario.faults.add(createFault(kind, startNanos, 3 * SECOND, nodeIndex));
+    }
+    for (int count = choices.drawInt(1, 5); count > 0; count--) {
+      scenario.faults.add(
+          createFault(
+              choices.drawElement(RESTART_KINDS),
+              startNanos + choices.drawLong(SECOND / 2, 3 * SECOND),
+              MILLISECOND,
+              choices.drawInt(0, scenario.replicaCount - 1)));
+    }
   }
 
   private List<FaultKind> drawEnabledKinds() {
@@ -67,9 +95,14 @@ final class FaultGenerator {
       startNanos += choices.drawLogUniform(MILLISECOND, 700 * MILLISECOND);
       nodeIndex = choices.drawBoolean(0.3) ? earlierFault.nodeIndex() : nodeIndex;
     }
+    return createFault(kind, startNanos, drawDurationNanos(), nodeIndex);
+  }
+
+  private Fault createFault(FaultKind kind, long startNanos, long durationNanos, int nodeIndex) {
+    int replicaCount = scenario.replicaCount;
     int peerIndex = (nodeIndex + choices.drawInt(1, Math.max(1, replicaCount - 1))) % replicaCount;
     return new Fault(
-        kind, startNanos, drawDurationNanos(), nodeIndex, peerIndex, drawMagnitude(kind));
+        kind, startNanos, durationNanos, nodeIndex, peerIndex, drawMagnitude(kind));
   }
 
   private long drawDurationNanos() {

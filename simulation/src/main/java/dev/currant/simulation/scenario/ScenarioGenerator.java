@@ -52,7 +52,7 @@ public final class ScenarioGenerator {
     scenario.ackHold = choices.drawElement(List.of(AckHold.values()));
     scenario.clockErrorNanos = (long) (choices.drawOneOf(0.5, 2, 2, 2, 5) * MILLISECOND);
     scenario.heartbeatNanos = (long) (choices.drawOneOf(2, 5, 10, 10, 20) * MILLISECOND);
-    scenario.holdMarginNanos = (long) (choices.drawOneOf(0, 2, 2, 20) * MILLISECOND);
+    scenario.holdMarginNanos = (long) (choices.drawOneOf(0, 2, 2, 20, 200) * MILLISECOND);
     scenario.maxHoldNanos = (long) (choices.drawOneOf(20, 400, 400) * MILLISECOND);
     scenario.maxEstimateGapNanos = (long) (choices.drawOneOf(0, 32, 128, 128, 128) * MILLISECOND);
     if (choices.drawBoolean(0.4)) {
