@@ -11,6 +11,8 @@ import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -29,10 +31,13 @@ public final class CatchUp {
   /** While other streams are trusted, they usually make the fetch unnecessary within this time. */
   private static final long GRACE_NANOS = 500 * MILLISECOND;
 
+  private static final int MAX_REMEMBERED_VERSION_COUNT = 150_000;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final Replicator replicator;
   private final long[] lastFailureNanos;
+  private final LongOpenHashSet fetchedVersions = new LongOpenHashSet();
   private @Nullable ActiveFetch activeFetch;
 
   public CatchUp(LocalReplica local, PeerSet peers, Replicator replicator) {
@@ -75,6 +80,23 @@ public final class CatchUp {
       activeFetch.handle.cancelFetch();
     }
     activeFetch = null;
+  }
+
+  /**
+   * While no quorum advances {@code visibleThrough}, every fetch replays the same rows. Logging
+   * them each time would double the logs whenever two replicas fetch from each other.
+   */
+  private List<Entry> removeRepeatedRows(List<Entry> rows) {
+    if (fetchedVersions.size() > MAX_REMEMBERED_VERSION_COUNT) {
+      fetchedVersions.clear();
+    }
+    List<Entry> newRows = new ArrayList<>(rows.size());
+    for (Entry row : rows) {
+      if (fetchedVersions.add(row.getVersion())) {
+        newRows.add(row);
+      }
+    }
+    return newRows;
   }
 
   private Comparator<Peer> createDonorOrder(long nowNanos) {
@@ -120,7 +142,7 @@ public final class CatchUp {
 
     @Override
     public void deliverRows(List<Entry> rows, Runnable onAccepted) {
-      executeIfActive(() -> replicator.acceptSavedRows(rows, onAccepted));
+      executeIfActive(() -> replicator.acceptSavedRows(removeRepeatedRows(rows), onAccepted));
     }
 
     @Override
