@@ -27,6 +27,8 @@ public final class Workload {
   private final SimulationContext context;
   private final SplittableRandom random;
   private final Clients clients;
+
+  /** Each of the first N uses one node only, so its token never makes that node wait. */
   private final List<Session> sessions = new ArrayList<>();
 
   public Workload(Shard shard, Clients clients) {
@@ -100,7 +102,8 @@ public final class Workload {
       call.nodeIndex = drawOtherRegion(call.regionIndex);
     }
     if (context.drawBoolean(SESSION_PROBABILITY)) {
-      call.session = sessions.get(random.nextInt(SESSION_COUNT));
+      int sessionId = random.nextInt(SESSION_COUNT);
+      call.session = sessions.get(sessionId < scenario.replicaCount ? call.nodeIndex : sessionId);
     }
     if (context.drawBoolean(SHORT_TIMEOUT_PROBABILITY)) {
       call.timeoutNanos = Durations.MILLISECOND * random.nextInt(1, 100);
@@ -131,6 +134,7 @@ public final class Workload {
   /** Lets the session read the same key in another region, at a p that leaves only the token. */
   private void followInSession(Call previous) {
     if (previous.session == null
+        || previous.session.id() < scenario.replicaCount
         || !previous.hasSucceeded()
         || !context.drawBoolean(scenario.sessionHopProbability)) {
       return;

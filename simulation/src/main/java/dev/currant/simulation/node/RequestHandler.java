@@ -6,9 +6,12 @@ import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
+import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.storage.KeySpace;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,9 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import dev.currant.core.spi.Row;
-import dev.currant.core.spi.RowStore;
-import dev.currant.simulation.runtime.SimulationContext;
 
 /**
  * One reader thread of a process. It calls the replica as the server does, except that it never
@@ -26,11 +26,11 @@ import dev.currant.simulation.runtime.SimulationContext;
  */
 public final class RequestHandler {
   private static final int MAX_UNREAD_REQUEST_COUNT = 20_000;
- private static final double SCAN_PROBABILITY = 0.02;
+  private static final double SCAN_PROBABILITY = 0.02;
 
   private final SimulationContext context;
- private final RowStore rowStore;
- private final KeySpace keySpace;
+  private final RowStore rowStore;
+  private final KeySpace keySpace;
   private final ProcessScheduler scheduler;
   private final Replica replica;
   private final SimulatedThread thread;
@@ -41,8 +41,8 @@ public final class RequestHandler {
   private final ReadResult result = new ReadResult();
 
   RequestHandler(Shard shard, ProcessScheduler scheduler, Replica replica, RowStore rowStore) {
- this.context = shard.getContext();
- this.rowStore = rowStore;
+    this.context = shard.getContext();
+    this.rowStore = rowStore;
     this.keySpace = shard.getKeySpace();
     this.scheduler = scheduler;
     this.replica = replica;
@@ -107,7 +107,9 @@ public final class RequestHandler {
     if (request.isWrite()) {
       replica.submitWrite(
           key, request.getValue(), options, exchange.createCallback(request::replyToWrite));
-    } else if (options.confidence == 1 && !options.quorum && context.drawBoolean(SCAN_PROBABILITY)) {
+    } else if (options.confidence == 1
+        && !options.quorum
+        && context.drawBoolean(SCAN_PROBABILITY)) {
       scanKey(key, exchange.createCallback(request::replyToRead));
     } else if (!reader.tryRead(key, 0, key.length, slot, options, result)) {
       reader.readAsync(key, slot, options, exchange.createCallback(request::replyToRead));

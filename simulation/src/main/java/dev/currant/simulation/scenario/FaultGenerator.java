@@ -16,9 +16,11 @@ final class FaultGenerator {
   private static final long EARLIEST_START_NANOS = 100 * MILLISECOND;
   private static final long LATEST_INDEPENDENT_START_NANOS = 3 * SECOND;
   private static final int MAX_FAULT_COUNT = 14;
-  private static final double DEGRADED_LINK_PROBABILITY = 0.25;
-  private static final List<FaultKind> LINK_FAULT_KINDS = List.of(FaultKind.LINK_CUT, FaultKind.ONE_WAY_CUT, FaultKind.SLOW_LINK);
-  private static final List<FaultKind> RESTART_KINDS = List.of(FaultKind.CRASH, FaultKind.CRASH, FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
+  private static final double PATTERN_PROBABILITY = 0.4;
+  private static final List<FaultKind> LINK_FAULT_KINDS =
+      List.of(FaultKind.LINK_CUT, FaultKind.ONE_WAY_CUT, FaultKind.SLOW_LINK);
+  private static final List<FaultKind> RESTART_KINDS =
+      List.of(FaultKind.CRASH, FaultKind.CRASH, FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
 
   private final RandomChoices choices;
   private final Scenario scenario;
@@ -30,8 +32,12 @@ final class FaultGenerator {
 
   void addFaults() {
     List<FaultKind> kinds = drawEnabledKinds();
-    if (scenario.replicaCount > 2 && choices.drawBoolean(DEGRADED_LINK_PROBABILITY)) {
-      addQuickRestartsBesideDegradedLinks();
+    if (scenario.replicaCount > 2 && choices.drawBoolean(PATTERN_PROBABILITY)) {
+      if (choices.drawBoolean(0.5)) {
+        addQuickRestartsBesideDegradedLinks();
+      } else {
+        addShiftingPartitions();
+      }
       kinds = choices.drawBoolean(0.5) ? List.of() : kinds;
     }
     int faultCount = kinds.isEmpty() ? 0 : choices.drawInt(0, MAX_FAULT_COUNT);
@@ -53,13 +59,37 @@ final class FaultGenerator {
       scenario.faults.add(createFault(kind, startNanos, 3 * SECOND, nodeIndex));
     }
     for (int count = choices.drawInt(1, 5); count > 0; count--) {
-      scenario.faults.add(
-          createFault(
-              choices.drawElement(RESTART_KINDS),
-              startNanos + choices.drawLong(SECOND / 2, 3 * SECOND),
-              MILLISECOND,
-              choices.drawInt(0, scenario.replicaCount - 1)));
+      addQuickRestart(startNanos + choices.drawLong(SECOND / 2, 3 * SECOND));
     }
+  }
+
+  /**
+   * Cuts a new random set of links again and again, and restarts a node at most changes, so that
+   * successive quorums overlap in little more than a node that lost its disk.
+   */
+  private void addShiftingPartitions() {
+    long startNanos = choices.drawLong(SECOND / 2, SECOND);
+    for (int count = choices.drawInt(3, 8); count > 0; count--) {
+      long durationNanos = choices.drawLong(50 * MILLISECOND, 600 * MILLISECOND);
+      for (int index = 1; index < scenario.replicaCount; index++) {
+        for (int peerIndex = 0; peerIndex < index; peerIndex++) {
+          if (choices.drawBoolean(0.55)) {
+            scenario.faults.add(
+                new Fault(FaultKind.LINK_CUT, startNanos, durationNanos, index, peerIndex, 0));
+          }
+        }
+      }
+      startNanos += durationNanos;
+      if (choices.drawBoolean(0.6)) {
+        addQuickRestart(startNanos);
+      }
+    }
+  }
+
+  private void addQuickRestart(long startNanos) {
+    int nodeIndex = choices.drawInt(0, scenario.replicaCount - 1);
+    scenario.faults.add(
+        createFault(choices.drawElement(RESTART_KINDS), startNanos, MILLISECOND, nodeIndex));
   }
 
   private List<FaultKind> drawEnabledKinds() {
@@ -101,8 +131,7 @@ final class FaultGenerator {
   private Fault createFault(FaultKind kind, long startNanos, long durationNanos, int nodeIndex) {
     int replicaCount = scenario.replicaCount;
     int peerIndex = (nodeIndex + choices.drawInt(1, Math.max(1, replicaCount - 1))) % replicaCount;
-    return new Fault(
-        kind, startNanos, durationNanos, nodeIndex, peerIndex, drawMagnitude(kind));
+    return new Fault(kind, startNanos, durationNanos, nodeIndex, peerIndex, drawMagnitude(kind));
   }
 
   private long drawDurationNanos() {

@@ -5,6 +5,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReadFanOut;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.storage.StorageProfile;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class ScenarioGenerator {
 
   private void drawReplicaSettings() {
     scenario.ackHold = choices.drawElement(List.of(AckHold.values()));
+    scenario.readFanOut = choices.drawBoolean(0.2) ? ReadFanOut.EAGER : ReadFanOut.LAZY;
     scenario.clockErrorNanos = (long) (choices.drawOneOf(0.5, 2, 2, 2, 5) * MILLISECOND);
     scenario.heartbeatNanos = (long) (choices.drawOneOf(2, 5, 10, 10, 20) * MILLISECOND);
     scenario.holdMarginNanos = (long) (choices.drawOneOf(0, 2, 2, 20, 200) * MILLISECOND);
@@ -145,9 +147,10 @@ public final class ScenarioGenerator {
       drawHighLoadTraffic(endNanos);
       return;
     }
-    addUniformPhase(endNanos, choices.drawLogUniform(100, 1500), choices.drawLogUniform(10, 300));
+    addUniformPhase(
+        endNanos, (int) choices.drawLogUniform(100, 1500), (int) choices.drawLogUniform(10, 300));
     if (choices.drawBoolean(0.2)) {
-      addBurst(endNanos, choices.drawLogUniform(200, 3000));
+      addBurst(endNanos, (int) choices.drawLogUniform(200, 3000));
     }
   }
 
@@ -172,7 +175,7 @@ public final class ScenarioGenerator {
     addUniformPhase(
         endNanos, readsPerSecond, readsPerSecond * choices.drawOneOf(0.001, 0.01, 0.03));
     if (choices.drawBoolean(0.6)) {
-      addBurst(endNanos, choices.drawLogUniform(1000, 5000));
+      addBurst(endNanos, (int) choices.drawLogUniform(1000, 5000));
     }
   }
 
