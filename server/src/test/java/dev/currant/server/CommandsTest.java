@@ -111,6 +111,18 @@ final class CommandsTest {
   }
 
   @Test
+  void explanationIsLocalAndNamesTheOwnerOtherwise() throws IOException {
+    String key = cluster.findKey("explained", 0);
+    Object version = client.getList("CSET", key, "value").get(0);
+    assertThat(client.getList("CEXPLAIN", key, "QUORUM"))
+        .containsSequence("version", version)
+        .containsSequence("decision", "wait");
+    assertThat(client.getText("CEXPLAIN", cluster.findKey("explained", 1)))
+        .startsWith("-UNAVAILABLE")
+        .endsWith("node a1 does");
+  }
+
+  @Test
   void taggedReplyOvertakesAWrite() throws IOException {
     client.sendText(
         encodeCommand("TAG", "w", "CSET", "tagged", "1")

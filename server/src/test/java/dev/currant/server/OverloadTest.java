@@ -71,6 +71,27 @@ final class OverloadTest {
   }
 
   @Test
+  void untaggedWritesPastTheReplicasCapacityWaitInsteadOfFailing() throws Exception {
+    List<TestClient> writers = new ArrayList<>();
+    try (TestCluster cluster = startNode(Map.of("client_memory_mb", "256"))) {
+      String command = encodeCommand("CSET", "key", "v".repeat(1 << 20), "DEADLINE", "60000");
+      // 64 MiB become complete at once, which is twice what a replica admits.
+      for (int index = 0; index < 64; index++) {
+        writers.add(cluster.connectTo("a0"));
+        writers.getLast().sendText(command.substring(0, command.length() - 1));
+      }
+      for (TestClient writer : writers) {
+        writer.sendText("\n");
+      }
+      for (TestClient writer : writers) {
+        assertThat(writer.readReply()).isInstanceOf(List.class);
+      }
+    } finally {
+      closeClients(writers);
+    }
+  }
+
+  @Test
   void oversizedReplyAndExcessConnectionAreRefused() throws Exception {
     try (TestCluster cluster = startNode(Map.of("max_connections", "2"));
         TestClient client = cluster.connectTo("a0")) {

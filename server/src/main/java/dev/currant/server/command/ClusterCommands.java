@@ -12,7 +12,6 @@ import dev.currant.server.resp.RespWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -35,11 +34,7 @@ final class ClusterCommands {
     this.writer = writer;
     this.topology = config.getTopology();
     this.localNode = config.getNode();
-    this.regionNodes =
-        topology.nodes().stream()
-            .filter(node -> node.region().equals(localNode.region()))
-            .sorted(Comparator.comparingInt(Node::shard))
-            .toList();
+    this.regionNodes = topology.getRegionNodes(localNode.region());
   }
 
   void executeCluster() {

@@ -4,6 +4,7 @@ import dev.currant.protocol.Limits;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.Dispatcher;
+import dev.currant.server.request.ExplainRequest;
 import dev.currant.server.request.ReadFormat;
 import dev.currant.server.request.RequestSettings;
 import dev.currant.server.request.ScanRequest;
@@ -57,6 +58,12 @@ final class KeyCommands {
       case CMGET -> {
         format = ReadFormat.CMGET;
         endIndex = firstIndex + parseKeyCount();
+      }
+      case CEXPLAIN -> {
+        KeyLimits.getKeyLength(arguments, 1);
+        optionParser.parseOptions(session, 2, false);
+        return new ExplainRequest(
+            session.connection.getReplies(), dispatcher, settings, arguments.copyBytes(1));
       }
       default -> {
         return createScan(session, type == CommandType.CSCAN);

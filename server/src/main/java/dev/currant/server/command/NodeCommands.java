@@ -71,12 +71,7 @@ final class NodeCommands {
     values.putAll(Map.of("save", "", "appendonly", "yes", "databases", "1"));
     Set<String> patterns = parseNames(2);
     values.keySet().removeIf(name -> patterns.stream().noneMatch(glob -> matchesName(glob, name)));
-    writer.writeMapHeader(values.size());
-    values.forEach(
-        (name, value) -> {
-          writer.writeBulk(name);
-          writer.writeBulk(value);
-        });
+    writer.writeMap(values);
   }
 
   /** Creates the request of {@code INFO}, {@code DIGEST} or {@code FORCERECOVERY}. */

@@ -1,21 +1,19 @@
 package dev.currant.server.command;
 
-import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.request.BarrierReply;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.resp.RespWriter;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /** A reply whose content another thread computes. Owned by the connection's I/O thread. */
-final class TaskReply<T> extends PendingReply {
+final class TaskReply<T> extends BarrierReply {
   private static final int ESTIMATED_BYTES = 16 << 10;
 
   private final BlockingTasks tasks;
   private final Callable<T> task;
   private final BiConsumer<RespWriter, T> resultEncoder;
-  private Consumer<RespWriter> replyEncoder = _ -> {};
 
   TaskReply(
       ReplyQueue queue,
@@ -34,25 +32,10 @@ final class TaskReply<T> extends PendingReply {
   }
 
   @Override
-  protected boolean isBarrier() {
-    return true;
-  }
-
-  @Override
   protected void startRequest() {
     tasks.runTask(
         task,
         result -> completeWith(writer -> resultEncoder.accept(writer, result)),
-        (code, detail) -> completeWith(writer -> writer.writeError(code, detail)));
-  }
-
-  @Override
-  protected void writeReply(RespWriter writer) {
-    replyEncoder.accept(writer);
-  }
-
-  private void completeWith(Consumer<RespWriter> encoder) {
-    replyEncoder = encoder;
-    completeReply();
+        this::completeError);
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * The values of a node's settings, each valid by itself; {@link NodeConfig} checks them against the
@@ -15,6 +16,8 @@ import java.util.Map;
  * Immutable. Invalid input causes a {@link ConfigException}.
  */
 public final class NodeSettings {
+  private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"'#]|\\s#");
+
   private final Map<Setting, String> values;
   private final Path baseDirectory;
 
@@ -116,6 +119,11 @@ public final class NodeSettings {
     Setting setting = Setting.parseName(name.strip());
     if (value.lines().count() > 1) {
       throw new ConfigException(setting.getName() + " contains a line break");
+    }
+    if (QUOTE_OR_COMMENT.matcher(value.strip()).find()) {
+      throw new ConfigException(
+          "%s is '%s'; a value takes no quotes, and a comment needs a line of its own"
+              .formatted(setting.getName(), value.strip()));
     }
     setting.validateValue(value.strip());
     if (values.put(setting, value.strip()) != null) {

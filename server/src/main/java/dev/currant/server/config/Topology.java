@@ -3,6 +3,7 @@ package dev.currant.server.config;
 import dev.currant.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -106,6 +107,14 @@ public record Topology(
       }
     }
     return List.of(replicas);
+  }
+
+  /** Returns the nodes of a region in shard order. */
+  public List<Node> getRegionNodes(String region) {
+    return nodes.stream()
+        .filter(node -> node.region().equals(region))
+        .sorted(Comparator.comparingInt(Node::shard))
+        .toList();
   }
 
   /** Returns a table from each slot to the index of its shard. */

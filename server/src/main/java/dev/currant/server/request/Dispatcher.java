@@ -6,11 +6,14 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Topology;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
 import dev.currant.server.resp.Confidence;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * serving, or refuses them. Owned by one I/O thread.
  */
 public final class Dispatcher {
+  private static final long FIRST_RETRY_DELAY_NANOS = 10_000_000;
+  private static final int MAX_RETRY_DOUBLINGS = 4;
+
   private final IoThread thread;
   private final ReplicaSupervisor supervisor;
   private final RemoteCalls remoteCalls;
@@ -25,6 +31,7 @@ public final class Dispatcher {
   private final boolean[] ownedSlots;
   private final int regionIndex;
   private final String nodeId;
+  private final List<String> regionNodeIds;
 
   private @Nullable LocalReplicaView view;
   private boolean serving;
@@ -41,6 +48,10 @@ public final class Dispatcher {
     }
     this.regionIndex = config.getReplicaConfig().replicaIndex();
     this.nodeId = config.getNode().id();
+    this.regionNodeIds =
+        config.getTopology().getRegionNodes(config.getNode().region()).stream()
+            .map(Topology.Node::id)
+            .toList();
   }
 
   /**
@@ -103,7 +114,8 @@ public final class Dispatcher {
   String describeRefusal(int slot) {
     return ownsSlot(slot)
         ? "node %s is not serving: %s".formatted(nodeId, supervisor.describeOutage())
-        : "node %s does not store slot %d".formatted(nodeId, slot);
+        : "node %s does not store slot %d; in this region, node %s does"
+            .formatted(nodeId, slot, regionNodeIds.get(getShardIndex(slot)));
   }
 
   /** Returns true if a write that starts now is stamped after {@code operation}. */
@@ -112,9 +124,13 @@ public final class Dispatcher {
   }
 
   void startOperation(Operation operation) {
-    RequestSettings settings = operation.request.settings;
     long nowNanos = System.nanoTime();
-    operation.deadlineNanos = settings.computeDeadlineNanos(nowNanos);
+    operation.deadlineNanos = operation.request.settings.computeDeadlineNanos(nowNanos);
+    attemptOperation(operation, nowNanos);
+  }
+
+  private void attemptOperation(Operation operation, long nowNanos) {
+    RequestSettings settings = operation.request.settings;
     if (rejectLateOperation(operation, nowNanos)) {
       return;
     }
@@ -157,17 +173,42 @@ public final class Dispatcher {
     if (operation.request.settings.local || operation.overlapping) {
       operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, refusal));
     } else {
-      remoteCalls.forwardOperation(getShardIndex(operation.slot), operation);
+      remoteCalls.forwardOperation(
+          getShardIndex(operation.slot), operation, outcome -> finishAttempt(operation, outcome));
     }
   }
 
   private void handleLocalFailure(Operation operation, ErrorCode code, String message) {
     operation.coordinator = null;
     if (code != ErrorCode.UNAVAILABLE) {
-      operation.completeOperation(Outcome.createFailure(code, message));
+      finishAttempt(operation, Outcome.createFailure(code, message));
     } else if (!rejectLateOperation(operation, System.nanoTime())) {
       forwardOperation(operation, message);
     }
+  }
+
+  /**
+   * An untagged write that got {@code BUSY} did nothing, and waits for another attempt in the first
+   * half of its time. That slows its connection down, since pipelines rarely handle errors.
+   */
+  private void finishAttempt(Operation operation, Outcome outcome) {
+    RequestSettings settings = operation.request.settings;
+    if (outcome.errorCode != ErrorCode.BUSY
+        || !operation.write
+        || settings.tagged
+        || operation.overlapping
+        || operation.deadlineNanos - System.nanoTime() < settings.options.timeoutNanos / 2) {
+      operation.completeOperation(outcome);
+      return;
+    }
+    long delayNanos =
+        FIRST_RETRY_DELAY_NANOS << Math.min(operation.busyCount++, MAX_RETRY_DOUBLINGS);
+    Runnable retry =
+        () -> {
+          beginBatch();
+          attemptOperation(operation, System.nanoTime());
+        };
+    var _ = thread.getEventLoop().schedule(retry, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Runs on the I/O thread. */

@@ -25,6 +25,9 @@ final class Operation {
 
   long deadlineNanos;
 
+  /** How often the write was refused with {@code BUSY} and kept for another attempt. */
+  int busyCount;
+
   /** The replica that is coordinating this write, or null. */
   @Nullable LocalReplicaView coordinator;
 

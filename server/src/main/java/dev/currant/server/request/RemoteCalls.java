@@ -27,7 +27,7 @@ final class RemoteCalls {
     this.forwarder = forwarder;
   }
 
-  void forwardOperation(int shardIndex, Operation operation) {
+  void forwardOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
     RequestSettings settings = operation.request.settings;
     addArgument(!operation.write ? "CGET" : operation.value == null ? "CDEL" : "CSET");
     addArgument(operation.key);
@@ -47,7 +47,7 @@ final class RemoteCalls {
         settings.token,
         operation.write,
         operation.deadlineNanos,
-        reply -> operation.completeOperation(parseOutcome(operation, reply)));
+        reply -> callback.accept(parseOutcome(operation, reply)));
   }
 
   void addArgument(String text) {

@@ -4,20 +4,17 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
-import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
-import dev.currant.server.resp.RespWriter;
 import dev.currant.storage.rows.ScanPage;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * One page of a scan of the whole cluster. A cursor is {@code slot << 32 | key hash} and is valid
  * on every node; a page never crosses a shard boundary. Owned by the connection's I/O thread.
  */
-public final class ScanRequest extends PendingReply {
+public final class ScanRequest extends BarrierReply {
   public static final long END_CURSOR = (long) Slots.SLOT_COUNT << Integer.SIZE;
   private static final int ESTIMATED_KEY_BYTES = 128;
 
@@ -33,7 +30,6 @@ public final class ScanRequest extends PendingReply {
   private final Query query;
   private final int slot;
   private long deadlineNanos;
-  private Consumer<RespWriter> replyEncoder = _ -> {};
 
   public ScanRequest(
       ReplyQueue queue,
@@ -52,11 +48,6 @@ public final class ScanRequest extends PendingReply {
   @Override
   protected long getSizeBytes() {
     return query.pattern().length + (long) ESTIMATED_KEY_BYTES * query.rowLimit();
-  }
-
-  @Override
-  protected boolean isBarrier() {
-    return true;
   }
 
   @Override
@@ -84,11 +75,6 @@ public final class ScanRequest extends PendingReply {
                 handleFailure(code, message);
               }
             });
-  }
-
-  @Override
-  protected void writeReply(RespWriter writer) {
-    replyEncoder.accept(writer);
   }
 
   private void scanLocalRows(LocalReplicaView replica) {
@@ -150,7 +136,7 @@ public final class ScanRequest extends PendingReply {
   }
 
   private void completePage(Page page) {
-    replyEncoder =
+    completeWith(
         writer -> {
           writer.writeArrayHeader(query.withToken() ? 3 : 2);
           writer.writeBulkNumber(page.nextCursor());
@@ -159,12 +145,6 @@ public final class ScanRequest extends PendingReply {
           if (query.withToken()) {
             writer.writeToken(settings.token);
           }
-        };
-    completeReply();
-  }
-
-  private void completeError(ErrorCode code, String detail) {
-    replyEncoder = writer -> writer.writeError(code, detail);
-    completeReply();
+        });
   }
 }

@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
 
 /** Encodes RESP2 or RESP3 into a growing array. Reused by one thread. */
 public final class RespWriter {
@@ -73,6 +74,15 @@ public final class RespWriter {
   /** Starts a map, which RESP2 has as an array of alternating keys and values. */
   public void writeMapHeader(int entryCount) {
     writeHeader(resp3 ? '%' : '*', resp3 ? entryCount : 2L * entryCount);
+  }
+
+  public void writeMap(Map<String, String> fields) {
+    writeMapHeader(fields.size());
+    fields.forEach(
+        (name, value) -> {
+          writeBulk(name);
+          writeBulk(value);
+        });
   }
 
   public void writeSetHeader(int elementCount) {

@@ -60,6 +60,7 @@ final class ConfigTest {
           io_threads=0            | io_threads is '0'; it must be auto, or an integer from 1 to
           node_id=a0              | node_id is set twice
           io_threads 2            | must have the form name=value
+          marker_directory=m # x  | a comment needs a line of its own
           replica_count=3         | replica_count is 3; it must be 2
           write_quorum=1          | write_quorum is 1
           marker_directory=data/m | must be outside data_directory
