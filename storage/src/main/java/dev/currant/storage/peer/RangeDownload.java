@@ -30,7 +30,10 @@ final class RangeDownload implements AutoCloseable {
       CatchUpProgress progress,
       Consumer<Chunk> chunkConsumer) {}
 
-  private static final long FILE_BYTES = 64L << 20;
+  private static final long MIN_FILE_BYTES = 64L << 20;
+
+  /** Keeps a large snapshot below the number of level-0 files at which RocksDB slows writes. */
+  private static final int MAX_FILE_COUNT = 128;
 
   private final Destination destination;
   private final SlotRange range;
@@ -71,6 +74,7 @@ final class RangeDownload implements AutoCloseable {
 
   private void writeRows(ByteBuffer payload) throws IOException {
     donorClock = Math.max(donorClock, payload.getLong());
+    long fullFileBytes = Math.max(MIN_FILE_BYTES, destination.plan().sizeBytes() / MAX_FILE_COUNT);
     int startSlot = currentSlot;
     int rowCount = 0;
     for (; payload.hasRemaining(); rowCount++) {
@@ -79,7 +83,7 @@ final class RangeDownload implements AutoCloseable {
       if (slot < currentSlot || slot >= range.endSlot()) {
         throw new ProtocolException("a row of slot " + slot + " is out of order in " + range);
       }
-      if (slot > currentSlot && fileBytes >= FILE_BYTES) {
+      if (slot > currentSlot && fileBytes >= fullFileBytes) {
         finishChunk(slot);
       }
       currentSlot = slot;
