@@ -155,8 +155,7 @@ public final class WriteAheadLog implements ReplicaLog {
       writer.writeBatch(batch);
       flushRecords();
     } catch (IOException error) {
-      throw new IOException(
-          "cannot write the log in " + settings.directory() + ": " + error, error);
+      throw describeFailure(error);
     }
     lastClock = batch.clock();
     marker.recordClock(lastClock);
@@ -187,8 +186,16 @@ public final class WriteAheadLog implements ReplicaLog {
     for (spareSignal.acquireUninterruptibly();
         !threads.isStopping();
         spareSignal.acquireUninterruptibly()) {
-      spares.prepareSpare();
+      try {
+        spares.prepareSpare();
+      } catch (IOException error) {
+        throw describeFailure(error);
+      }
     }
+  }
+
+  private IOException describeFailure(IOException error) {
+    return new IOException("cannot write the log in " + settings.directory() + ": " + error, error);
   }
 
   private void runRetentionLoop() throws IOException {

@@ -29,6 +29,9 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
   /** Makes a fetch wait for a cancelled one that is still importing files. */
   private final Object fetchLock = new Object();
 
+  /** Guarded by {@link #fetchLock}. An import evicts the rows of its slots. */
+  private boolean cacheNeedsWarming;
+
   TcpCatchUpSource(PeerNetwork network, SnapshotImport.Target target, StorageThreads threads) {
     this.network = network;
     this.target = target;
@@ -93,13 +96,15 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
               EntryReceiver.receiveEntries(
                   connection, connections, createReplayConsumer(donorIndex, start, listener));
           listener.observeDonorClock(end.donorClock());
-          if (snapshotCount > 0) {
+          if (cacheNeedsWarming) {
+            cacheNeedsWarming = false;
             target.rowStore().startWarmingCache();
           }
           return end.visibleThrough();
         }
         plan = SnapshotPlan.readPlan(reply.payload());
       }
+      cacheNeedsWarming = true;
       new SnapshotImport(target, connections, donorIndex, listener::observeDonorClock)
           .importSnapshot(plan);
     }

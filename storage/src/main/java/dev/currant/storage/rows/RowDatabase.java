@@ -72,7 +72,7 @@ public final class RowDatabase implements AutoCloseable {
       throw new CorruptDatabaseException(directory + " has table files but no CURRENT file");
     }
     DurableFiles.createDirectory(directory);
-    RocksDB.loadLibrary();
+    RocksLibrary.loadLibrary();
     RocksSettings settings = new RocksSettings();
     try {
       RocksDB database = RocksDB.open(settings.getOptions(), directory.toString());
