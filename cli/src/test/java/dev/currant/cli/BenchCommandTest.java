@@ -39,17 +39,20 @@ class BenchCommandTest {
     Path resultFile = directory.resolve("result.json");
     Path clusterDirectory = directory.resolve("cluster");
     StringWriter output = new StringWriter();
-    int exitCode =
-        Main.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .execute(
-                "bench",
-                scenarioFile.toString(),
-                "--base-port=26000",
-                "--dir=" + clusterDirectory,
-                "--json=" + resultFile,
-                "--limit=min_worst_window_stale_reads=1",
-                "--limit=write_p99_ms=1");
+    int exitCode;
+    try (TestCluster ports = new TestCluster(clusterDirectory)) {
+      exitCode =
+          Main.createCommandLine()
+              .setOut(new PrintWriter(output))
+              .execute(
+                  "bench",
+                  scenarioFile.toString(),
+                  "--base-port=" + ports.getBasePort(),
+                  "--dir=" + clusterDirectory,
+                  "--json=" + resultFile,
+                  "--limit=min_worst_window_stale_reads=1",
+                  "--limit=write_p99_ms=1");
+    }
 
     assertThat(exitCode).as(output.toString()).isEqualTo(1);
     assertThat(output.toString()).doesNotContain("BROKEN").contains("pause b0", "FAILED");
