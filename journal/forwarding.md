@@ -1,0 +1,32 @@
+# Failover of forwarded requests
+
+## Problem
+
+A read of a frozen node's key should cost the nearest round trip plus 10 ms. A frozen node closes no
+socket, and a live node may rightly hold a read for 70 ms at its gate.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Hedge each read after a latency threshold | Not built. It duplicates every read that waits at the gate, so it needs a budget, and a learned threshold creeps upward. |
+| Suspect a link that is silent while a `PING` is outstanding | Chosen. A live node answers `PING` even while reads wait, so only real silence moves reads, and no budget is needed. |
+
+While replies are awaited, a link is probed every 2 ms. The threshold is 5 ms plus 1.25 times the
+minimum round trip. The first request for a shard opens links to all its replicas, so that a failover
+needs no handshake and the nearest replica is known. `BUSY` does not cause a failover, which would
+spread an overload to other regions.
+
+## Measurements
+
+Sequential `TAG 1 GET` through `a0` for a key of `a1`, with a 12 ms round trip to the next replica, on
+a shared 32-vCPU machine at a load average near 50. No read failed.
+
+| state of `a1` | reads | p50 ms | slowest ms |
+| --- | --- | --- | --- |
+| healthy | 3,000 | 0.7 | 7.5 |
+| frozen, three runs | 150 each | 14.8, 14.6, 14.7 | 25.7, 22.1, 21.9 |
+| 0.5 s after it accepts writes again | 500 each | 0.6, 0.3, 0.2 | 6.8, 4.7, 4.2 |
+
+The slowest read of a freeze misses the 22 ms limit in two runs of three. It has not been measured on
+an idle machine.

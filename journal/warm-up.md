@@ -1,0 +1,27 @@
+# Warm-up before the first PONG
+
+## Problem
+
+A node that has just begun to serve should meet the 10 ms limit, but its request paths are neither
+loaded nor compiled.
+
+## Measurements
+
+One node of three was restarted, alternately with and without warm-up. At its first `PONG` it got
+30,000 `GET`s a second over 1,000 keys, open loop, timed from the scheduled send. The machine had 32
+shared vCPUs at a load average near 50.
+
+| `warm_up` | p99 in the first second, ms | in the second, ms | start to `PONG`, s |
+| --- | --- | --- | --- |
+| `false` | 93, 98, 164 | 1.8, 88, 4.0 | 4.0, 4.5, 4.3 |
+| `true` | 3.4, 43, 14 | 1.9, 3.8, 7.1 | 5.9, 5.3, 6.0 |
+
+Warm-up costs about 1.5 s of start time and removes most of the first second's delay, but two runs of
+three still missed 10 ms in that second. The cause was not isolated; the row cache was cold too.
+
+## Choice
+
+The warm-up runs 1.5 s of reads and writes through a temporary three-node shard in the same JVM, while
+the real replica catches up and votes. Traffic against the real replica would have put synthetic keys
+into its cache, counters and estimator, and could not include writes. A stub replica would have
+compiled the call sites for the wrong classes. Forwarding is not warmed up.
