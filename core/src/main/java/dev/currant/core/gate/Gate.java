@@ -25,6 +25,9 @@ public final class Gate {
   private long horizonNanos = DISTANT_PAST;
   private long streamClock;
   private long holdSequence;
+  private long confirmedWallOffsetNanos;
+  private long confirmingWallOffsetNanos;
+  private long confirmingNanos = DISTANT_PAST;
   private volatile GateSnapshot snapshot;
 
   public Gate(
@@ -34,6 +37,8 @@ public final class Gate {
     this.table = table;
     this.estimator = estimator;
     this.heldKeys = heldKeys;
+    this.confirmedWallOffsetNanos = local.clock.getWallOffsetNanos();
+    this.confirmingWallOffsetNanos = confirmedWallOffsetNanos;
     this.snapshot = createSnapshot(local.getNowNanos());
   }
 
@@ -121,6 +126,8 @@ public final class Gate {
       shortestAckDelayNanos = Math.min(shortestAckDelayNanos, ackDelayNanos);
     }
     long shardOffsetNanos = local.clock.getShardOffsetNanos();
+    long clockConfirmedNanos = peers.getQuorumEchoNanos();
+    confirmWallOffset(clockConfirmedNanos, nowNanos);
     return new GateSnapshot(
         horizonNanos,
         computeHeldHorizon(nowNanos),
@@ -128,10 +135,19 @@ public final class Gate {
         table.getEarliestGateNanos(),
         expectedHorizonNanos,
         local.getVisibleThrough(),
-        peers.getQuorumEchoNanos(),
+        clockConfirmedNanos,
+        confirmedWallOffsetNanos,
         shardOffsetNanos,
         estimator.refreshModel(
             nowNanos, nowNanos + shardOffsetNanos, nowNanos - horizonNanos, shortestAckDelayNanos));
+  }
+
+  private void confirmWallOffset(long clockConfirmedNanos, long nowNanos) {
+    if (clockConfirmedNanos > confirmingNanos) {
+      confirmedWallOffsetNanos = confirmingWallOffsetNanos;
+      confirmingWallOffsetNanos = local.clock.getWallOffsetNanos();
+      confirmingNanos = nowNanos;
+    }
   }
 
   private static long getTrustedClock(Peer peer) {

@@ -112,12 +112,12 @@ final class GatedReader implements ReplicaReader {
 
   @Override
   public ClientClockTracker createClientClockTracker() {
-    ConnectionClock clock = new ConnectionClock();
+    ConnectionClock clock = new ConnectionClock(local.config.clockErrorNanos());
     return clientClockNanos ->
         clock.measureLostNanos(
             clientClockNanos,
             batchNanos,
-            local.clock.getWallOffsetNanos(),
+            snapshot.confirmedWallOffsetNanos(),
             snapshot.clockConfirmedNanos());
   }
 

@@ -17,7 +17,7 @@ public final class IncomingStream {
 
   private @Nullable Watermark watermark;
   private long headReceivedNanos = Times.DISTANT_FUTURE;
-  private boolean rowsFetched;
+  private long fetchEndNanos = Times.DISTANT_FUTURE;
 
   IncomingStream(int streamId) {
     this.receiver = new StreamReceiver(streamId);
@@ -42,12 +42,22 @@ public final class IncomingStream {
     headReceivedNanos = Math.min(headReceivedNanos, nowNanos);
   }
 
-  public void markRowsFetched() {
-    rowsFetched = true;
+  public void markRowsFetched(long nowNanos) {
+    fetchEndNanos = nowNanos;
   }
 
-  /** Rows that were saved by {@code visibleThrough} need no fetch, whichever peer sent them. */
+  public boolean hasFetchedRows() {
+    return fetchEndNanos != Times.DISTANT_FUTURE;
+  }
+
+  /**
+   * Rows that were saved by {@code visibleThrough} need no fetch, whichever peer sent them. A fetch
+   * counts once the sender shows that it outlived it: otherwise a later incarnation, on an empty
+   * disk, may have served it.
+   */
   public boolean isSynchronized(long visibleThrough) {
-    return watermark != null && (rowsFetched || watermark.stream().startClock() <= visibleThrough);
+    return watermark != null
+        && (watermark.echoNanos() > fetchEndNanos
+            || watermark.stream().startClock() <= visibleThrough);
   }
 }

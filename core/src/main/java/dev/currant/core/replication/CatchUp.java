@@ -109,6 +109,7 @@ public final class CatchUp {
     IncomingStream stream = peer.getIncoming();
     StreamIdentity identity = stream.getIdentity();
     if (identity == null
+        || stream.hasFetchedRows()
         || stream.isSynchronized(local.getVisibleThrough())
         || !peer.isReachable(nowNanos)
         || nowNanos - lastFailureNanos[peer.index] < RETRY_DELAY_NANOS) {
@@ -152,7 +153,7 @@ public final class CatchUp {
             activeFetch = null;
             local.clock.observeClock(donorVisibleThrough);
             local.raiseVisibleThrough(donorVisibleThrough);
-            stream.markRowsFetched();
+            stream.markRowsFetched(local.getNowNanos());
             replicator.repeatPendingEntries(peers.getPeer(donorIndex));
           });
     }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class ConnectionClockTest {
   private static final long WALL_OFFSET = 1_800_000_000L * SECOND;
 
-  private final ConnectionClock clock = new ConnectionClock();
+  private final ConnectionClock clock = new ConnectionClock(2_000_000);
 
   private long measureLost(long clientLead, long nowNanos, long confirmedNanos) {
     return clock.measureLostNanos(
@@ -25,14 +25,16 @@ class ConnectionClockTest {
 
   @Test
   void reportsStoppedClockToClientWhoseClockIsBehind() {
-    assertThat(measureLost(-60 * SECOND, SECOND, 0)).isZero();
-    assertThat(measureLost(-52 * SECOND, SECOND + 10, 0)).isEqualTo(8 * SECOND);
+    assertThat(measureLost(-60 * SECOND, SECOND, 0)).isEqualTo(3_600 * SECOND);
+    assertThat(measureLost(-60 * SECOND, SECOND + 10, SECOND + 1)).isZero();
+    assertThat(measureLost(-52 * SECOND, SECOND + 20, SECOND + 1)).isEqualTo(8 * SECOND);
   }
 
   @Test
   void boundsExtremeClientClocks() {
     assertThat(clock.measureLostNanos(Long.MAX_VALUE, SECOND, WALL_OFFSET, 0))
         .isEqualTo(3_600 * SECOND);
-    assertThat(clock.measureLostNanos(Long.MIN_VALUE, SECOND, WALL_OFFSET, 0)).isZero();
+    assertThat(clock.measureLostNanos(Long.MIN_VALUE, SECOND, WALL_OFFSET, 0))
+        .isEqualTo(3_600 * SECOND);
   }
 }
