@@ -68,6 +68,9 @@ final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--trace needs a single seed; give --seed without --count");
     }
+    if (!printsTrace) {
+      System.setProperty("org.slf4j.simpleLogger.log.dev.currant.core", "off");
+    }
     boolean hasPassed = printsTrace ? traceSeed(startSeed) : runSeeds(startSeed, count);
     return hasPassed ? ExitCode.OK : ExitCode.SOFTWARE;
   }
