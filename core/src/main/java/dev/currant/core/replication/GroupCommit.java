@@ -15,6 +15,7 @@ import java.util.List;
 public final class GroupCommit {
   private static final long MAX_IDLE_NANOS = HybridClock.RESERVATION_NANOS / 5;
   private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final long MAX_DEFERRED_BYTES = 64 << 10;
 
   /** Learns that an entry is on the local disk. */
   interface FlushListener {
@@ -73,7 +74,9 @@ public final class GroupCommit {
     batchRequested = true;
   }
 
+  /** An entry that has this replica's vote is only marked as saved, which can wait for a batch. */
   void enqueueEntry(InFlightEntry inFlight) {
+    batchRequested |= !inFlight.hasVoteOf(local.config.replicaIndex());
     if (!inFlight.queuedForLog) {
       inFlight.queuedForLog = true;
       queuedEntries.add(inFlight);
@@ -83,6 +86,7 @@ public final class GroupCommit {
 
   /** Logs a saved row that needs no vote. */
   void enqueueSavedRow(Entry row) {
+    batchRequested = true;
     queuedSavedRows.add(row);
     queuedBytes += row.getSizeBytes();
   }
@@ -91,7 +95,7 @@ public final class GroupCommit {
     // A clock that jumped ahead, as at the first start, needs a new reservation at once.
     boolean due =
         batchRequested
-            || queuedBytes > 0
+            || queuedBytes > MAX_DEFERRED_BYTES
             || nowNanos + local.clock.getShardOffsetNanos() - durableClock >= MAX_IDLE_NANOS;
     if (inFlightClock != 0 || !due) {
       return;
