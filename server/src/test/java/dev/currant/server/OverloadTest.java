@@ -109,6 +109,18 @@ final class OverloadTest {
     }
   }
 
+  @Test
+  void halfClosedClientReceivesRepliesThatFillTheSocket() throws Exception {
+    try (TestCluster cluster = startNode(Map.of());
+        TestClient client = cluster.connectTo("a0")) {
+      String value = "v".repeat(1 << 20);
+      client.sendText(encodeCommand("SET", "large", value) + "GET large\r\n".repeat(20));
+      client.shutDownOutput();
+      assertThat(client.readReply()).isEqualTo("OK");
+      assertThat(client.readReplies(20).stream().filter(value::equals).count()).isEqualTo(20);
+    }
+  }
+
   private TestCluster startNode(Map<String, String> settings) throws Exception {
     return new TestCluster(directory, List.of("a"), 1, settings).startAllNodes();
   }

@@ -1,5 +1,6 @@
 package dev.currant.cluster.emulator;
 
+import dev.currant.server.io.HalfCloseSafeIoHandler;
 import dev.currant.server.io.Transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;

@@ -31,7 +31,10 @@ public final class Transport {
     return new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(threadName),
-            isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+            isEpoll()
+                ? executor ->
+                    new HalfCloseSafeIoHandler(EpollIoHandler.newFactory().newHandler(executor))
+                : NioIoHandler.newFactory())
         .next();
   }
 

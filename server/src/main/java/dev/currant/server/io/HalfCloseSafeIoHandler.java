@@ -1,4 +1,4 @@
-package dev.currant.cluster.emulator;
+package dev.currant.server.io;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -13,7 +13,7 @@ import io.netty.channel.epoll.EpollIoOps;
  * blocked write or resumed read fails with ENOENT. This wrapper keeps such a socket in the set,
  * edge-triggered so that a hang-up does not spin the loop.
  */
-record HalfCloseSafeIoHandler(IoHandler delegate) implements IoHandler {
+public record HalfCloseSafeIoHandler(IoHandler delegate) implements IoHandler {
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
     return new Registration(delegate.register(handle));
