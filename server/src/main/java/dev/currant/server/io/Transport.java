@@ -2,7 +2,6 @@ package dev.currant.server.io;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -28,14 +27,12 @@ public final class Transport {
   }
 
   public static EventLoop createEventLoop(String threadName) {
-    return new MultiThreadIoEventLoopGroup(
-            1,
-            new DefaultThreadFactory(threadName),
-            isEpoll()
-                ? executor ->
-                    new HalfCloseSafeIoHandler(EpollIoHandler.newFactory().newHandler(executor))
-                : NioIoHandler.newFactory())
-        .next();
+    return new BoundedTaskEventLoop(
+        new DefaultThreadFactory(threadName),
+        isEpoll()
+            ? executor ->
+                new HalfCloseSafeIoHandler(EpollIoHandler.newFactory().newHandler(executor))
+            : NioIoHandler.newFactory());
   }
 
   public static ServerSocketChannel createServerChannel() {
