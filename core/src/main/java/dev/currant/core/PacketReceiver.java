@@ -85,8 +85,10 @@ final class PacketReceiver {
         parts.peers.resetPeer(index);
         parts.replicator.voidVotes(index);
       } else if (local.getState() == ReplicaState.RECOVERING) {
-        // The wall clock went back across a restart.
-        local.incarnations[index] = header.incarnations[index] + 1;
+        // The wall clock went back across a restart. The step is random, since an earlier process
+        // may have answered the same incarnation just before it ended.
+        local.incarnations[index] =
+            header.incarnations[index] + 1 + local.environment.random().nextInt(1 << 30);
         parts.peers.resetAllPeers();
       } else {
         LOGGER.warn("A peer knows a higher incarnation of this node; the replica stops");
