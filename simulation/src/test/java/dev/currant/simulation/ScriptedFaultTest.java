@@ -65,6 +65,19 @@ class ScriptedFaultTest {
     runAndCheck(scenario);
   }
 
+  /** The far replica relies on node 1 alone, which restarts faster than its hold expires. */
+  @Test
+  void holdOutlivesAQuickRestartOfItsVoter() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(2, 400, 400);
+    scenario.confidences = List.of(1.0);
+    addTraffic(scenario, 7, 500, 2000);
+    scenario.faults.add(new Fault(FaultKind.LINK_CUT, 3 * SECOND, 2 * SECOND, 0, FAR_NODE, 0));
+    scenario.faults.add(new Fault(FaultKind.CRASH, 4 * SECOND, 20 * MILLISECOND, 1));
+
+    runAndCheck(scenario);
+  }
+
   @Test
   void restartedReplicaReplaysItsBacklogBeforeItAnswers() {
     Scenario scenario = createThreeRegionScenario();
