@@ -1,0 +1,76 @@
+"""Checks that requests succeed, and get a timely reply, whenever the faults allow it."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from recorder import WRITE_COMMANDS
+from records import DEFAULT_DEADLINE_MS, OK, Interval, Request, Timeline
+
+MINIMUM_SUCCESS_RATIO = 0.99
+# Allows for the client's link, retransmissions on it, and scheduling delay.
+REPLY_GRACE_MS = 2000
+
+
+def find_overlapping(intervals: list[Interval], request: Request) -> set[str]:
+    return {
+        interval.name
+        for interval in intervals
+        if interval.start_ns <= request.receive_ns and request.send_ns <= interval.end_ns
+    }
+
+
+def is_connected(first_region: str, second_region: str, cuts: set[str]) -> bool:
+    return first_region + second_region not in cuts and second_region + first_region not in cuts
+
+
+def is_node_reachable(request: Request, timeline: Timeline) -> bool:
+    return request.node_id not in find_overlapping(timeline.unresponsive, request) and is_connected(
+        request.client_region, request.node_id[0], find_overlapping(timeline.cuts, request)
+    )
+
+
+def is_quorum_reachable(request: Request, timeline: Timeline) -> bool:
+    """Whether W replicas of each shard served, and had a link to the node, for the whole request."""
+    cuts = find_overlapping(timeline.cuts, request)
+    not_serving = find_overlapping(timeline.not_serving, request)
+    regions = [name for name in timeline.regions if is_connected(request.node_id[0], name, cuts)]
+    return all(
+        sum(f"{region}{shard}" not in not_serving for region in regions) >= timeline.write_quorum
+        for shard in request.shards
+    )
+
+
+def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Counter[str]]:
+    """Counts the replies to the requests that have to succeed, per phase, reads and writes apart.
+
+    LOCAL and a deadline below the default ask for errors, so these requests are left out.
+    """
+    outcomes: dict[str, Counter[str]] = defaultdict(Counter)
+    for phase in timeline.phases:
+        for request in requests:
+            if (
+                phase.start_ns <= request.send_ns < phase.end_ns
+                and not request.is_local
+                and request.deadline_ms >= DEFAULT_DEADLINE_MS
+                and is_node_reachable(request, timeline)
+                and is_quorum_reachable(request, timeline)
+            ):
+                kind = "writes" if request.command in WRITE_COMMANDS else "reads"
+                outcomes[f"{phase.name} {kind}"][request.message or OK] += 1
+    return outcomes
+
+
+def check_availability(outcomes: dict[str, Counter[str]]) -> Iterator[str]:
+    for name, counts in outcomes.items():
+        ratio = counts[OK] / counts.total()
+        if ratio < MINIMUM_SUCCESS_RATIO:
+            yield f"{ratio:.2%} of {name} succeeded: {counts.most_common(5)}"
+
+
+def check_deadlines(requests: list[Request], timeline: Timeline) -> Iterator[str]:
+    """A running node answers a tagged request by its deadline, even without a quorum."""
+    for request in requests:
+        duration_ms = (request.receive_ns - request.send_ns) / 1e6
+        if request.is_tagged and duration_ms > request.deadline_ms + REPLY_GRACE_MS:
+            if is_node_reachable(request, timeline):
+                yield f"no reply for {duration_ms:.0f} ms: {request}"

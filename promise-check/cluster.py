@@ -1,0 +1,144 @@
+"""Controls a local cluster through `./currant cluster` and signals, and records a timeline."""
+
+import asyncio
+import json
+import os
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any
+
+from connection import call_once
+from recorder import Node
+from records import Interval, Timeline
+from resp import ErrorReply
+
+LAUNCHER = Path(__file__).resolve().parent.parent / "currant"
+RECOVERY_TIMEOUT_S = 60
+
+
+class ClusterError(Exception):
+    """A cluster command failed, or a node did not recover."""
+
+
+async def wait_until(description: str, predicate: Callable[[], Awaitable[bool]]) -> None:
+    deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
+    while not await predicate():
+        if time.monotonic() > deadline_s:
+            raise ClusterError(f"timeout of {RECOVERY_TIMEOUT_S} s waiting until {description}")
+        await asyncio.sleep(0.03)
+
+
+class Cluster:
+    def __init__(self, directory: Path, regions: str) -> None:
+        self.directory = directory
+        self.marker_directory = directory.with_name(f"{directory.name}-markers")
+        self.timeline = Timeline(regions, write_quorum=len(regions) // 2 + 1)
+        self.nodes: list[Node] = []
+        self._down_since_ns: dict[str, int] = {}
+        self._cut_since_ns: dict[str, int] = {}
+
+    async def run_command(self, *arguments: str) -> None:
+        process = await asyncio.create_subprocess_exec(
+            LAUNCHER,
+            "cluster",
+            *arguments,
+            f"--dir={self.directory}",
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+            env={"CURRANT_NODE_JAVA_OPTIONS": "-Xms512m -Xmx512m", **os.environ},
+        )
+        output, _ = await process.communicate()
+        if process.returncode != 0:
+            raise ClusterError(f"cluster {' '.join(arguments)} failed: {output.decode()}")
+
+    async def start_cluster(self, *options: str) -> None:
+        settings = ["io_threads=2", "cache_size_mb=64", f"marker_directory={self.marker_directory}"]
+        await self.run_command("start", *options, *(f"--set={item}" for item in settings))
+        self.nodes = [
+            Node(node["id"], node["region"], node["shard"], node["slots"], node["addresses"])
+            for node in self._read_nodes().values()
+        ]
+
+    def get_data_directory(self, node_id: str) -> Path:
+        return Path(self._read_nodes()[node_id]["data_directory"])
+
+    async def call_node(self, node_id: str, *arguments: str) -> Any:
+        node = next(node for node in self.nodes if node.node_id == node_id)
+        return await call_once(node.addresses[node.region], list(arguments))
+
+    def pause_node(self, node_id: str) -> None:
+        self._down_since_ns.setdefault(node_id, time.monotonic_ns())
+        os.kill(self._read_nodes()[node_id]["pid"], signal.SIGSTOP)
+
+    async def resume_node(self, node_id: str) -> None:
+        os.kill(self._read_nodes()[node_id]["pid"], signal.SIGCONT)
+        await self._wait_until_serving(node_id)
+
+    async def kill_nodes(self, *node_ids: str) -> None:
+        pids = [self._read_nodes()[node_id]["pid"] for node_id in node_ids]
+        for node_id, pid in zip(node_ids, pids):
+            self._down_since_ns.setdefault(node_id, time.monotonic_ns())
+            os.kill(pid, signal.SIGKILL)
+
+        async def have_exited() -> bool:
+            return not any(is_process_running(pid) for pid in pids)
+
+        await wait_until(f"nodes {node_ids} have exited", have_exited)
+
+    async def restart_nodes(self, *node_ids: str) -> None:
+        """Spawns the nodes, and returns when all of them serve."""
+
+        async def restart_node(node_id: str) -> None:
+            await self.run_command("start-node", node_id)
+            await self._wait_until_serving(node_id)
+
+        await asyncio.gather(*map(restart_node, node_ids))
+
+    async def change_links(self, links: list[str], *options: str) -> None:
+        """Applies `options` to each link, which is named by its two regions in order."""
+
+        async def change_link(link: str) -> None:
+            if "--cut" in options:
+                self._cut_since_ns[link] = time.monotonic_ns()
+            await self.run_command("link", link[0], link[1], *options)
+            if "--restore" in options and link in self._cut_since_ns:
+                start_ns = self._cut_since_ns.pop(link)
+                self.timeline.cuts.append(Interval(link, start_ns, time.monotonic_ns()))
+
+        await asyncio.gather(*map(change_link, links))
+
+    async def _wait_until_serving(self, node_id: str) -> None:
+        start_ns = self._down_since_ns.pop(node_id)
+        pid = self._read_nodes()[node_id]["pid"]
+
+        async def get_state() -> str:
+            if not is_process_running(pid):
+                raise ClusterError(f"node {node_id} exited")
+            reply = await self.call_node(node_id, "PING")
+            return reply.get_code() if isinstance(reply, ErrorReply) else str(reply)
+
+        async def is_responsive() -> bool:
+            return await get_state() in ("PONG", "LOADING")
+
+        async def is_serving() -> bool:
+            return await get_state() == "PONG"
+
+        await wait_until(f"node {node_id} replies to PING", is_responsive)
+        self.timeline.unresponsive.append(Interval(node_id, start_ns, time.monotonic_ns()))
+        await wait_until(f"node {node_id} serves", is_serving)
+        self.timeline.not_serving.append(Interval(node_id, start_ns, time.monotonic_ns()))
+
+    def _read_nodes(self) -> dict[str, Any]:
+        document = json.loads((self.directory / "cluster.json").read_text())
+        return {node["id"]: node for node in document["nodes"]}
+
+
+def is_process_running(pid: int) -> bool:
+    """A zombie counts as exited once its other threads, which hold its files, are gone."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return not ("State:\tZ" in status and "Threads:\t1\n" in status)

@@ -1,0 +1,222 @@
+"""Sends commands and records each request with its reply."""
+
+import asyncio
+import binascii
+import time
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from connection import Connection, TimedReply
+from records import (
+    DEFAULT_CONFIDENCE,
+    DEFAULT_DEADLINE_MS,
+    MALFORMED,
+    OK,
+    PRESENT_VALUE_ID,
+    History,
+    Read,
+    Request,
+    Write,
+)
+from replies import (
+    MalformedReplyError,
+    build_value,
+    parse_array,
+    parse_item,
+    parse_token,
+    parse_value_id,
+    parse_version,
+)
+from resp import Argument, ErrorReply
+
+SET_COMMANDS = ("CSET", "SET", "MSET")
+WRITE_COMMANDS = (*SET_COMMANDS, "CDEL", "DEL")
+
+
+class Node(NamedTuple):
+    node_id: str
+    region: str
+    shard: int
+    slots: list[list[int]]
+    addresses: dict[str, str]
+
+
+class Route(NamedTuple):
+    """A client in `client_region` that talks to `node`."""
+
+    client_region: str
+    node: Node
+
+    def get_address(self) -> str:
+        return self.node.addresses[self.client_region]
+
+
+@dataclass
+class Command:
+    name: str
+    keys: list[str]
+    padding_size: int = 100
+    confidence: float | None = None
+    deadline_ms: int | None = None
+    is_quorum: bool = False
+    is_local: bool = False
+    has_clock: bool = False
+    tokens: tuple[bytes, ...] = ()
+    session: str = ""
+    step: int = 0
+
+
+class Result(NamedTuple):
+    outcome: str
+    token: bytes | None
+
+
+class Recorder:
+    """Owned by one event loop. `name` makes its value ids unique among recorders."""
+
+    def __init__(self, name: str, nodes: list[Node]) -> None:
+        self.name = name
+        self.nodes = nodes
+        self.history = History()
+        self._value_count = 0
+        self._epoch_offset_ns = time.time_ns() - time.monotonic_ns()
+        self._tagged_connections: dict[tuple[str, bool], Connection] = {}
+        self._outstanding: dict[asyncio.Future[Result], Connection] = {}
+
+    def get_shard(self, key: str) -> int:
+        slot = binascii.crc_hqx(key.encode(), 0) % 16384
+        return next(n.shard for n in self.nodes for low, high in n.slots if low <= slot <= high)
+
+    def submit_command(
+        self, route: Route, command: Command, untagged_connection: Connection | None = None
+    ) -> asyncio.Future[Result]:
+        """Sends `command` now: tagged on a shared connection, unless one is given."""
+        connection = untagged_connection or self._get_tagged_connection(route, command.has_clock)
+        value_ids = [self._create_value_id(command) for _ in command.keys]
+        arguments = self._build_arguments(command, value_ids)
+        result: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._outstanding[result] = connection
+        send_ns = time.monotonic_ns()
+
+        def record_reply(future: asyncio.Future[TimedReply]) -> None:
+            reply, receive_ns = future.result()
+            request = Request(
+                command.name,
+                send_ns,
+                receive_ns,
+                client_region=route.client_region,
+                node_id=route.node.node_id,
+                session=command.session,
+                step=command.step,
+                requested_confidence=(
+                    DEFAULT_CONFIDENCE if command.confidence is None else command.confidence
+                ),
+                deadline_ms=command.deadline_ms or DEFAULT_DEADLINE_MS,
+                is_quorum=command.is_quorum,
+                is_local=command.is_local,
+                is_tagged=untagged_connection is None,
+                shards=tuple({self.get_shard(key) for key in command.keys}),
+            )
+            del self._outstanding[result]
+            result.set_result(self._record_request(request, command.keys, value_ids, reply))
+
+        connection.send_command(arguments).add_done_callback(record_reply)
+        return result
+
+    async def finish_requests(self, timeout_s: float) -> None:
+        """Waits for outstanding requests, and records the rest as LOST after `timeout_s`."""
+        if self._outstanding:
+            await asyncio.wait(list(self._outstanding), timeout=timeout_s)
+        for connection in {*self._outstanding.values(), *self._tagged_connections.values()}:
+            connection.close_socket()
+        await asyncio.gather(*self._outstanding)
+
+    def _get_tagged_connection(self, route: Route, has_clock: bool) -> Connection:
+        index = (route.get_address(), has_clock)
+        if index not in self._tagged_connections or self._tagged_connections[index].is_closed:
+            self._tagged_connections[index] = Connection(route.get_address(), is_tagged=True)
+        return self._tagged_connections[index]
+
+    def _create_value_id(self, command: Command) -> str | None:
+        if command.name not in SET_COMMANDS:
+            return None
+        self._value_count += 1
+        return f"{self.name}.{self._value_count}"
+
+    def _build_arguments(self, command: Command, value_ids: list[str | None]) -> list[Argument]:
+        arguments: list[Argument] = [command.name]
+        if command.name == "CMGET":
+            arguments.append(len(command.keys))
+        for key, value_id in zip(command.keys, value_ids):
+            arguments.append(key)
+            if value_id is not None:
+                arguments.append(build_value(key, value_id, command.padding_size))
+        if command.confidence is not None:
+            arguments += ["CONFIDENCE", command.confidence]
+        if command.deadline_ms is not None:
+            arguments += ["DEADLINE", command.deadline_ms]
+        if command.is_quorum:
+            arguments.append("QUORUM")
+        if command.is_local:
+            arguments.append("LOCAL")
+        if command.has_clock:
+            arguments += ["CLOCK", time.monotonic_ns() + self._epoch_offset_ns]
+        for token in command.tokens:
+            arguments += ["SESSION", token]
+        return arguments
+
+    def _record_request(
+        self, request: Request, keys: list[str], value_ids: list[str | None], reply: Any
+    ) -> Result:
+        answer = Answer([], None, None, reply if isinstance(reply, ErrorReply) else None)
+        try:
+            if answer.error is None:
+                answer = parse_answer(request.command, keys, reply)
+        except MalformedReplyError as error:
+            answer = answer._replace(error=ErrorReply(f"{MALFORMED} {error}"))
+        if answer.error is not None:
+            request = request._replace(
+                outcome=answer.error.get_code(), message=answer.error.message
+            )
+        self.history.requests.append(request)
+        self.history.reads += [Read(request, *item) for item in answer.items]
+        if request.command in WRITE_COMMANDS:
+            for key, value_id in zip(keys, value_ids):
+                self.history.writes.append(Write(request, key, value_id, answer.version))
+        return Result(request.outcome, answer.token)
+
+
+class Answer(NamedTuple):
+    """A parsed reply. `items` hold the fields of Read; `error` is the first error in the reply."""
+
+    items: list[tuple[Any, ...]]
+    version: int | None = None
+    token: bytes | None = None
+    error: ErrorReply | None = None
+
+
+def parse_answer(command: str, keys: list[str], reply: Any) -> Answer:
+    if command == "CGET":
+        *item, token = parse_array(reply, 5)
+        return Answer([(keys[0], *parse_item(keys[0], item))], token=parse_token(token))
+    if command == "CMGET":
+        items, token = parse_array(reply, 2)
+        pairs = list(zip(keys, parse_array(items, len(keys))))
+        return Answer(
+            [(key, *parse_item(key, i)) for key, i in pairs if not isinstance(i, ErrorReply)],
+            token=parse_token(token),
+            error=next((item for item in items if isinstance(item, ErrorReply)), None),
+        )
+    if command in ("CSET", "CDEL"):
+        version, token = parse_array(reply, 2)
+        return Answer([], parse_version(version), parse_token(token))
+    if command in ("GET", "MGET"):
+        values = [reply] if command == "GET" else parse_array(reply, len(keys))
+        return Answer([(key, parse_value_id(key, v), None) for key, v in zip(keys, values)])
+    if command == "EXISTS" and reply in (0, 1):
+        return Answer([(keys[0], PRESENT_VALUE_ID if reply else None, None)])
+    if command == "DEL" and reply in range(len(keys) + 1):
+        return Answer([])
+    if command in ("SET", "MSET") and reply == OK:
+        return Answer([])
+    raise MalformedReplyError(f"unexpected reply {reply!r:.80} to {command}")

@@ -1,0 +1,96 @@
+"""The recorded history. All times are CLOCK_MONOTONIC nanoseconds, shared by all processes."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+OK = "OK"
+MALFORMED = "MALFORMED"
+DEFAULT_CONFIDENCE = 0.999
+DEFAULT_DEADLINE_MS = 1000
+CORRUPT_VALUE_ID = "corrupt"
+# Stands for any value: EXISTS and DEL report only that the key has one.
+PRESENT_VALUE_ID = "present"
+
+
+class Request(NamedTuple):
+    """One command. Requests of a `session` are ordered by `step`; equal steps are concurrent."""
+
+    command: str
+    send_ns: int
+    receive_ns: int
+    outcome: str = OK
+    message: str = ""
+    client_region: str = "a"
+    node_id: str = "a0"
+    session: str = ""
+    step: int = 0
+    requested_confidence: float = DEFAULT_CONFIDENCE
+    deadline_ms: int = DEFAULT_DEADLINE_MS
+    is_quorum: bool = False
+    is_local: bool = False
+    is_tagged: bool = True
+    shards: tuple[int, ...] = (0,)
+
+
+class Write(NamedTuple):
+    """One key of a write. `value_id` is None for a delete; `version` is None if not reported."""
+
+    request: Request
+    key: str
+    value_id: str | None
+    version: int | None
+
+
+class Read(NamedTuple):
+    """One answered key of a read. `value_id` is None for nil; Redis commands report no `version`."""
+
+    request: Request
+    key: str
+    value_id: str | None
+    version: int | None
+    confidence: float | None = None
+    path: str = ""
+
+
+class Scan(NamedTuple):
+    """A complete SCAN iteration over the keys that start with `prefix`."""
+
+    start_ns: int
+    end_ns: int
+    prefix: str
+    keys: frozenset[str]
+
+
+class Interval(NamedTuple):
+    name: str
+    start_ns: int
+    end_ns: int
+
+
+@dataclass
+class History:
+    requests: list[Request] = field(default_factory=list)
+    writes: list[Write] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    scans: list[Scan] = field(default_factory=list)
+
+    def add_history(self, other: "History") -> None:
+        self.requests += other.requests
+        self.writes += other.writes
+        self.reads += other.reads
+        self.scans += other.scans
+
+
+@dataclass
+class Timeline:
+    """What the fault injector did.
+
+    `unresponsive` and `not_serving` are named by node id, and `cuts` by two regions, such as "ac".
+    """
+
+    regions: str
+    write_quorum: int
+    phases: list[Interval] = field(default_factory=list)
+    unresponsive: list[Interval] = field(default_factory=list)
+    not_serving: list[Interval] = field(default_factory=list)
+    cuts: list[Interval] = field(default_factory=list)

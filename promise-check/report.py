@@ -1,0 +1,111 @@
+"""Applies all checks to a recording, and formats the verdicts."""
+
+import dataclasses
+from collections import Counter
+from collections.abc import Iterator
+
+import availability
+import safety_checks
+from records import DEFAULT_CONFIDENCE, OK, Read, Write
+from scenario import Recording
+from workload import CONTROL_SESSION_PREFIX
+from write_index import WriteIndex
+
+PRINTED_VIOLATION_COUNT = 3
+
+
+def build_report(recording: Recording, ack_hold: str) -> tuple[list[str], bool]:
+    """Returns the report's lines, and whether all checks passed."""
+    history, timeline = recording.history, recording.timeline
+    index = WriteIndex(history)
+    groups = safety_checks.group_stale_flags(history.reads, index)
+    outcomes = availability.count_outcomes(history.requests, timeline)
+    operations: list[Read | Write] = [*history.reads, *index.writes]
+    session_operations = [operation for operation in operations if not is_control(operation)]
+    control_counts = count_control_violations(recording, index, operations, ack_hold)
+    checks = {
+        "recovery and convergence": iter(recording.cluster_errors),
+        "1 durability": safety_checks.check_durability(history, index, recording.final_reads),
+        "1 write order": safety_checks.check_write_order(index),
+        "2 values, refused writes": safety_checks.check_values(history, index),
+        "3 staleness windows": safety_checks.check_windows(groups),
+        "4 sessions": safety_checks.check_sessions(session_operations, index),
+        "5 confidence": safety_checks.check_confidence(history.reads, index),
+        "5 deadlines": availability.check_deadlines(history.requests, timeline),
+        "scans": safety_checks.check_scans(history, index),
+        "reply shapes and codes": safety_checks.check_replies(history),
+        "availability": availability.check_availability(outcomes),
+        "coverage": check_coverage(recording, groups, control_counts),
+    }
+    lines = [*describe_traffic(recording, groups, outcomes), f"negative controls: {control_counts}"]
+    has_passed = True
+    for name, check in checks.items():
+        violations = list(check)
+        has_passed &= not violations
+        lines.append(f"FAIL {name}: {len(violations)}" if violations else f"pass {name}")
+        lines += [f"    {violation}" for violation in violations[:PRINTED_VIOLATION_COUNT]]
+    return lines, has_passed
+
+
+def is_control(operation: Read | Write) -> bool:
+    return operation.request.session.startswith(CONTROL_SESSION_PREFIX)
+
+
+def count_control_violations(
+    recording: Recording, index: WriteIndex, operations: list[Read | Write], ack_hold: str
+) -> dict[str, int]:
+    """Applies checks to recorded traffic that has no such promise. Each has to find violations."""
+    history = recording.history
+    timeline = dataclasses.replace(recording.timeline, unresponsive=[], not_serving=[], cuts=[])
+    controls = {
+        "availability without exemptions": availability.check_availability(
+            availability.count_outcomes(history.requests, timeline)
+        ),
+        "deadlines of paused nodes": availability.check_deadlines(history.requests, timeline),
+    }
+    if ack_hold == "off":
+        groups = safety_checks.group_stale_flags(
+            [read for read in history.reads if read.request.requested_confidence == 0], index
+        )
+        controls["CONFIDENCE 0 judged at 0.999"] = safety_checks.check_windows(
+            {(DEFAULT_CONFIDENCE, scope): flags for (_, scope), flags in groups.items()}
+        )
+        controls["sessions without tokens"] = safety_checks.check_sessions(
+            filter(is_control, operations), index
+        )
+    return {name: len(list(violations)) for name, violations in controls.items()}
+
+
+def check_coverage(
+    recording: Recording,
+    groups: dict[tuple[float, str], list[bool]],
+    control_counts: dict[str, int],
+) -> Iterator[str]:
+    read_count = len(groups.get((DEFAULT_CONFIDENCE, "all"), []))
+    if read_count < safety_checks.WINDOW_READ_COUNT:
+        yield f"{read_count} reads at p={DEFAULT_CONFIDENCE} do not fill a window"
+    if not recording.history.scans:
+        yield "no scan completed"
+    for name, violation_count in control_counts.items():
+        if violation_count == 0:
+            yield f"negative control found no violation: {name}"
+
+
+def describe_traffic(
+    recording: Recording,
+    groups: dict[tuple[float, str], list[bool]],
+    outcomes: dict[str, Counter[str]],
+) -> Iterator[str]:
+    history = recording.history
+    paths = Counter(read.path or "unreported" for read in history.reads)
+    yield f"{len(history.reads)} reads: {dict(paths)}; {len(history.scans)} scans"
+    yield f"{len(history.writes)} writes: {dict(Counter(w.request.outcome for w in history.writes))}"
+    for (confidence, scope), flags in sorted(groups.items()):
+        if scope == "all":
+            worst_count = safety_checks.count_worst_window(flags)
+            yield f"p={confidence}: {len(flags)} reads, {worst_count} stale in the worst window"
+    for phase in recording.timeline.phases:
+        counts = {kind: outcomes[f"{phase.name} {kind}"] for kind in ("reads", "writes")}
+        failures = [f"{c.total() - c[OK]} of {c.total()} {kind}" for kind, c in counts.items()]
+        duration_s = (phase.end_ns - phase.start_ns) / 1e9
+        yield f"{phase.name}, {duration_s:.0f} s: {' and '.join(failures)} failed"

@@ -1,0 +1,182 @@
+"""Checks of the five promises. Each yields one message per violation."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from recorder import WRITE_COMMANDS
+from records import OK, PRESENT_VALUE_ID, History, Read, Write
+from write_index import REFUSED_OUTCOMES, LowerBound, WriteIndex, get_lower_bound
+
+WINDOW_READ_COUNT = 100_000
+READ_OUTCOMES = (OK, "DEADLINE", "UNAVAILABLE", "BUSY", "LOST", "NOT_SENT")
+WRITE_OUTCOMES = (OK, "UNKNOWN", "UNAVAILABLE", "BUSY", "LOST", "NOT_SENT")
+
+
+def check_durability(history: History, index: WriteIndex, final_reads: list[Read]) -> Iterator[str]:
+    """Promise 1: each replica ends with every acknowledged write and every version ever read."""
+    highest_versions: dict[str, int] = defaultdict(int)
+    for read in history.reads:
+        highest_versions[read.key] = max(highest_versions[read.key], read.version or 0)
+    for read in final_reads:
+        if index.is_stale(read) or (read.version or 0) < highest_versions[read.key]:
+            yield f"lost write; highest version read is {highest_versions[read.key]}: {read}"
+    for key in index.by_key.keys() - {read.key for read in final_reads}:
+        yield f"key {key} has no final read"
+
+
+def check_write_order(index: WriteIndex) -> Iterator[str]:
+    """A write sent after another's acknowledgement has the higher version; versions are unique."""
+    for write in index.writes:
+        if write.version is None:
+            continue
+        bound = index.get_acknowledged_bound(write.key, write.request.send_ns)
+        if write.version <= bound.version:
+            yield f"version is not above acknowledged version {bound.version}: {write}"
+        if index.by_version[write.key, write.version] is not write:
+            yield f"version belongs to two writes: {write}"
+
+
+def check_values(history: History, index: WriteIndex) -> Iterator[str]:
+    """Promise 2, and that a refused write never appears."""
+    unreported_deletes: dict[str, dict[int, Read]] = defaultdict(dict)
+    for read in sorted(history.reads, key=lambda read: read.request.receive_ns):
+        source = index.find_source(read)
+        if read.value_id == PRESENT_VALUE_ID:
+            if index.get_source_bound(read).version == 0:
+                yield f"key exists without an accepted write: {read}"
+        elif source is None:
+            if read.value_id is not None:
+                yield f"value was never written: {read}"
+            elif read.version:
+                unreported_deletes[read.key].setdefault(read.version, read)
+        elif (source.key, source.value_id) != (read.key, read.value_id):
+            yield f"value differs from the write's: {read} {source}"
+        elif read.version not in (None, source.version):
+            yield f"version differs from the write's: {read} {source}"
+        elif source.request.outcome in REFUSED_OUTCOMES:
+            yield f"refused write appeared: {read} {source}"
+        elif source.request.send_ns > read.request.receive_ns:
+            yield f"value was read before it was sent: {read} {source}"
+    for key, reads in unreported_deletes.items():
+        send_times = [
+            write.request.send_ns
+            for write in index.by_key.get(key, [])
+            if write.value_id is None
+            and write.version is None
+            and write.request.outcome not in REFUSED_OUTCOMES
+        ]
+        for position, read in enumerate(reads.values()):
+            if position >= len(send_times) or send_times[position] > read.request.receive_ns:
+                yield f"tombstone without an accepted delete: {read}"
+
+
+def count_worst_window(stale_flags: list[bool]) -> int:
+    """Returns the highest stale count of any WINDOW_READ_COUNT consecutive reads."""
+    positions = [position for position, is_stale in enumerate(stale_flags) if is_stale]
+    worst_count = first = 0
+    for last, position in enumerate(positions):
+        while position - positions[first] >= WINDOW_READ_COUNT:
+            first += 1
+        worst_count = max(worst_count, last - first + 1)
+    return worst_count
+
+
+def group_stale_flags(reads: list[Read], index: WriteIndex) -> dict[tuple[float, str], list[bool]]:
+    """Groups the dynamic reads, in send order, by requested confidence and by scope."""
+    groups: dict[tuple[float, str], list[bool]] = defaultdict(list)
+    for read in sorted(reads, key=lambda read: read.request.send_ns):
+        if not read.request.is_quorum:
+            scopes = ["all", f"region {read.request.client_region}"]
+            if read.path != "quorum":
+                scopes.append("single-replica")
+            is_stale = index.is_stale(read)
+            for scope in scopes:
+                groups[read.request.requested_confidence, scope].append(is_stale)
+    return groups
+
+
+def check_windows(groups: dict[tuple[float, str], list[bool]]) -> Iterator[str]:
+    """Promise 3. A group with fewer reads than a window has the budget of a whole window."""
+    for (confidence, scope), stale_flags in groups.items():
+        stale_count = count_worst_window(stale_flags)
+        if stale_count > round((1 - confidence) * WINDOW_READ_COUNT):
+            yield f"{stale_count} stale reads in one window at p={confidence}, scope {scope}"
+
+
+def check_confidence(reads: list[Read], index: WriteIndex) -> Iterator[str]:
+    """Promise 5, and that the paths `quorum` and `watermark` are never stale."""
+    for read in reads:
+        if read.confidence is None:
+            continue
+        if read.confidence < read.request.requested_confidence:
+            yield f"confidence is below the requested one: {read}"
+        if read.request.is_quorum and read.path != "quorum":
+            yield f"QUORUM read took another path: {read}"
+        if read.request.requested_confidence == 1 and read.path == "estimate":
+            yield f"CONFIDENCE 1 took an estimate: {read}"
+        if (read.path != "estimate" or read.confidence == 1) and index.is_stale(read):
+            bound = index.get_acknowledged_bound(read.key, read.request.send_ns)
+            yield f"answer stated as certain is older than {bound}: {read}"
+
+
+def check_sessions(operations: Iterable[Read | Write], index: WriteIndex) -> Iterator[str]:
+    """Promise 4, and that a session's commands on one key take effect in order."""
+    groups: dict[tuple[str, str], list[Read | Write]] = defaultdict(list)
+    for operation in operations:
+        if operation.request.session:
+            groups[operation.request.session, operation.key].append(operation)
+    for group in groups.values():
+        group.sort(key=lambda operation: operation.request.step)
+        bound, overwritten_step = LowerBound(), -1
+        for step, members in itertools.groupby(group, lambda operation: operation.request.step):
+            concurrent = list(members)
+            for operation in concurrent:
+                if is_session_violation(operation, bound, overwritten_step, index):
+                    yield f"out of order after {bound}, step {overwritten_step}: {operation}"
+            for operation in concurrent:
+                if isinstance(operation, Read):
+                    source = index.find_source(operation)
+                    bound = bound.merge_bound(LowerBound(operation.version or 0))
+                    bound = bound.merge_bound(get_lower_bound(source)) if source else bound
+                elif operation.request.outcome == OK:
+                    bound, overwritten_step = bound.merge_bound(get_lower_bound(operation)), step
+
+
+def is_session_violation(
+    operation: Read | Write, bound: LowerBound, last_write_step: int, index: WriteIndex
+) -> bool:
+    if isinstance(operation, Write):
+        return operation.version is not None and operation.version <= bound.version
+    source = index.find_source(operation)
+    if source is not None and source.request.session == operation.request.session:
+        is_overwritten = source.request.outcome == OK and source.request.step < last_write_step
+        if is_overwritten or source.request.step > operation.request.step:
+            return True
+    return bound.is_above(index.get_source_bound(operation))
+
+
+def check_scans(history: History, index: WriteIndex) -> Iterator[str]:
+    """For keys that are set once and deleted at most once: a scan lists exactly the live ones."""
+    for scan in history.scans:
+        for key in scan.keys | {key for key in index.by_key if key.startswith(scan.prefix)}:
+            possible, certain = set(), set()
+            for write in index.by_key.get(key, []):
+                request = write.request
+                if request.send_ns < scan.end_ns and request.outcome not in REFUSED_OUTCOMES:
+                    possible.add(request.command)
+                if request.receive_ns < scan.start_ns and request.outcome == OK:
+                    certain.add(request.command)
+            if key in scan.keys:
+                if "CSET" not in possible or "CDEL" in certain or not key.startswith(scan.prefix):
+                    yield f"scan at {scan.start_ns} lists absent key {key}"
+            elif "CSET" in certain and "CDEL" not in possible:
+                yield f"scan at {scan.start_ns} omits key {key}"
+
+
+def check_replies(history: History) -> Iterator[str]:
+    """Every reply has the documented shape, and an error code that fits its command."""
+    for request in history.requests:
+        is_write = request.command in WRITE_COMMANDS
+        if request.outcome not in (WRITE_OUTCOMES if is_write else READ_OUTCOMES):
+            yield f"unexpected reply: {request}"

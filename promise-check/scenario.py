@@ -1,0 +1,140 @@
+"""Runs one cluster through all fault phases under load, and returns what was recorded."""
+
+import asyncio
+import multiprocessing
+import pickle
+import random
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from cluster import Cluster, ClusterError, wait_until
+from faults import Faults
+from recorder import Command, Recorder, Route
+from records import OK, History, Interval, Read, Timeline
+from workload import ITEM_KEYS, run_workload
+
+PHASE_TAIL_S = 2
+
+
+@dataclass(frozen=True)
+class Scenario:
+    ack_hold: str
+    regions: str = "abc"
+    round_trips_ms: str = "12,70,62"
+    shard_count: int = 1
+
+
+SCENARIOS = {
+    "always": Scenario("always", shard_count=2),
+    "five": Scenario("always", "abcde", "12,70,62,30,62,55,25,20,45,40"),
+    "off": Scenario("off", shard_count=2),
+    "adaptive": Scenario("adaptive"),
+}
+
+
+@dataclass
+class Recording:
+    history: History
+    timeline: Timeline
+    final_reads: list[Read]
+    cluster_errors: list[str]
+
+
+async def record_scenario(name: str, seed: int, base_port: int, directory: Path) -> Recording:
+    scenario = SCENARIOS[name]
+    cluster = Cluster(directory / "cluster", scenario.regions)
+    recording = Recording(History(), cluster.timeline, [], [])
+    try:
+        await cluster.start_cluster(
+            f"--base-port={base_port}",
+            f"--shards={scenario.shard_count}",
+            f"--rtt-ms={scenario.round_trips_ms}",
+            f"--set=ack_hold={scenario.ack_hold}",
+        )
+        recording.history.add_history(await load_items(cluster))
+        await run_faults_under_load(cluster, f"{name}:{seed}", recording)
+        await wait_until("all replicas have equal digests", lambda: are_digests_equal(cluster))
+        recording.final_reads = await read_all_replicas(cluster, recording.history)
+    except ClusterError as error:
+        recording.cluster_errors.append(str(error))
+    finally:
+        await cluster.run_command("stop")
+    return recording
+
+
+async def load_items(cluster: Cluster) -> History:
+    recorder = Recorder("load", cluster.nodes)
+    route = Route("a", cluster.nodes[0])
+    for start in range(0, len(ITEM_KEYS), 500):
+        commands = [Command("CSET", [key]) for key in ITEM_KEYS[start : start + 500]]
+        await asyncio.wait([recorder.submit_command(route, c) for c in commands], timeout=5)
+    await recorder.finish_requests(timeout_s=1)
+    return recorder.history
+
+
+async def run_faults_under_load(cluster: Cluster, seed: str, recording: Recording) -> None:
+    context = multiprocessing.get_context("spawn")
+    stop_event = context.Event()
+    files = {name: cluster.directory / f"history-{name}" for name in cluster.timeline.regions}
+    processes = [
+        context.Process(target=run_workload, args=(region, cluster.nodes, seed, stop_event, file))
+        for region, file in files.items()
+    ]
+    for process in processes:
+        process.start()
+    try:
+        await run_phases(cluster, seed)
+    finally:
+        stop_event.set()
+        for process, file in zip(processes, files.values()):
+            await asyncio.to_thread(process.join)
+            if process.exitcode != 0:
+                raise ClusterError(f"a workload process exited with code {process.exitcode}")
+            recording.history.add_history(pickle.loads(file.read_bytes()))
+            file.unlink()
+
+
+async def run_phases(cluster: Cluster, seed: str) -> None:
+    faults = Faults(cluster, seed)
+    phases = [
+        faults.freeze_nodes,
+        faults.restore_old_disks,
+        faults.damage_disks,
+        faults.erase_all_copies_but_one,
+        faults.kill_all_nodes,
+        faults.cut_one_link,
+        faults.lose_packets,
+    ]
+    random.Random(seed).shuffle(phases)
+    for phase in [faults.run_without_fault, *phases]:
+        start_ns = time.monotonic_ns()
+        await phase()
+        await asyncio.sleep(PHASE_TAIL_S)
+        cluster.timeline.phases.append(Interval(phase.__name__, start_ns, time.monotonic_ns()))
+
+
+async def are_digests_equal(cluster: Cluster) -> bool:
+    digests = {
+        (node.shard, await cluster.call_node(node.node_id, "DIGEST")) for node in cluster.nodes
+    }
+    shards = {node.shard for node in cluster.nodes}
+    return len(digests) == len(shards) and all(isinstance(d, bytes | str) for _, d in digests)
+
+
+async def read_all_replicas(cluster: Cluster, history: History) -> list[Read]:
+    """Reads each written key from each replica's own copy, and adds the reads to `history`."""
+    recorder = Recorder("final", cluster.nodes)
+    all_keys = sorted({write.key for write in history.writes})
+    for node in cluster.nodes:
+        keys = [key for key in all_keys if recorder.get_shard(key) == node.shard]
+        for start in range(0, len(keys), 500):
+            command = Command(
+                "CMGET", keys[start : start + 500], confidence=0, deadline_ms=10_000, is_local=True
+            )
+            result = await recorder.submit_command(Route(node.region, node), command)
+            if result.outcome != OK:
+                raise ClusterError(f"final read failed: {recorder.history.requests[-1]}")
+    await recorder.finish_requests(timeout_s=1)
+    history.add_history(recorder.history)
+    return recorder.history.reads

@@ -1,0 +1,192 @@
+"""Each check accepts a valid history and rejects a history with the matching defect."""
+
+import unittest
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import availability
+import safety_checks
+from recorder import parse_answer
+from records import CORRUPT_VALUE_ID, History, Interval, Read, Request, Scan, Timeline, Write
+from replies import MalformedReplyError, build_value, parse_value_id
+from write_index import WriteIndex
+
+Check = Callable[[History, WriteIndex], Iterator[str]]
+
+
+def build_write(value_id: str | None, version: int | None, send_ns: int, **fields: Any) -> Write:
+    command = "CSET" if value_id else "CDEL"
+    return Write(Request(command, send_ns, send_ns + 5, **fields), "key", value_id, version)
+
+
+def build_read(value_id: str | None, version: int | None, send_ns: int, **fields: Any) -> Read:
+    request = Request("CGET", send_ns, send_ns + 5, **fields)
+    return Read(request, "key", value_id, version, 0.9995, "estimate")
+
+
+def check_durability(history: History, index: WriteIndex) -> Iterator[str]:
+    return safety_checks.check_durability(history, index, history.reads[-1:])
+
+
+def check_write_order(history: History, index: WriteIndex) -> Iterator[str]:
+    return safety_checks.check_write_order(index)
+
+
+def check_windows(history: History, index: WriteIndex) -> Iterator[str]:
+    return safety_checks.check_windows(safety_checks.group_stale_flags(history.reads, index))
+
+
+def check_confidence(history: History, index: WriteIndex) -> Iterator[str]:
+    return safety_checks.check_confidence(history.reads, index)
+
+
+def check_sessions(history: History, index: WriteIndex) -> Iterator[str]:
+    return safety_checks.check_sessions([*history.reads, *index.writes], index)
+
+
+class SafetyCheckTest(unittest.TestCase):
+    """Every history starts with acknowledged values "old" (version 1) and "new" (version 2)."""
+
+    def assert_verdict(self, is_valid: bool, check: Check, *records: Read | Write | Scan) -> None:
+        history = History(
+            writes=[build_write("old", 1, 10), build_write("new", 2, 20)]
+            + [record for record in records if isinstance(record, Write)],
+            reads=[record for record in records if isinstance(record, Read)],
+            scans=[record for record in records if isinstance(record, Scan)],
+        )
+        violations = list(check(history, WriteIndex(history)))
+        self.assertEqual(is_valid, not violations, violations)
+
+    def test_durability(self) -> None:
+        current = build_read("new", 2, 90)
+        unconfirmed = build_write("third", None, 30, outcome="UNKNOWN")
+        self.assert_verdict(True, check_durability, unconfirmed, current)
+        self.assert_verdict(False, check_durability, build_read("old", 1, 90))
+        self.assert_verdict(False, check_durability, build_read(None, 0, 90))
+        self.assert_verdict(False, check_durability, build_write(None, 3, 30), current)
+        self.assert_verdict(False, check_durability, build_write("stock", None, 30), current)
+        self.assert_verdict(
+            False, check_durability, unconfirmed, build_read("third", 3, 40), current
+        )
+        self.assert_verdict(False, check_durability)
+
+    def test_write_order(self) -> None:
+        self.assert_verdict(
+            True, check_write_order, build_write("x", 5, 30), build_write("y", 4, 31)
+        )
+        self.assert_verdict(
+            False, check_write_order, build_write("x", 5, 30), build_write("y", 4, 40)
+        )
+        self.assert_verdict(
+            False, check_write_order, build_write("x", 5, 30), build_write("y", 5, 31)
+        )
+
+    def test_values(self) -> None:
+        check = safety_checks.check_values
+        self.assert_verdict(True, check, build_read("old", 1, 30), build_read(None, 0, 1))
+        self.assert_verdict(False, check, build_read(CORRUPT_VALUE_ID, 2, 30))
+        self.assert_verdict(False, check, build_read("old", 2, 30))
+        self.assert_verdict(False, check, build_read(None, 2, 30))
+        self.assert_verdict(False, check, build_read("new", 2, 1))
+        self.assert_verdict(False, check, build_read("new", 2, 30)._replace(key="other"))
+        self.assert_verdict(False, check, build_read("present", None, 1))
+
+    def test_refused_writes(self) -> None:
+        for outcome in ("UNKNOWN", "LOST", "UNAVAILABLE", "BUSY"):
+            for value_id in ("third", None):
+                self.assert_verdict(
+                    outcome in ("UNKNOWN", "LOST"),
+                    safety_checks.check_values,
+                    build_write(value_id, None, 30, outcome=outcome),
+                    build_read(value_id, 3, 40),
+                )
+
+    def test_windows(self) -> None:
+        for stale in (
+            build_read("old", 1, 30),
+            build_read("old", None, 30),
+            build_read(None, None, 30),
+        ):
+            self.assert_verdict(True, check_windows, *[stale] * 100)
+            self.assert_verdict(False, check_windows, *[stale] * 101)
+        self.assert_verdict(True, check_windows, *[build_read("old", 1, 24)] * 101)
+
+    def test_window_slides(self) -> None:
+        for gap_count, expected_count in ((99_998, 2), (99_999, 1)):
+            flags = [False] * 50_000 + [True] + [False] * gap_count + [True]
+            self.assertEqual(expected_count, safety_checks.count_worst_window(flags))
+
+    def test_confidence(self) -> None:
+        stale = build_read("old", 1, 30)
+        self.assert_verdict(True, check_confidence, stale)
+        self.assert_verdict(False, check_confidence, stale._replace(path="watermark"))
+        self.assert_verdict(False, check_confidence, stale._replace(path="quorum"))
+        self.assert_verdict(False, check_confidence, stale._replace(confidence=1))
+        self.assert_verdict(False, check_confidence, stale._replace(confidence=0.99))
+        self.assert_verdict(False, check_confidence, build_read("new", 2, 30, is_quorum=True))
+
+    def test_sessions(self) -> None:
+        first: dict[str, Any] = {"session": "s", "step": 0}
+        second: dict[str, Any] = {"session": "s", "step": 1}
+        seen = build_read("new", 2, 21, **first)
+        self.assert_verdict(True, check_sessions, seen, build_read("old", 1, 30, **first))
+        self.assert_verdict(False, check_sessions, seen, build_read("old", 1, 30, **second))
+        self.assert_verdict(False, check_sessions, seen, build_read("old", None, 30, **second))
+        self.assert_verdict(False, check_sessions, seen, build_write("x", 1, 30, **second))
+        early, late = build_write("x", None, 30, **first), build_write("y", None, 30, **second)
+        last = build_read("y", None, 30, session="s", step=2)
+        self.assert_verdict(True, check_sessions, early, late, last)
+        self.assert_verdict(False, check_sessions, early, late, last._replace(value_id="x"))
+        self.assert_verdict(False, check_sessions, early, build_read("new", 2, 30, **second))
+        self.assert_verdict(False, check_sessions, build_read("y", None, 30, **first), late)
+
+    def test_scans(self) -> None:
+        check, scan = safety_checks.check_scans, Scan(50, 60, "k", frozenset({"key"}))
+        self.assert_verdict(True, check, scan)
+        self.assert_verdict(False, check, scan._replace(keys=frozenset()))
+        self.assert_verdict(False, check, scan._replace(keys=frozenset({"key", "key2"})))
+        self.assert_verdict(False, check, scan, build_write(None, 3, 30))
+
+
+class ReplyTest(unittest.TestCase):
+    def test_error_codes(self) -> None:
+        cases = [("CGET", "DEADLINE", 0), ("CSET", "DEADLINE", 1), ("GET", "UNKNOWN", 1)]
+        for command, code, expected_count in [*cases, ("GET", "MALFORMED", 1)]:
+            history = History(requests=[Request(command, 0, 1, code)])
+            self.assertEqual(expected_count, len(list(safety_checks.check_replies(history))))
+
+    def test_shapes(self) -> None:
+        reply: list[Any] = [None, b"0" * 16, b"0.999", b"estimate", b"token"]
+        self.assertEqual(b"token", parse_answer("CGET", ["key"], reply).token)
+        for position, field in enumerate([7, b"A" * 16, b"1e-3", b"local", b"a;b"]):
+            with self.assertRaises(MalformedReplyError):
+                parse_answer("CGET", ["key"], [*reply[:position], field, *reply[position + 1 :]])
+
+    def test_value_integrity(self) -> None:
+        value = build_value("key", "a.1", 10)
+        self.assertEqual("a.1", parse_value_id("key", value))
+        self.assertEqual(CORRUPT_VALUE_ID, parse_value_id("key", value[:-1]))
+        self.assertEqual(CORRUPT_VALUE_ID, parse_value_id("other", value))
+
+
+class AvailabilityTest(unittest.TestCase):
+    def count_violations(self, failure_count: int, down: list[str], cuts: list[str]) -> int:
+        timeline = Timeline("abc", 2, phases=[Interval("phase", 0, 9)])
+        timeline.not_serving = [Interval(name, 0, 9) for name in down]
+        timeline.cuts = [Interval(name, 0, 9) for name in cuts]
+        requests = [Request("GET", 1, 2)] * (100 - failure_count)
+        requests += [Request("GET", 1, 2, "BUSY", "BUSY overload")] * failure_count
+        outcomes = availability.count_outcomes(requests, timeline)
+        return len(list(availability.check_availability(outcomes)))
+
+    def test_success_ratio(self) -> None:
+        self.assertEqual(0, self.count_violations(1, [], []))
+        self.assertEqual(1, self.count_violations(2, [], []))
+        self.assertEqual(1, self.count_violations(2, ["a0"], []))
+        self.assertEqual(1, self.count_violations(2, [], ["ab"]))
+        self.assertEqual(0, self.count_violations(2, ["c0"], ["ab"]))
+        self.assertEqual(0, self.count_violations(2, ["b0", "c0"], []))
+
+    def test_deadlines(self) -> None:
+        requests = [Request("GET", 0, 4 * 10**9), Request("GET", 0, 10**9)]
+        self.assertEqual(1, len(list(availability.check_deadlines(requests, Timeline("abc", 2)))))
