@@ -45,7 +45,7 @@ final class ReplicaParts {
     estimator = new Estimator(config);
     heldKeys = new HeldKeys(local, peers);
     gate = new Gate(local, peers, table, estimator, heldKeys);
-    commit = new GroupCommit(local);
+    commit = new GroupCommit(local, peers);
     hold = new VoteHold(local, peers);
     replicator =
         new Replicator(

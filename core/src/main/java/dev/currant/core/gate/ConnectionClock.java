@@ -5,8 +5,9 @@ import dev.currant.core.time.Times;
 /**
  * Tracks client time minus local time on one connection. A rise above the baseline is time that the
  * local clock may have lost. A sample joins the baseline only after a later round trip to the
- * peers, which would have revealed a stopped clock. Until then the wall clock is the baseline if it
- * agrees with the client; if not, any amount of time may be lost. Owned by the reader's thread.
+ * peers, which would have revealed a stopped clock. Before the first, any amount of time may be
+ * lost: a wall clock that is ahead can hide a stop of the same length. Owned by the reader's
+ * thread.
  */
 final class ConnectionClock {
   /** Bounds the arithmetic; a larger rise has the same effect. */
@@ -15,18 +16,12 @@ final class ConnectionClock {
   private static final long MAX_LOST_NANOS = 3_600 * Times.SECOND;
   private static final long NONE = Long.MIN_VALUE;
 
-  private final long clockErrorNanos;
   private long baseline = NONE;
   private long confirmingSample = NONE;
   private long confirmingNanos;
   private long nextSample = NONE;
 
-  ConnectionClock(long clockErrorNanos) {
-    this.clockErrorNanos = clockErrorNanos;
-  }
-
-  long measureLostNanos(
-      long clientClockNanos, long nowNanos, long wallOffsetNanos, long clockConfirmedNanos) {
+  long measureLostNanos(long clientClockNanos, long nowNanos, long clockConfirmedNanos) {
     long sample = Math.clamp(clientClockNanos, 0, MAX_SAMPLE_NANOS) - nowNanos;
 
     if (confirmingSample != NONE && clockConfirmedNanos > confirmingNanos) {
@@ -41,9 +36,6 @@ final class ConnectionClock {
       confirmingNanos = nowNanos;
       nextSample = NONE;
     }
-    if (baseline == NONE && Math.abs(sample - wallOffsetNanos) > 2 * clockErrorNanos) {
-      return MAX_LOST_NANOS;
-    }
-    return Math.clamp(sample - (baseline == NONE ? wallOffsetNanos : baseline), 0, MAX_LOST_NANOS);
+    return baseline == NONE ? MAX_LOST_NANOS : Math.clamp(sample - baseline, 0, MAX_LOST_NANOS);
   }
 }

@@ -25,9 +25,6 @@ public final class Gate {
   private long horizonNanos = DISTANT_PAST;
   private long streamClock;
   private long holdSequence;
-  private long confirmedWallOffsetNanos;
-  private long confirmingWallOffsetNanos;
-  private long confirmingNanos = DISTANT_PAST;
   private volatile GateSnapshot snapshot;
 
   public Gate(
@@ -37,8 +34,6 @@ public final class Gate {
     this.table = table;
     this.estimator = estimator;
     this.heldKeys = heldKeys;
-    this.confirmedWallOffsetNanos = local.clock.getWallOffsetNanos();
-    this.confirmingWallOffsetNanos = confirmedWallOffsetNanos;
     this.snapshot = createSnapshot(local.getNowNanos());
   }
 
@@ -127,7 +122,6 @@ public final class Gate {
     }
     long shardOffsetNanos = local.clock.getShardOffsetNanos();
     long clockConfirmedNanos = peers.getQuorumEchoNanos();
-    confirmWallOffset(clockConfirmedNanos, nowNanos);
     return new GateSnapshot(
         horizonNanos,
         computeHeldHorizon(nowNanos),
@@ -136,18 +130,9 @@ public final class Gate {
         expectedHorizonNanos,
         local.getVisibleThrough(),
         clockConfirmedNanos,
-        confirmedWallOffsetNanos,
         shardOffsetNanos,
         estimator.refreshModel(
             nowNanos, nowNanos + shardOffsetNanos, nowNanos - horizonNanos, shortestAckDelayNanos));
-  }
-
-  private void confirmWallOffset(long clockConfirmedNanos, long nowNanos) {
-    if (clockConfirmedNanos > confirmingNanos) {
-      confirmedWallOffsetNanos = confirmingWallOffsetNanos;
-      confirmingWallOffsetNanos = local.clock.getWallOffsetNanos();
-      confirmingNanos = nowNanos;
-    }
   }
 
   private static long getTrustedClock(Peer peer) {

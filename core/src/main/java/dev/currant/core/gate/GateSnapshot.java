@@ -14,8 +14,6 @@ import dev.currant.core.estimator.RiskModel;
  * @param visibleThrough every entry saved by this hybrid clock is visible here
  * @param clockConfirmedNanos N-W peers have answered packets sent at this time, so any earlier stop
  *     of the local clock has been noticed
- * @param confirmedWallOffsetNanos wall time minus monotonic time, read before {@code
- *     clockConfirmedNanos}; a newer reading could include an unnoticed stop
  * @param shardOffsetNanos shard time minus monotonic time
  */
 record GateSnapshot(
@@ -26,7 +24,6 @@ record GateSnapshot(
     long expectedHorizonNanos,
     long visibleThrough,
     long clockConfirmedNanos,
-    long confirmedWallOffsetNanos,
     long shardOffsetNanos,
     RiskModel model) {
 

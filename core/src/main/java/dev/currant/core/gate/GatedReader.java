@@ -112,13 +112,9 @@ final class GatedReader implements ReplicaReader {
 
   @Override
   public ClientClockTracker createClientClockTracker() {
-    ConnectionClock clock = new ConnectionClock(local.config.clockErrorNanos());
+    ConnectionClock clock = new ConnectionClock();
     return clientClockNanos ->
-        clock.measureLostNanos(
-            clientClockNanos,
-            batchNanos,
-            snapshot.confirmedWallOffsetNanos(),
-            snapshot.clockConfirmedNanos());
+        clock.measureLostNanos(clientClockNanos, batchNanos, snapshot.clockConfirmedNanos());
   }
 
   private GateCheck checkGate(byte[] key, int slot, RequestOptions options) {

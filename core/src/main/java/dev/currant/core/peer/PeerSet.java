@@ -14,6 +14,7 @@ public final class PeerSet implements Iterable<Peer> {
   private final LocalReplica local;
   private final List<Peer> peers = new ArrayList<>();
   private final long[] sortedValues;
+  private long lastResetNanos = Times.DISTANT_PAST;
 
   public PeerSet(LocalReplica local) {
     this.local = local;
@@ -36,11 +37,38 @@ public final class PeerSet implements Iterable<Peer> {
 
   /** Forgets everything about the peer's previous incarnation. */
   public void resetPeer(int replicaIndex) {
+    lastResetNanos = local.getNowNanos();
     peers.set(getListIndex(replicaIndex), new Peer(replicaIndex, local));
   }
 
   public void resetAllPeers() {
     peers.replaceAll(peer -> new Peer(peer.index, local));
+  }
+
+  /**
+   * Returns one bit per replica whose votes may be counted now.
+   *
+   * <p>A voter that lost its disk tells its donors, and their packets void its old votes. But a
+   * donor that restarts forgets what it was told. So after any new incarnation, a peer's votes
+   * count only once it has shown that it outlived that restart. At W = 2 this replica is always a
+   * donor.
+   */
+  public int getCountableVoterMask() {
+    int mask = (1 << local.config.replicaCount()) - 1;
+    if (local.config.writeQuorum() > 2) {
+      for (Peer peer : peers) {
+        PeerStatus status = peer.getStatus();
+        if (status == null || status.echoNanos() <= lastResetNanos) {
+          mask &= ~(1 << peer.index);
+        }
+      }
+    }
+    return mask;
+  }
+
+  /** Returns whether the replicas in {@code voterMask} make an entry saved. */
+  public boolean isWriteQuorum(int voterMask) {
+    return Integer.bitCount(voterMask & getCountableVoterMask()) >= local.config.writeQuorum();
   }
 
   public int countPeers(Predicate<Peer> predicate) {

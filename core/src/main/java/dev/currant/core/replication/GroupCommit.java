@@ -1,6 +1,7 @@
 package dev.currant.core.replication;
 
 import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.time.HybridClock;
@@ -26,6 +27,7 @@ public final class GroupCommit {
   private record Flush(InFlightEntry inFlight, boolean votes, boolean saved) {}
 
   private final LocalReplica local;
+  private final PeerSet peers;
   private final List<InFlightEntry> queuedEntries = new ArrayList<>();
 
   /** Entries logged as pending, in order of their first batch. */
@@ -38,8 +40,9 @@ public final class GroupCommit {
   private long durableClock;
   private long lastSubmitNanos;
 
-  public GroupCommit(LocalReplica local) {
+  public GroupCommit(LocalReplica local, PeerSet peers) {
     this.local = local;
+    this.peers = peers;
   }
 
   /** Returns whether the disk is so far behind that no more entries should be accepted. */
@@ -133,7 +136,7 @@ public final class GroupCommit {
   private Flush prepareFlush(InFlightEntry inFlight, long clock) {
     boolean votes = local.isVoting() && inFlight.needsVote;
     int voterMask = inFlight.voterMask | (votes ? 1 << local.config.replicaIndex() : 0);
-    boolean saved = inFlight.visible || Integer.bitCount(voterMask) >= local.config.writeQuorum();
+    boolean saved = inFlight.visible || peers.isWriteQuorum(voterMask);
     inFlight.queuedForLog = false;
     inFlight.loggedAsSaved |= saved;
     if (!saved && inFlight.pendingBatchClock == 0) {

@@ -39,8 +39,11 @@ final class PendingWrite {
    * Returns whether the write may be acknowledged now. If only maturity is missing, schedules
    * {@code retry} for that time.
    */
-  boolean checkVotes(long nowNanos, TimerQueue timers, Runnable retry) {
-    long[] sorted = maturityByVoter.clone();
+  boolean checkVotes(int countableVoterMask, long nowNanos, TimerQueue timers, Runnable retry) {
+    long[] sorted = new long[maturityByVoter.length];
+    Arrays.setAll(
+        sorted,
+        index -> (countableVoterMask & (1 << index)) != 0 ? maturityByVoter[index] : NO_VOTE);
     Arrays.sort(sorted);
     long dueNanos = sorted[writeQuorum - 1];
     if (sorted[sorted.length - 1] != NO_VOTE || dueNanos <= nowNanos) {

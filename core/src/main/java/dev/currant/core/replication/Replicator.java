@@ -37,6 +37,7 @@ public final class Replicator {
   private final RecentQuantile shortestAckDelay = new RecentQuantile(ACK_DELAY_WINDOW_SIZE, 0);
   private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>();
   private long acknowledgedCount;
+  private int lastCountableVoterMask;
 
   /**
    * {@code horizonSupplier} gives the time before which no unknown entry can have been acknowledged
@@ -131,6 +132,7 @@ public final class Replicator {
 
   /** Discards the votes of a peer's superseded incarnation, whose disk may be gone. */
   public void voidVotes(int voterIndex) {
+    lastCountableVoterMask = 0;
     for (InFlightEntry inFlight : table.getAllEntries()) {
       inFlight.voterMask &= ~(1 << voterIndex);
       if (inFlight.write != null) {
@@ -145,6 +147,11 @@ public final class Replicator {
       if (peer.getOutgoing() == null && peer.isReachable(nowNanos)) {
         openStream(peer, nowNanos);
       }
+    }
+    int countableVoterMask = peers.getCountableVoterMask();
+    if (countableVoterMask != lastCountableVoterMask) {
+      lastCountableVoterMask = countableVoterMask;
+      List.copyOf(table.getAllEntries()).forEach(inFlight -> updateEntry(inFlight, false));
     }
     commit.submitBatchIfDue(this::onFlushed, nowNanos);
     table.removeExpiredEntries(nowNanos);
@@ -261,8 +268,7 @@ public final class Replicator {
   }
 
   private void makeVisibleIfSaved(InFlightEntry inFlight, boolean knownSaved) {
-    boolean saved =
-        knownSaved || Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum();
+    boolean saved = knownSaved || peers.isWriteQuorum(inFlight.voterMask);
     if (inFlight.visible || !saved) {
       return;
     }
@@ -280,7 +286,8 @@ public final class Replicator {
       return;
     }
     long nowNanos = local.getNowNanos();
-    if (write.checkVotes(nowNanos, local.timers, () -> acknowledgeIfDue(inFlight))) {
+    if (write.checkVotes(
+        peers.getCountableVoterMask(), nowNanos, local.timers, () -> acknowledgeIfDue(inFlight))) {
       inFlight.write = null;
       shortestAckDelay.addSample(nowNanos - inFlight.arrivalNanos);
       acknowledgedCount++;

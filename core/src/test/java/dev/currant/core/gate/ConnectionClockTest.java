@@ -6,35 +6,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class ConnectionClockTest {
-  private static final long WALL_OFFSET = 1_800_000_000L * SECOND;
+  private static final long CLIENT_OFFSET = 1_800_000_000L * SECOND;
+  private static final long UNKNOWN_LOSS = 3_600 * SECOND;
 
-  private final ConnectionClock clock = new ConnectionClock(2_000_000);
+  private final ConnectionClock clock = new ConnectionClock();
 
-  private long measureLost(long clientLead, long nowNanos, long confirmedNanos) {
+  private long measureLost(long stoppedNanos, long nowNanos, long confirmedNanos) {
     return clock.measureLostNanos(
-        nowNanos + WALL_OFFSET + clientLead, nowNanos, WALL_OFFSET, confirmedNanos);
+        nowNanos + CLIENT_OFFSET + stoppedNanos, nowNanos, confirmedNanos);
+  }
+
+  @Test
+  void trustsNewConnectionOnlyAfterRoundTripToPeers() {
+    assertThat(measureLost(0, SECOND, 0)).isEqualTo(UNKNOWN_LOSS);
+    assertThat(measureLost(0, SECOND + 10, SECOND)).isEqualTo(UNKNOWN_LOSS);
+    assertThat(measureLost(0, SECOND + 20, SECOND + 1)).isZero();
   }
 
   @Test
   void reportsStoppedClockUntilPeersConfirmIt() {
-    assertThat(measureLost(0, SECOND, 0)).isZero();
-    assertThat(measureLost(8 * SECOND, SECOND + 10, SECOND + 1)).isGreaterThanOrEqualTo(8 * SECOND);
-    assertThat(measureLost(8 * SECOND, SECOND + 20, SECOND + 1)).isGreaterThanOrEqualTo(8 * SECOND);
+    measureLost(0, SECOND, 0);
+    assertThat(measureLost(8 * SECOND, SECOND + 10, SECOND + 1)).isEqualTo(8 * SECOND);
+    assertThat(measureLost(8 * SECOND, SECOND + 20, SECOND + 1)).isEqualTo(8 * SECOND);
     assertThat(measureLost(8 * SECOND, 2 * SECOND, SECOND + 11)).isZero();
   }
 
   @Test
-  void reportsStoppedClockToClientWhoseClockIsBehind() {
-    assertThat(measureLost(-60 * SECOND, SECOND, 0)).isEqualTo(3_600 * SECOND);
-    assertThat(measureLost(-60 * SECOND, SECOND + 10, SECOND + 1)).isZero();
-    assertThat(measureLost(-52 * SECOND, SECOND + 20, SECOND + 1)).isEqualTo(8 * SECOND);
-  }
-
-  @Test
   void boundsExtremeClientClocks() {
-    assertThat(clock.measureLostNanos(Long.MAX_VALUE, SECOND, WALL_OFFSET, 0))
-        .isEqualTo(3_600 * SECOND);
-    assertThat(clock.measureLostNanos(Long.MIN_VALUE, SECOND, WALL_OFFSET, 0))
-        .isEqualTo(3_600 * SECOND);
+    measureLost(0, SECOND, 0);
+    assertThat(clock.measureLostNanos(Long.MAX_VALUE, 2 * SECOND, SECOND + 1))
+        .isEqualTo(UNKNOWN_LOSS);
+    assertThat(clock.measureLostNanos(Long.MIN_VALUE, 2 * SECOND, SECOND + 1)).isZero();
   }
 }
