@@ -21,7 +21,11 @@ public final class Demo {
 
   static final String QUORUM = "quorum";
   static final String DYNAMIC = "dynamic";
+  static final String RELAXED_DYNAMIC = "dynamic 99%";
   static final String WRITES = "writes";
+
+  static final Map<String, Double> CONFIDENCE_BY_READER =
+      Map.of(FIRST_REPLICA, 0.0, DYNAMIC, 0.999, RELAXED_DYNAMIC, 0.99);
 
   private static final int KEY_COUNT_PER_CORE = 2_500;
   private static final int READ_RATE_PER_CORE = 200;
@@ -34,12 +38,13 @@ public final class Demo {
           a ---- 12 ms ---- b ---- 62 ms ---- c          (round trips; a to c is 70 ms)
 
       A write is saved once two of the three copies have it, so the far region c can be behind.
-      Clients in every region read the same keys in three ways at once:
+      Clients in every region read the same keys in four ways at once:
 
         first replica   takes the local copy as it is
         quorum          always asks a second region
         dynamic         takes the local copy when it is at least 99.9% sure to be current,
                         and otherwise waits for another region
+        dynamic 99%     the same at 99%, where this short run gives the estimator enough evidence
 
       A flash sale starts at 8 s, and the node in c is frozen from 18 s to 26 s. The run happens
       twice: without and with the hold, which delays a write's acknowledgement until c can know of it.
@@ -93,17 +98,11 @@ public final class Demo {
                 basePort,
                 ackHold,
                 KEY_COUNT_PER_CORE * scale,
-                3 * readRate * 3 / 100,
+                4 * readRate * 3 / 100,
                 readRate / 4));
-    Map<String, String> readers =
-        new TreeMap<>(
-            Map.of(
-                FIRST_REPLICA,
-                "confidence: 0",
-                QUORUM,
-                "quorum: true",
-                DYNAMIC,
-                "confidence: 0.999"));
+    Map<String, String> readers = new TreeMap<>(Map.of(QUORUM, "quorum: true"));
+    CONFIDENCE_BY_READER.forEach(
+        (name, confidence) -> readers.put(name, "confidence: " + confidence));
     readers.forEach(
         (name, option) ->
             text.append(

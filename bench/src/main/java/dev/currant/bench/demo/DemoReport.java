@@ -19,7 +19,7 @@ import java.util.Objects;
 record DemoReport(Measurements withoutHold, Measurements withHold) {
   private static final int FAR_REGION_INDEX = 2;
   private static final List<String> READERS =
-      List.of(Demo.FIRST_REPLICA, Demo.QUORUM, Demo.DYNAMIC);
+      List.of(Demo.FIRST_REPLICA, Demo.QUORUM, Demo.DYNAMIC, Demo.RELAXED_DYNAMIC);
   private static final RequestSummary NO_REQUESTS =
       new RequestSummary(0, 0, 0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
 
@@ -27,7 +27,7 @@ record DemoReport(Measurements withoutHold, Measurements withHold) {
       """
 
         stale       older than a write that was acknowledged before the read was sent. The column has
-                    the worst run of 100,000 reads; p = 0.999 allows 100.
+                    the worst run of 100,000 reads; p = 0.999 allows 100, and 0.99 allows 1,000.
         watermark   the local copy answered, and the other regions' heartbeats proved it current
         estimate    the local copy answered, judged by the key's write history
         quorum      two regions answered
@@ -133,12 +133,12 @@ record DemoReport(Measurements withoutHold, Measurements withHold) {
           .mapToLong(Verdict::violationCount)
           .sum();
     }
-    Double confidence = reader.equals(Demo.FIRST_REPLICA) ? 0 : 0.999;
+    Double confidence = Demo.CONFIDENCE_BY_READER.get(reader);
     return run.history().staleSeries().stream()
         .filter(
             series ->
                 !series.isSaleKeysOnly()
-                    && confidence.equals(series.confidence())
+                    && Objects.equals(series.confidence(), confidence)
                     && Objects.equals(series.regionIndex(), FAR_REGION_INDEX))
         .mapToLong(StaleSeries::worstStaleCount)
         .max()
