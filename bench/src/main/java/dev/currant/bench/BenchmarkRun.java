@@ -71,10 +71,13 @@ public final class BenchmarkRun {
     Dataset dataset = new Dataset(salt, scenario.catalog(), topology.buildSlotTable());
     // The tasks close first, so that no thread uses a closed client.
     try (ClientSet clients =
-            ClientSet.connectClients(topology, dataset, analyzer, builder -> builder);
+            ClientSet.connectClients(topology, dataset, analyzer, deployment::configureClient);
         ClientSet bulkClients =
             ClientSet.connectClients(
-                topology, dataset, analyzer, builder -> builder.setHedgeBudgetRatio(0));
+                topology,
+                dataset,
+                analyzer,
+                builder -> deployment.configureClient(builder).setHedgeBudgetRatio(0));
         tasks) {
       return runPhases(clients, new BulkOperations(bulkClients, tasks), startTime);
     }

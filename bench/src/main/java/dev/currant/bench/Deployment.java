@@ -2,6 +2,7 @@ package dev.currant.bench;
 
 import dev.currant.bench.scenario.Fault;
 import dev.currant.bench.scenario.Scenario;
+import dev.currant.client.ClientConfig;
 import dev.currant.cluster.ClusterSpec;
 import dev.currant.cluster.FileTrees;
 import dev.currant.cluster.LocalCluster;
@@ -23,6 +24,7 @@ public final class Deployment implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::cleanUp, "bench-cleanup");
   private final boolean keepsDirectory;
   private @Nullable Path topologyFile;
+  private @Nullable String password;
   private volatile @Nullable LocalCluster localCluster;
 
   private Deployment(@Nullable Path keptDirectory) throws IOException {
@@ -52,7 +54,8 @@ public final class Deployment implements AutoCloseable {
   }
 
   /** Uses the running cluster of {@code topologyFile}, which must have the scenario's shape. */
-  public static Deployment attachCluster(Path topologyFile, Scenario scenario) throws IOException {
+  public static Deployment attachCluster(
+      Path topologyFile, @Nullable String password, Scenario scenario) throws IOException {
     Topology topology = TopologyFile.readTopology(topologyFile);
     ClusterSpec spec = scenario.cluster();
     if (topology.shards().size() != spec.shardCount()
@@ -71,7 +74,12 @@ public final class Deployment implements AutoCloseable {
     }
     Deployment deployment = new Deployment(null);
     deployment.topologyFile = topologyFile;
+    deployment.password = password;
     return deployment;
+  }
+
+  ClientConfig.Builder configureClient(ClientConfig.Builder builder) {
+    return password == null ? builder : builder.setPassword(password);
   }
 
   Topology readTopology() {

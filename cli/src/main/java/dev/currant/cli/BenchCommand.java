@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -123,6 +124,8 @@ final class BenchCommand implements Callable<Integer> {
           "Use the running cluster at the addresses in this topology file. The run's keys stay in it.")
   private @Nullable Path topologyFile;
 
+  @Mixin private PasswordOption passwordOption = new PasswordOption();
+
   @Option(
       names = "--start-at",
       paramLabel = "TIME",
@@ -145,7 +148,8 @@ final class BenchCommand implements Callable<Integer> {
     try (Deployment deployment =
         topologyFile == null
             ? Deployment.startLocalCluster(scenario.cluster(), keptDirectory)
-            : Deployment.attachCluster(topologyFile, scenario)) {
+            : Deployment.attachCluster(
+                topologyFile, passwordOption.findPassword(topologyFile), scenario)) {
       measurements = new BenchmarkRun(scenario, deployment, seed, output).runScenario(startTime);
     }
     BenchmarkResult result = BenchmarkResult.judgeRun(scenario, measurements);

@@ -15,7 +15,8 @@ import picocli.CommandLine.Parameters;
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
       ClusterLinkCommand.class,
-      ClusterConfigureCommand.class
+      ClusterConfigureCommand.class,
+      ClusterSecretsCommand.class
     })
 final class ClusterCommand {
   /** The option that selects a local cluster. */

@@ -19,8 +19,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "configure",
     description =
-        "Writes topology.json and one settings file per node for a cluster on several hosts,"
-            + " and prints each node's id, host and file.")
+        "Writes topology.json, the secrets and one settings file per node for a cluster on"
+            + " several hosts, and prints each node's id, host and file.")
 final class ClusterConfigureCommand implements Callable<Integer> {
   @Spec private CommandSpec command = CommandSpec.create();
 

@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -33,6 +34,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
       description = "The topology file of a cluster on several hosts.")
   private @Nullable Path topologyFile;
 
+  @Mixin private PasswordOption passwordOption = new PasswordOption();
+
   @Option(names = "--check", description = "Exits with 1 unless all nodes serve.")
   private boolean shouldCheck;
 
@@ -43,7 +46,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
     if (directory != null && topologyFile == null) {
       statuses = printLocalStatus(LocalCluster.attachCluster(directory), output);
     } else if (topologyFile != null && directory == null) {
-      statuses = printTopologyStatus(TopologyFile.readTopology(topologyFile), output);
+      statuses =
+          printTopologyStatus(
+              TopologyFile.readTopology(topologyFile),
+              passwordOption.findPassword(topologyFile),
+              output);
     } else {
       throw new IllegalArgumentException("give exactly one of --dir and --topology");
     }
@@ -71,11 +78,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return statuses;
   }
 
-  private static List<NodeStatus> printTopologyStatus(Topology topology, PrintWriter output) {
+  private static List<NodeStatus> printTopologyStatus(
+      Topology topology, @Nullable String password, PrintWriter output) {
     List<NodeStatus> statuses =
         NodeProbe.probeConcurrently(
             topology.nodes(),
-            node -> NodeProbe.probeNode(node.id(), node.getAddress(node.region())));
+            node -> NodeProbe.probeNode(node.id(), node.getAddress(node.region()), password));
     List<StatusTables.NodeRow> rows = new ArrayList<>();
     for (NodeStatus status : statuses) {
       Topology.Node node = topology.nodes().get(rows.size());

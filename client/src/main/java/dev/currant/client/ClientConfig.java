@@ -1,6 +1,9 @@
 package dev.currant.client;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +40,7 @@ public final class ClientConfig {
   public static final class Builder {
     private final List<InetSocketAddress> seeds = new ArrayList<>();
     private @Nullable String region;
-    private @Nullable String password;
+    private @Nullable String password = System.getenv("CURRANT_PASSWORD");
     private int ioThreadCount = 1;
     private int maxInFlightRequests = 65_536;
     private double hedgeBudgetRatio = 0.02;
@@ -67,10 +70,20 @@ public final class ClientConfig {
       return this;
     }
 
-    /** Sets the password that each connection sends with {@code AUTH}. */
+    /**
+     * Sets the password that each connection sends with {@code AUTH}. Default: the environment
+     * variable {@code CURRANT_PASSWORD}, if it is set.
+     */
     public Builder setPassword(String password) {
       this.password = password;
       return this;
+    }
+
+    /** Sets the password to the UTF-8 text of {@code file}, without surrounding white space. */
+    public Builder setPasswordFile(Path file) throws IOException {
+      String text = Files.readString(file).replaceFirst("^\uFEFF", "").strip();
+      checkArgument(text.lines().count() == 1, "the password file must contain one line", file);
+      return setPassword(text);
     }
 
     /** Sets the number of I/O threads, among which the shards are divided. Default: 1. */

@@ -5,6 +5,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.currant.cluster.json.Json;
 import dev.currant.cluster.process.Polling;
+import dev.currant.server.config.NodeSettings;
+import dev.currant.server.config.Setting;
+import dev.currant.server.security.SecretFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** The files of a local cluster, below the real path {@code root}. */
@@ -26,6 +30,10 @@ record ClusterDirectory(Path root) {
 
   Path getTopologyFile() {
     return root.resolve("topology.json");
+  }
+
+  Path getSecretFile() {
+    return root.resolve(SecretFiles.CLUSTER_SECRET_FILE_NAME);
   }
 
   Path getEmulatorLogFile() {
@@ -42,6 +50,13 @@ record ClusterDirectory(Path root) {
 
   Path getDataDirectory(String nodeId) {
     return root.resolve(nodeId, "data");
+  }
+
+  /** Returns the node's client password; it has none unless the user set one. */
+  @Nullable String findPassword(String nodeId) {
+    Path file =
+        NodeSettings.readSettings(getConfigFile(nodeId)).findPath(Setting.CLIENT_PASSWORD_FILE);
+    return file == null ? null : SecretFiles.readPassword(file);
   }
 
   ClusterState readState() throws IOException {

@@ -6,6 +6,7 @@ import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.server.security.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
@@ -38,8 +39,11 @@ final class ClusterPlan {
             nodeConfigs.getFirst().getReplicaConfig().writeQuorum());
   }
 
-  /** Writes the topology and the settings files, and returns a state without processes. */
+  /**
+   * Writes the secret, the topology and the settings files, and returns a state without processes.
+   */
   ClusterState writeConfigFiles() throws IOException {
+    SecretFiles.createSecretFile(directory.getSecretFile());
     TopologyFile.writeTopology(topology, directory.getTopologyFile());
     for (NodeConfig config : nodeConfigs) {
       var file = directory.getConfigFile(config.getNode().id());
@@ -54,6 +58,7 @@ final class ClusterPlan {
     Map<String, String> values = new HashMap<>();
     values.put(Setting.IO_THREADS.getName(), Integer.toString(Math.min(share.coreCount(), 16)));
     values.put(Setting.CACHE_SIZE_MB.getName(), Integer.toString(share.computeCacheMb()));
+    values.put(Setting.CLUSTER_SECRET_FILE.getName(), directory.getSecretFile().toString());
     values.putAll(spec.settings());
     SharedSettings.putNodeSettings(
         values, node.id(), directory.getTopologyFile(), directory.getDataDirectory(node.id()));

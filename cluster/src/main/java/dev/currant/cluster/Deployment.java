@@ -6,6 +6,7 @@ import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.server.security.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,8 @@ public final class Deployment {
     for (Topology.Node node : topology.nodes()) {
       Map<String, String> values = new HashMap<>();
       values.put(Setting.LISTEN_HOST.getName(), node.getAddress(node.region()).host());
+      values.put(Setting.CLUSTER_SECRET_FILE.getName(), SecretFiles.CLUSTER_SECRET_FILE_NAME);
+      values.put(Setting.CLIENT_PASSWORD_FILE.getName(), SecretFiles.CLIENT_PASSWORD_FILE_NAME);
       values.putAll(sharedSettings);
       SharedSettings.putNodeSettings(
           values, node.id(), Path.of(TOPOLOGY_FILE_NAME), dataRoot.resolve(node.id()));
@@ -56,7 +59,7 @@ public final class Deployment {
     return topology;
   }
 
-  /** Writes topology.json, and ID.conf for each node. */
+  /** Writes topology.json, ID.conf for each node, and the secret files that do not exist yet. */
   public void writeFiles(Path outputDirectory) throws IOException {
     Path topologyFile = Files.createDirectories(outputDirectory).resolve(TOPOLOGY_FILE_NAME);
     if (Files.exists(topologyFile)) {
@@ -64,6 +67,7 @@ public final class Deployment {
           "%s exists, and its nodes would refuse a new cluster_id; choose another output directory"
               .formatted(topologyFile));
     }
+    SecretFiles.createClusterSecrets(outputDirectory);
     for (NodeConfig config : nodeConfigs) {
       config.getSettings().writeSettings(outputDirectory.resolve(config.getNode().id() + ".conf"));
     }

@@ -263,7 +263,10 @@ public final class LocalCluster {
     }
     LocalNode node = processes.state().getNode(nodeId);
     NodeStatus status =
-        NodeProbe.probeNode(nodeId, Address.parseAddress(node.getAddress(node.region())));
+        NodeProbe.probeNode(
+            nodeId,
+            Address.parseAddress(node.getAddress(node.region())),
+            processes.directory().findPassword(nodeId));
     return status.state() == NodeState.DOWN
         ? NodeStatus.createWithoutReply(nodeId, NodeState.STARTING, "")
         : status;

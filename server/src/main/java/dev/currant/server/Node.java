@@ -4,12 +4,18 @@ import dev.currant.server.command.CommandExecutor;
 import dev.currant.server.command.NodeServices;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
+import dev.currant.server.config.Topology;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.ClientListener;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.io.Transport;
 import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.security.ClientPassword;
+import dev.currant.server.security.ClusterSecret;
+import dev.currant.server.security.Credentials;
+import dev.currant.server.security.PeerTls;
+import dev.currant.storage.peer.PeerSockets;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -22,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** One running node: its threads, sockets and replica. Many nodes can share a JVM. */
 public final class Node implements AutoCloseable {
@@ -44,11 +51,20 @@ public final class Node implements AutoCloseable {
    * and the replica has caught up.
    */
   public Node(NodeConfig config) throws IOException {
+    this(config, Credentials.readCredentials(config));
+  }
+
+  Node(NodeConfig config, Credentials credentials) throws IOException {
     resources =
         new ClientResources(
             config.getClientMemoryBytes(),
             config.getSettings().getInteger(Setting.MAX_CONNECTIONS));
     try {
+      ClusterSecret secret = credentials.clusterSecret();
+      PeerTls tls =
+          secret == null
+              ? null
+              : new PeerTls(secret, config.getNode().id(), openWorkers("currant-tls"));
       for (int index = 0; index < config.getIoThreadCount(); index++) {
         ioThreads.add(new IoThread(openEventLoop("currant-io" + index), resources));
       }
@@ -56,10 +72,12 @@ public final class Node implements AutoCloseable {
           config.isReplicaThreadShared()
               ? ioThreads.getFirst().getEventLoop()
               : openEventLoop("currant-replica");
-      ExecutorService workers = openWorkers();
-      supervisor = new ReplicaSupervisor(config, replicaLoop, ioThreads);
+      ExecutorService workers = openWorkers("currant-worker");
+      supervisor =
+          new ReplicaSupervisor(
+              config, replicaLoop, ioThreads, secret, createBulkSockets(config, tls));
       closeSteps.push(supervisor::close);
-      openListener(config, workers);
+      openListener(config, workers, tls, credentials.clientPassword());
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
@@ -104,7 +122,7 @@ public final class Node implements AutoCloseable {
     return eventLoop;
   }
 
-  private ExecutorService openWorkers() {
+  private ExecutorService openWorkers(String threadName) {
     ExecutorService workers =
         new ThreadPoolExecutor(
             WORKER_COUNT,
@@ -112,21 +130,40 @@ public final class Node implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(WORKER_QUEUE_LENGTH),
-            new DefaultThreadFactory("currant-worker"));
+            new DefaultThreadFactory(threadName));
     closeSteps.push(workers::close);
     return workers;
   }
 
-  private void openListener(NodeConfig config, ExecutorService workers) throws IOException {
+  private static PeerSockets createBulkSockets(NodeConfig config, @Nullable PeerTls tls) {
+    List<Topology.Node> replicas = config.getTopology().getReplicas(config.getNode().shard());
+    return tls == null
+        ? PeerSockets.PLAIN
+        : tls.createBulkSockets(replicas.stream().map(Topology.Node::id).toList());
+  }
+
+  private void openListener(
+      NodeConfig config,
+      ExecutorService workers,
+      @Nullable PeerTls tls,
+      @Nullable ClientPassword password)
+      throws IOException {
     Forwarder forwarder =
-        new Forwarder(config, ioThreads.stream().map(IoThread::getEventLoop).toList());
+        new Forwarder(config, ioThreads.stream().map(IoThread::getEventLoop).toList(), tls);
     NodeServices services =
         new NodeServices(
-            config, supervisor, forwarder, resources, workers, () -> draining, () -> warmingUp);
+            config,
+            password,
+            supervisor,
+            forwarder,
+            resources,
+            workers,
+            () -> draining,
+            () -> warmingUp);
     List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
     for (IoThread thread : ioThreads) {
       CommandExecutor executor = new CommandExecutor(services, thread);
-      listenerWorkers.add(new ClientListener.Worker(thread, executor::createHandler));
+      listenerWorkers.add(new ClientListener.Worker(thread, executor::createHandler, tls));
     }
     ClientListener listener = new ClientListener(config.getClientListenAddress(), listenerWorkers);
     closeSteps.push(this::drainConnections);

@@ -5,6 +5,7 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
+import dev.currant.server.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -57,11 +58,12 @@ final class WarmUp {
 
   private static long runShard(NodeConfig config, Path directory) throws IOException {
     Topology topology = createTopology();
+    Credentials credentials = Credentials.createRandomCredentials();
     List<Node> nodes = new ArrayList<>();
     try {
       for (Topology.Node entry : topology.nodes()) {
         NodeConfig nodeConfig = new NodeConfig(createSettings(config, entry, directory), topology);
-        nodes.add(new Node(nodeConfig));
+        nodes.add(new Node(nodeConfig, credentials));
         nodes.getLast().startReplica();
       }
       return new WarmUpTraffic(topology).sendTraffic();

@@ -61,6 +61,8 @@ final class WarmUpTraffic {
   private void waitUntilServing(Socket socket) throws IOException {
     for (long startNanos = System.nanoTime();
         System.nanoTime() - startNanos < START_TIMEOUT_NANOS; ) {
+      // Until the node serves it forwards, which opens and warms up its TLS connections.
+      addCommand(List.of("TAG", "0", "CGET", createKey()));
       addCommand(List.of("PING"));
       if (exchangeRound(socket)) {
         return;

@@ -5,12 +5,14 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;
+import dev.currant.server.security.SecretFiles;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +73,7 @@ public final class TestCluster implements AutoCloseable {
     settings.put("topology_file", "unused");
     settings.put("data_directory", directory.resolve(nodeId).toString());
     settings.put("marker_directory", directory.resolve("markers").toString());
+    settings.put("cluster_secret_file", directory.resolve("secret").toString());
     settings.put("io_threads", "2");
     settings.put("cache_size_mb", "32");
     settings.putAll(extraSettings);
@@ -89,6 +92,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public Node startNode(String nodeId) throws IOException {
+    SecretFiles.createSecretFile(Files.createDirectories(directory).resolve("secret"));
     Node node = new Node(createConfig(nodeId));
     nodes.put(nodeId, node);
     node.startReplica();

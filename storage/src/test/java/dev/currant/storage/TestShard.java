@@ -45,7 +45,7 @@ final class TestShard implements AutoCloseable, PeerSockets {
   }
 
   @Override
-  public Socket createSocket() {
+  public Socket createSocket(int replicaIndex) {
     return new Socket() {
       @Override
       public InputStream getInputStream() throws IOException {

@@ -16,13 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Asks nodes for their state with PING and INFO, under a timeout. */
 public final class NodeProbe {
   private static final int TIMEOUT_MILLIS = 2_000;
   private static final int MAX_CONCURRENT_PROBES = 1_024;
   private static final int MAX_LINE_BYTES = 4 << 10;
-  private static final byte[] REQUESTS = "*1\r\n$4\r\nPING\r\n*1\r\n$4\r\nINFO\r\n".getBytes(UTF_8);
+  private static final String REQUESTS = "*1\r\n$4\r\nPING\r\n*1\r\n$4\r\nINFO\r\n";
 
   private NodeProbe() {}
 
@@ -32,12 +33,18 @@ public final class NodeProbe {
     return nodes.stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PROBES, probe)).toList();
   }
 
-  public static NodeStatus probeNode(String nodeId, Address address) {
+  /** Sends {@code AUTH} first unless {@code password} is null. */
+  public static NodeStatus probeNode(String nodeId, Address address, @Nullable String password) {
     try (Socket socket = new Socket()) {
       socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.getOutputStream().write(REQUESTS);
+      socket.getOutputStream().write(encodeRequests(password));
       InputStream input = new BufferedInputStream(socket.getInputStream());
+      // A node without a password replies ERR, and answers the other requests.
+      if (password != null && readLine(input).startsWith("-WRONGPASS ")) {
+        return NodeStatus.createWithoutReply(
+            nodeId, NodeState.UNRESPONSIVE, "the password is wrong");
+      }
       String pingReply = readLine(input);
       if (pingReply.equals("+PONG")) {
         return new NodeStatus(nodeId, NodeState.SERVING, "", readInfo(input));
@@ -46,6 +53,10 @@ public final class NodeProbe {
         String reason = pingReply.substring("-LOADING ".length());
         return new NodeStatus(nodeId, NodeState.LOADING, reason, readInfo(input));
       }
+      if (pingReply.startsWith("-NOAUTH ")) {
+        return NodeStatus.createWithoutReply(
+            nodeId, NodeState.UNRESPONSIVE, "the node needs a password; give --password-file");
+      }
       throw new IOException("the reply to PING is '%.200s'".formatted(pingReply));
     } catch (IOException exception) {
       NodeState state =
@@ -53,6 +64,18 @@ public final class NodeProbe {
       String detail = exception.getClass().getSimpleName() + ": " + exception.getMessage();
       return NodeStatus.createWithoutReply(nodeId, state, detail);
     }
+  }
+
+  private static byte[] encodeRequests(@Nullable String password) {
+    String authRequest =
+        password == null
+            ? ""
+            : "*2\r\n$4\r\nAUTH\r\n$"
+                + password.getBytes(UTF_8).length
+                + "\r\n"
+                + password
+                + "\r\n";
+    return (authRequest + REQUESTS).getBytes(UTF_8);
   }
 
   private static Map<String, String> readInfo(InputStream input) throws IOException {

@@ -30,7 +30,8 @@ class NodeProbeTest {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Address address =
           new Address(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
-      FutureTask<NodeStatus> probe = new FutureTask<>(() -> NodeProbe.probeNode("a0", address));
+      FutureTask<NodeStatus> probe =
+          new FutureTask<>(() -> NodeProbe.probeNode("a0", address, null));
       Thread.ofVirtual().start(probe);
       try (Socket socket = listener.accept()) {
         socket.getOutputStream().write(reply.getBytes(UTF_8));

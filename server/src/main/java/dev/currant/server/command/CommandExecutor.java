@@ -51,12 +51,15 @@ public final class CommandExecutor {
     settings = new RequestSettings(taggedToken);
     BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
     keyCommands = new KeyCommands(arguments, writer, settings, dispatcher, blockingTasks);
-    connectionCommands = new ConnectionCommands(arguments, writer);
+    connectionCommands = new ConnectionCommands(arguments, writer, services.password());
     clusterCommands = new ClusterCommands(arguments, writer, services.config());
     nodeCommands = new NodeCommands(arguments, writer, services, blockingTasks);
   }
 
   public CommandHandler createHandler(Connection connection) {
+    if (services.password() == null) {
+      connection.getAuthentication().markComplete();
+    }
     SessionToken token = taggedToken.copyToken();
     token.clearClocks();
     long id = services.resources().lastConnectionId.incrementAndGet();
@@ -111,6 +114,7 @@ public final class CommandExecutor {
     int bodyStart = writer.getSize();
     PendingReply pendingReply = null;
     try {
+      ConnectionCommands.requireAuthentication(session, types[commandIndex]);
       pendingReply = runCommand(session, validateCommand(types[commandIndex]));
     } catch (CommandException exception) {
       writer.truncateBytes(bodyStart);

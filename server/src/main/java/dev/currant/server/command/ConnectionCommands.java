@@ -1,8 +1,10 @@
 package dev.currant.server.command;
 
+import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.ClientPassword;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +15,26 @@ final class ConnectionCommands {
   static final String REDIS_VERSION = "7.2.0";
 
   private static final int MAX_NAME_BYTES = 256;
-  private static final String NO_PASSWORD_ERROR = "AUTH was sent, but this node has no password";
+  private static final String DEFAULT_USER = "default";
 
   private final Arguments arguments;
   private final RespWriter writer;
+  private final @Nullable ClientPassword password;
 
-  ConnectionCommands(Arguments arguments, RespWriter writer) {
+  ConnectionCommands(Arguments arguments, RespWriter writer, @Nullable ClientPassword password) {
+    this.password = password;
     this.arguments = arguments;
     this.writer = writer;
+  }
+
+  /** Throws unless the connection has authenticated or the command is allowed before that. */
+  static void requireAuthentication(ClientSession session, @Nullable CommandType type) {
+    if (!session.connection.getAuthentication().isComplete()
+        && type != CommandType.AUTH
+        && type != CommandType.HELLO
+        && type != CommandType.QUIT) {
+      throw new CommandException(ErrorCode.NOAUTH, "Authentication required.");
+    }
   }
 
   void executeCommand(ClientSession session, CommandType type) {
@@ -29,7 +43,7 @@ final class ConnectionCommands {
       case HELLO -> executeHello(session);
       case CLIENT -> executeClient(session);
       case COMMAND -> describeCommands();
-      case AUTH -> throw new CommandException(NO_PASSWORD_ERROR);
+      case AUTH -> executeAuth(session);
       case READONLY, READWRITE -> writer.writeStatus("OK");
       case SELECT -> {
         if (!arguments.getText(1).equals("0")) {
@@ -45,21 +59,54 @@ final class ConnectionCommands {
     }
   }
 
+  private void executeAuth(ClientSession session) {
+    int count = arguments.getCount();
+    if (count > 3) {
+      throw CommandType.AUTH.createArityError();
+    }
+    if (authenticateSession(session, count == 3 ? arguments.getText(1) : DEFAULT_USER, count - 1)) {
+      writer.writeStatus("OK");
+    }
+  }
+
+  /** Writes the error reply if it returns false. */
+  private boolean authenticateSession(ClientSession session, String user, int passwordIndex) {
+    if (password == null) {
+      throw new CommandException("AUTH was sent, but this node has no password");
+    }
+    if (!password.matchesPassword(arguments.copyBytes(passwordIndex))
+        || !user.equals(DEFAULT_USER)) {
+      writer.writeError("WRONGPASS invalid username-password pair; the only user is 'default'");
+      return false;
+    }
+    session.connection.getAuthentication().markComplete();
+    return true;
+  }
+
   private void executeHello(ClientSession session) {
     String version = arguments.getCount() > 1 ? arguments.getText(1) : writer.isResp3() ? "3" : "2";
     if (!version.equals("2") && !version.equals("3")) {
       writer.writeError("NOPROTO protocol is " + arguments.quoteText(1) + "; it must be 2 or 3");
       return;
     }
-    for (int index = 2; index < arguments.getCount(); index += 2) {
+    int index = 2;
+    while (index < arguments.getCount()) {
       String option = arguments.getText(index);
-      if (option.equalsIgnoreCase("AUTH")) {
-        throw new CommandException(NO_PASSWORD_ERROR);
-      }
-      if (!option.equalsIgnoreCase("SETNAME") || index + 1 == arguments.getCount()) {
+      if (option.equalsIgnoreCase("AUTH") && index + 2 < arguments.getCount()) {
+        if (!authenticateSession(session, arguments.getText(index + 1), index + 2)) {
+          return;
+        }
+        index += 3;
+      } else if (option.equalsIgnoreCase("SETNAME") && index + 1 < arguments.getCount()) {
+        setName(session, index + 1);
+        index += 2;
+      } else {
         throw new CommandException("syntax error in HELLO option " + arguments.quoteText(index));
       }
-      setName(session, index + 1);
+    }
+    if (!session.connection.getAuthentication().isComplete()) {
+      throw new CommandException(
+          ErrorCode.NOAUTH, "HELLO needs a previous AUTH, or the option AUTH default PASSWORD");
     }
     session.connection.setResp3(version.equals("3"));
     writer.writeMapHeader(7);

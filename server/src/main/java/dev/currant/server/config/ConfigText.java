@@ -7,14 +7,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** Reads a configuration file as UTF-8 text. */
-final class ConfigText {
+public final class ConfigText {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final long MAX_FILE_BYTES = 64 << 20;
 
   private ConfigText() {}
 
   /** Returns the text without its byte-order mark. */
-  static String readText(Path file) {
+  public static String readText(Path file) {
     try {
       if (Files.size(file) > MAX_FILE_BYTES) {
         throw new ConfigException("%s exceeds %d bytes".formatted(file, MAX_FILE_BYTES));

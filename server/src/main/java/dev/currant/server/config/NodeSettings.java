@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of a node's settings, each valid by itself; {@link NodeConfig} checks them against the
@@ -80,6 +81,11 @@ public final class NodeSettings {
       throw new ConfigException(
           "%s is not a path: %s".formatted(setting.getName(), exception.getMessage()), exception);
     }
+  }
+
+  /** Returns null if the value is {@code none}. */
+  public @Nullable Path findPath(Setting setting) {
+    return getText(setting).equalsIgnoreCase(ValueType.NONE) ? null : getPath(setting);
   }
 
   public boolean getBoolean(Setting setting) {

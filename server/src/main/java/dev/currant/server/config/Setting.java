@@ -1,6 +1,7 @@
 package dev.currant.server.config;
 
 import static dev.currant.server.config.ValueType.AUTO;
+import static dev.currant.server.config.ValueType.NONE;
 import static dev.currant.server.config.ValueType.createBoolean;
 import static dev.currant.server.config.ValueType.createDecimal;
 import static dev.currant.server.config.ValueType.createEnum;
@@ -26,6 +27,15 @@ public enum Setting {
       "127.0.0.1",
       createText("a host name or an IP address"),
       "The interface of the client and peer ports. `0.0.0.0` means all interfaces."),
+  CLUSTER_SECRET_FILE(
+      NONE,
+      createText("none, or a path"),
+      "The secret that authenticates and encrypts all traffic among nodes."
+          + " Required unless `listen_host` is loopback."),
+  CLIENT_PASSWORD_FILE(
+      NONE,
+      createText("none, or a path"),
+      "The password that clients send with `AUTH`. Required unless `listen_host` is loopback."),
   REPLICA_COUNT(
       AUTO,
       createInteger(1, Limits.MAX_REPLICA_COUNT).allowAuto(),

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
  */
 record ValueType(String description, Predicate<String> validator) {
   static final String AUTO = "auto";
+  static final String NONE = "none";
 
   static ValueType createText(String description) {
     return new ValueType(description, text -> !text.isEmpty());

@@ -2,9 +2,11 @@ package dev.currant.server.forward;
 
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
+import dev.currant.server.security.PeerTls;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards requests to other nodes. Each shard has one router on one I/O thread, so this node has
@@ -13,13 +15,14 @@ import java.util.List;
 public final class Forwarder {
   private final List<ShardRouter> routers = new ArrayList<>();
 
-  public Forwarder(NodeConfig config, List<EventLoop> eventLoops) {
+  /** Without {@code tls}, the connections are plaintext. */
+  public Forwarder(NodeConfig config, List<EventLoop> eventLoops, @Nullable PeerTls tls) {
     Topology.Node localNode = config.getNode();
     for (int shardIndex = 0; shardIndex < config.getTopology().shards().size(); shardIndex++) {
       List<Topology.Node> targets = new ArrayList<>(config.getTopology().getReplicas(shardIndex));
       targets.remove(localNode);
       EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
-      routers.add(new ShardRouter(eventLoop, shardIndex, localNode.region(), targets));
+      routers.add(new ShardRouter(eventLoop, shardIndex, localNode.region(), targets, tls));
     }
   }
 

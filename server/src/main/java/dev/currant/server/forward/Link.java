@@ -1,10 +1,12 @@
 package dev.currant.server.forward;
 
 import dev.currant.server.config.Address;
+import dev.currant.server.config.Topology;
 import dev.currant.server.io.Transport;
 import dev.currant.server.resp.Reply;
 import dev.currant.server.resp.ReplyDecoder;
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.PeerTls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,6 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,7 @@ final class Link {
 
   private final EventLoop eventLoop;
   private final Address address;
+  private final @Nullable PeerTls tls;
   private final Listener listener;
   private final RespWriter writer = new RespWriter();
   private final long epochOffsetNanos =
@@ -52,15 +56,16 @@ final class Link {
 
   Link(
       EventLoop eventLoop,
-      String nodeId,
-      Address address,
-      boolean sameRegion,
+      Topology.Node target,
+      String localRegion,
       int bit,
+      @Nullable PeerTls tls,
       Listener listener) {
     this.eventLoop = eventLoop;
-    this.nodeId = nodeId;
-    this.address = address;
-    this.sameRegion = sameRegion;
+    this.nodeId = target.id();
+    this.address = target.getAddress(localRegion);
+    this.sameRegion = target.region().equals(localRegion);
+    this.tls = tls;
     this.bit = bit;
     this.listener = listener;
   }
@@ -144,6 +149,9 @@ final class Link {
     opened
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
+    if (tls != null) {
+      opened.pipeline().addLast(tls.createForwardingClient(nodeId));
+    }
     opened.pipeline().addLast(new ReplyDecoder(), new ReplyHandler());
     var _ = eventLoop.register(opened);
     // In a task of its own, so that the router is never reentered.
@@ -161,6 +169,19 @@ final class Link {
   private final class ReplyHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      if (tls == null) {
+        observeConnect();
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+        observeConnect();
+      }
+    }
+
+    private void observeConnect() {
       monitor.observeConnect(System.nanoTime());
       sendProbe();
     }

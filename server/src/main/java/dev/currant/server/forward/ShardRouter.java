@@ -4,6 +4,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.Topology;
 import dev.currant.server.forward.LinkMonitor.Health;
 import dev.currant.server.resp.Reply;
+import dev.currant.server.security.PeerTls;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes requests to the other nodes that store one shard: the own region's if it is healthy, else
@@ -34,13 +36,17 @@ final class ShardRouter implements Link.Listener {
   private long lastRequestId;
   private boolean tickScheduled;
 
-  ShardRouter(EventLoop eventLoop, int shardIndex, String region, List<Topology.Node> targets) {
+  ShardRouter(
+      EventLoop eventLoop,
+      int shardIndex,
+      String region,
+      List<Topology.Node> targets,
+      @Nullable PeerTls tls) {
     this.eventLoop = eventLoop;
     this.shardIndex = shardIndex;
     for (Topology.Node target : targets) {
-      boolean sameRegion = target.region().equals(region);
       int bit = 1 << links.size();
-      links.add(new Link(eventLoop, target.id(), target.getAddress(region), sameRegion, bit, this));
+      links.add(new Link(eventLoop, target, region, bit, tls, this));
     }
     links.sort(PREFERENCE);
   }

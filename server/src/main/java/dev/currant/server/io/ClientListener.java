@@ -2,6 +2,7 @@ package dev.currant.server.io;
 
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.RespWriter;
+import dev.currant.server.security.PeerTls;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +28,11 @@ public final class ClientListener implements AutoCloseable {
   /** Bounds the kernel memory of a client that does not read. */
   private static final long MAX_KERNEL_UNSENT_BYTES = 256 << 10;
 
-  /** An I/O thread and the factory of its connections' handlers. */
-  public record Worker(IoThread thread, Function<Connection, CommandHandler> handlerFactory) {}
+  /** An I/O thread, the factory of its connections' handlers, and the TLS of forwarding nodes. */
+  public record Worker(
+      IoThread thread,
+      Function<Connection, CommandHandler> handlerFactory,
+      @Nullable PeerTls tls) {}
 
   private final Channel serverChannel;
 
@@ -49,7 +54,11 @@ public final class ClientListener implements AutoCloseable {
     ClientResources resources = worker.thread().resources;
     var _ = channel.closeFuture().addListener(_ -> resources.connectionCount.decrementAndGet());
     if (resources.connectionCount.incrementAndGet() <= resources.maxConnectionCount) {
-      channel.pipeline().addLast(new Connection(channel, worker.thread(), worker.handlerFactory()));
+      Connection connection = new Connection(channel, worker.thread(), worker.handlerFactory());
+      if (worker.tls() != null) {
+        channel.pipeline().addLast(new PeerTlsDetector(worker.tls(), connection));
+      }
+      channel.pipeline().addLast(connection);
       return;
     }
     RespWriter writer = new RespWriter();

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.CommandBatch;
 import dev.currant.server.resp.RequestParser;
 import dev.currant.server.resp.RespWriter;
@@ -8,8 +9,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +32,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final SocketOutput output;
   private final ReplyQueue replies;
   private final CommandHandler handler;
+  private final Authentication authentication = new Authentication();
 
+  private boolean encrypted;
   private boolean resp3;
   private boolean paused;
   private boolean flushScheduled;
@@ -59,6 +64,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return replies;
   }
 
+  public Authentication getAuthentication() {
+    return authentication;
+  }
+
   /** Sets the protocol of the current command's reply and of later ones. */
   public void setResp3(boolean resp3) {
     this.resp3 = resp3;
@@ -81,7 +90,23 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     scheduleFlush();
   }
 
+  /** Decrypted input hides the size of socket reads, so the caller reports them from now on. */
+  void expectEncryptedInput() {
+    encrypted = true;
+  }
+
+  /** Called once the input of one socket read has been handled. */
+  void observeSocketRead(int byteCount) {
+    if (byteCount < IoThread.READ_BYTES) {
+      markDrained(lastReadNanos);
+    }
+  }
+
   void runTick(long nowNanos) {
+    if (authentication.hasTimedOut(nowNanos)) {
+      ignoringInput = true;
+      var _ = channel.close();
+    }
     if (nowNanos - lastReadNanos > StallDetector.TICK_NANOS) {
       markDrained(nowNanos);
     }
@@ -111,7 +136,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf data = (ByteBuf) message;
-    boolean socketDrained = data.readableBytes() < IoThread.READ_BYTES;
+    int byteCount = data.readableBytes();
     lastReadNanos = System.nanoTime();
     lastProgressNanos = lastReadNanos;
     try {
@@ -124,8 +149,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       data.release();
     }
     sendOutput();
-    if (socketDrained) {
-      markDrained(lastReadNanos);
+    if (!encrypted) {
+      observeSocketRead(byteCount);
     }
   }
 
@@ -133,12 +158,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       closeWhenIdle();
+    } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      // The handshake has verified the forwarding node's certificate.
+      authentication.markComplete();
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       LOG.error("closing the connection from {}", channel.remoteAddress(), cause);
     }
     // The writer is shared: another connection must not send this one's partial output.
@@ -182,6 +210,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         closeAfterReplies();
       }
     }
+    if (canExecute() && authentication.exceedsInputLimit(end - position)) {
+      refuseLargeInput();
+    }
     batch.resetBatch(thread.inputBuffer);
     setPaused(!ignoringInput && !canExecute());
     return ignoringInput ? end : position;
@@ -194,9 +225,19 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return batch.getEndPosition(index - 1);
       }
       handler.executeCommand(index);
+      if (authentication.exceedsCommandLimit()) {
+        closeAfterReplies();
+      }
       sendFullChunks();
     }
     return parsedEnd;
+  }
+
+  private void refuseLargeInput() {
+    writer.writeError(
+        ErrorCode.NOAUTH,
+        "a command before AUTH exceeds " + Authentication.MAX_INCOMPLETE_COMMAND_BYTES + " bytes");
+    closeAfterReplies();
   }
 
   private boolean canExecute() {

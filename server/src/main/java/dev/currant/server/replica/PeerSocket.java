@@ -2,6 +2,7 @@ package dev.currant.server.replica;
 
 import dev.currant.core.spi.PeerTransport;
 import dev.currant.server.io.Transport;
+import dev.currant.server.security.SecureLink;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -16,6 +17,7 @@ import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +36,17 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
 
   private final Channel channel = Transport.createDatagramChannel();
   private final byte[] receiveBuffer = new byte[MAX_DATAGRAM_BYTES];
+  private final @Nullable PacketProtection protection;
+  private final PacketHandler handler = new PacketHandler();
   private volatile List<InetSocketAddress> peerAddresses = List.of();
   private @Nullable ReplicaLoop receiver;
   private boolean flushNeeded;
 
-  PeerSocket(EventLoop eventLoop, InetSocketAddress listenAddress) throws IOException {
+  /** Without {@code protection}, a datagram is the packet itself. */
+  PeerSocket(
+      EventLoop eventLoop, InetSocketAddress listenAddress, @Nullable PacketProtection protection)
+      throws IOException {
+    this.protection = protection;
     int datagramCount = Transport.isEpoll() ? DATAGRAMS_PER_RECEIVE : 1;
     channel
         .config()
@@ -52,7 +60,7 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     }
     requestBufferSize(ChannelOption.SO_RCVBUF);
     requestBufferSize(ChannelOption.SO_SNDBUF);
-    channel.pipeline().addLast(new PacketHandler());
+    channel.pipeline().addLast(handler);
     Transport.bindChannel(channel, eventLoop, listenAddress);
   }
 
@@ -67,12 +75,18 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
 
   @Override
   public void sendPacket(int replicaIndex, byte[] packet, int length) {
-    InetSocketAddress address = peerAddresses.get(replicaIndex);
-    if (channel.isWritable() && !address.isUnresolved()) {
-      ByteBuf content = channel.alloc().directBuffer(length, length).writeBytes(packet, 0, length);
-      var _ = channel.write(new DatagramPacket(content, address));
+    if (protection == null) {
+      handler.sendDatagram(replicaIndex, packet, length);
+    } else {
+      protection.sendPacket(replicaIndex, packet, length, handler);
     }
-    flushNeeded = true;
+  }
+
+  void describeStatus(Map<String, String> status) {
+    status.put("peer_encryption", protection == null ? "off" : "on");
+    if (protection != null) {
+      protection.describeStatus(status);
+    }
   }
 
   void flushPackets() {
@@ -96,14 +110,37 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     }
   }
 
-  private final class PacketHandler extends SimpleChannelInboundHandler<DatagramPacket> {
+  private final class PacketHandler extends SimpleChannelInboundHandler<DatagramPacket>
+      implements SecureLink.Listener {
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
       int length = packet.content().readableBytes();
-      if (receiver != null && length <= MAX_PACKET_BYTES) {
-        packet.content().readBytes(receiveBuffer, 0, length);
-        receiver.receivePacket(receiveBuffer, length);
+      if (receiver == null || length > receiveBuffer.length) {
+        return;
       }
+      packet.content().readBytes(receiveBuffer, 0, length);
+      if (protection == null) {
+        receivePacket(receiveBuffer, length);
+      } else {
+        protection.receiveDatagram(receiveBuffer, length, packet.sender(), this);
+      }
+    }
+
+    @Override
+    public void receivePacket(byte[] packet, int length) {
+      if (receiver != null && length <= MAX_PACKET_BYTES) {
+        receiver.receivePacket(packet, length);
+      }
+    }
+
+    @Override
+    public void sendDatagram(int peerIndex, byte[] datagram, int length) {
+      InetSocketAddress address = peerAddresses.get(peerIndex);
+      if (channel.isWritable() && !address.isUnresolved()) {
+        ByteBuf content = channel.alloc().directBuffer(length, length);
+        var _ = channel.write(new DatagramPacket(content.writeBytes(datagram, 0, length), address));
+      }
+      flushNeeded = true;
     }
 
     @Override

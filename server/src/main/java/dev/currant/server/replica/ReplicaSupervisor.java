@@ -10,6 +10,7 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.io.IoThread;
+import dev.currant.server.security.ClusterSecret;
 import dev.currant.storage.DirectoryRefusedException;
 import dev.currant.storage.NodeStorage;
 import dev.currant.storage.peer.PeerNetwork;
@@ -53,6 +54,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final EventLoop eventLoop;
   private final List<IoThread> ioThreads;
   private final PeerSocket socket;
+  private final PeerSockets bulkSockets;
   private final Clock clock = new SystemClock();
   private final Thread thread = new Thread(this::superviseReplicas, "currant-supervisor");
   private final CountDownLatch closeRequested = new CountDownLatch(1);
@@ -66,12 +68,22 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private volatile int restartCount;
 
   /** Binds the peer datagram port. */
-  public ReplicaSupervisor(NodeConfig config, EventLoop eventLoop, List<IoThread> ioThreads)
+  public ReplicaSupervisor(
+      NodeConfig config,
+      EventLoop eventLoop,
+      List<IoThread> ioThreads,
+      @Nullable ClusterSecret secret,
+      PeerSockets bulkSockets)
       throws IOException {
     this.config = config;
     this.eventLoop = eventLoop;
     this.ioThreads = ioThreads;
-    this.socket = new PeerSocket(eventLoop, config.getPeerListenAddress());
+    this.bulkSockets = bulkSockets;
+    this.socket =
+        new PeerSocket(
+            eventLoop,
+            config.getPeerListenAddress(),
+            secret == null ? null : new PacketProtection(secret, config));
     READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
   }
 
@@ -127,6 +139,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       long count = retiredCounters.getOrDefault(name, 0L) + getCounter(status, name);
       status.put(name, Long.toString(count));
     }
+    socket.describeStatus(status);
     status.put("replica_restarts", Integer.toString(restartCount));
     return status;
   }
@@ -193,7 +206,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             config.getReplicaConfig().replicaIndex(),
             addresses,
             config.getReplicaConfig().shardFingerprint(),
-            PeerSockets.PLAIN);
+            bulkSockets);
     CatchUpSource catchUpSource = storage.createCatchUpSource(network);
     ReplicaEnvironment environment =
         new ReplicaEnvironment(

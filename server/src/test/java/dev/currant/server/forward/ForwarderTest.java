@@ -36,7 +36,7 @@ final class ForwarderTest {
     try (TestCluster layout = new TestCluster(directory, List.of("a", "b"), 2, Map.of())) {
       near = new ScriptedNode("a1", layout.getPort("a1"));
       far = new ScriptedNode("b1", layout.getPort("b1"));
-      forwarder = new Forwarder(layout.createConfig("a0"), List.of(eventLoop));
+      forwarder = new Forwarder(layout.createConfig("a0"), List.of(eventLoop), null);
     }
     TestCluster.waitUntil("the own region answers", () -> forwardRead().getText().equals("a1"));
   }

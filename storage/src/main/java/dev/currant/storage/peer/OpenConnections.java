@@ -17,7 +17,7 @@ final class OpenConnections implements AutoCloseable {
   }
 
   FrameConnection connectToPeer(int replicaIndex) throws IOException {
-    FrameConnection connection = addSocket(network.sockets().createSocket());
+    FrameConnection connection = addSocket(network.sockets().createSocket(replicaIndex));
     try {
       connection.connectToPeer(network, replicaIndex);
       return connection;

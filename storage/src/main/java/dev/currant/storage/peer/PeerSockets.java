@@ -14,7 +14,7 @@ public interface PeerSockets {
   PeerSockets PLAIN =
       new PeerSockets() {
         @Override
-        public Socket createSocket() throws IOException {
+        public Socket createSocket(int replicaIndex) throws IOException {
           return SocketFactory.getDefault().createSocket();
         }
 
@@ -24,8 +24,8 @@ public interface PeerSockets {
         }
       };
 
-  /** Returns an unconnected socket. */
-  Socket createSocket() throws IOException;
+  /** Returns an unconnected socket for a connection to the replica at {@code replicaIndex}. */
+  Socket createSocket(int replicaIndex) throws IOException;
 
   /** Returns an unbound server socket. */
   ServerSocket createServerSocket() throws IOException;

@@ -1,0 +1,36 @@
+package dev.currant.cli;
+
+import dev.currant.server.security.SecretFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "secrets",
+    description =
+        "Creates cluster.secret and client.password, readable only by their owner."
+            + " Existing files are kept.")
+final class ClusterSecretsCommand implements Callable<Integer> {
+  @Spec private CommandSpec command = CommandSpec.create();
+
+  @Option(names = "--output-dir", required = true, paramLabel = "D", description = "For the files.")
+  private Path outputDirectory = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter output = command.commandLine().getOut();
+    List<Path> createdFiles = SecretFiles.createClusterSecrets(outputDirectory);
+    createdFiles.forEach(file -> output.println("created " + file));
+    if (createdFiles.isEmpty()) {
+      output.println(outputDirectory + " already has both files");
+    }
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.currant.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.storage.peer.PeerSockets;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.Test;
+
+final class PeerTlsTest {
+  private static final int REQUEST_BYTE = 7;
+  private static final int TIMEOUT_MILLIS = 30_000;
+
+  private final ClusterSecret secret = new ClusterSecret(SecretFiles.createRandomKey());
+  private final ClusterSecret otherSecret = new ClusterSecret(SecretFiles.createRandomKey());
+
+  @Test
+  void nodeWithTheSecretIsAccepted() throws Exception {
+    assertThat(isDeliveredToB0(createSockets(secret, "a0").createSocket(1))).isTrue();
+  }
+
+  @Test
+  void serverWithAnotherSecretGetsNoData() throws Exception {
+    assertThat(isDeliveredToB0(createSockets(otherSecret, "a0").createSocket(1))).isFalse();
+  }
+
+  @Test
+  void connectionMeantForAnotherNodeIsRefused() throws Exception {
+    assertThat(isDeliveredToB0(createSockets(secret, "a0").createSocket(2))).isFalse();
+  }
+
+  @Test
+  void clientNeedsACertificateOfTheSameSecret() throws Exception {
+    assertThat(isDeliveredToB0(createClient(new PeerKeyManager(secret)))).isTrue();
+    assertThat(isDeliveredToB0(createClient(new PeerKeyManager(otherSecret)))).isFalse();
+    assertThat(isDeliveredToB0(createClient())).isFalse();
+    assertThat(isDeliveredToB0(new Socket())).isFalse();
+  }
+
+  /** Returns a client that trusts the server, so that only the server's check can refuse it. */
+  private Socket createClient(KeyManager... keyManagers) throws Exception {
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keyManagers, new TrustManager[] {new PeerTrustManager(secret)}, null);
+    return context.getSocketFactory().createSocket();
+  }
+
+  private static PeerSockets createSockets(ClusterSecret nodeSecret, String nodeId) {
+    return new PeerTls(nodeSecret, nodeId, Runnable::run)
+        .createBulkSockets(List.of("a0", "b0", "c0"));
+  }
+
+  private boolean isDeliveredToB0(Socket client) throws Exception {
+    try (ServerSocket server = createSockets(secret, "b0").createServerSocket()) {
+      server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      client.connect(server.getLocalSocketAddress());
+      FutureTask<Integer> request =
+          new FutureTask<>(
+              () -> {
+                try (client) {
+                  client.setSoTimeout(TIMEOUT_MILLIS);
+                  client.getOutputStream().write(new byte[] {REQUEST_BYTE, 0, 0, 0, 0, 0});
+                  return client.getInputStream().read();
+                }
+              });
+      Thread.ofPlatform().start(request);
+      try (Socket accepted = server.accept()) {
+        accepted.setSoTimeout(TIMEOUT_MILLIS);
+        return accepted.getInputStream().read() == REQUEST_BYTE;
+      } catch (IOException refused) {
+        return false;
+      }
+    }
+  }
+}
