@@ -71,6 +71,6 @@ def check_deadlines(requests: list[Request], timeline: Timeline) -> Iterator[str
     """A running node answers a tagged request by its deadline, even without a quorum."""
     for request in requests:
         duration_ms = (request.receive_ns - request.send_ns) / 1e6
-        if request.is_tagged and duration_ms > request.deadline_ms + REPLY_GRACE_MS:
-            if is_node_reachable(request, timeline):
-                yield f"no reply for {duration_ms:.0f} ms: {request}"
+        is_late = request.is_tagged and duration_ms > request.deadline_ms + REPLY_GRACE_MS
+        if is_late and is_node_reachable(request, timeline):
+            yield f"no reply for {duration_ms:.0f} ms: {request}"

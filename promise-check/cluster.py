@@ -53,9 +53,10 @@ class Cluster:
         if process.returncode != 0:
             raise ClusterError(f"cluster {' '.join(arguments)} failed: {output.decode()}")
 
-    async def start_cluster(self, *options: str) -> None:
-        settings = ["io_threads=2", "cache_size_mb=64", f"marker_directory={self.marker_directory}"]
-        await self.run_command("start", *options, *(f"--set={item}" for item in settings))
+    async def start_cluster(self, settings: list[str], *options: str) -> None:
+        defaults = ["io_threads=2", "cache_size_mb=64", f"marker_directory={self.marker_directory}"]
+        by_name = {item.split("=")[0]: f"--set={item}" for item in [*defaults, *settings]}
+        await self.run_command("start", *options, *by_name.values())
         self.nodes = [
             Node(node["id"], node["region"], node["shard"], node["slots"], node["addresses"])
             for node in self._read_nodes().values()

@@ -31,6 +31,16 @@ class Faults:
         await asyncio.sleep(FREEZE_DURATION_S)
         await asyncio.gather(*map(self._cluster.resume_node, victims))
 
+    async def pause_nodes_briefly(self) -> None:
+        """The durations lie on both sides of the hold and of the pause and silence detectors."""
+        for duration_s in self._random.sample([0.02, 0.05, 0.1, 0.15, 0.2, 0.28, 0.4, 0.6], 8):
+            victims = self._choose_minority()
+            for node_id in victims:
+                self._cluster.pause_node(node_id)
+            await asyncio.sleep(duration_s)
+            await asyncio.gather(*map(self._cluster.resume_node, victims))
+            await asyncio.sleep(0.5)
+
     async def restore_old_disks(self) -> None:
         """Kills and restarts nodes, then restarts them again on a copy from the first kill."""
         victims = self._choose_minority()

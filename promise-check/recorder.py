@@ -213,10 +213,8 @@ def parse_answer(command: str, keys: list[str], reply: Any) -> Answer:
     if command in ("GET", "MGET"):
         values = [reply] if command == "GET" else parse_array(reply, len(keys))
         return Answer([(key, parse_value_id(key, v), None) for key, v in zip(keys, values)])
-    if command == "EXISTS" and reply in (0, 1):
+    if command in ("EXISTS", "DEL") and reply in (0, 1):
         return Answer([(keys[0], PRESENT_VALUE_ID if reply else None, None)])
-    if command == "DEL" and reply in range(len(keys) + 1):
-        return Answer([])
     if command in ("SET", "MSET") and reply == OK:
         return Answer([])
     raise MalformedReplyError(f"unexpected reply {reply!r:.80} to {command}")

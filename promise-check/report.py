@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import availability
 import safety_checks
+from bursts import FOLLOWER_DEADLINE_MS
 from records import DEFAULT_CONFIDENCE, OK, Read, Write
 from scenario import Recording
 from workload import CONTROL_SESSION_PREFIX
@@ -18,7 +19,10 @@ def build_report(recording: Recording, ack_hold: str) -> tuple[list[str], bool]:
     """Returns the report's lines, and whether all checks passed."""
     history, timeline = recording.history, recording.timeline
     index = WriteIndex(history)
-    groups = safety_checks.group_stale_flags(history.reads, index)
+    follower_reads = [read for read in history.reads if is_follower(read)]
+    groups = safety_checks.group_stale_flags(
+        [read for read in history.reads if ack_hold == "always" or not is_follower(read)], index
+    )
     outcomes = availability.count_outcomes(history.requests, timeline)
     operations: list[Read | Write] = [*history.reads, *index.writes]
     session_operations = [operation for operation in operations if not is_control(operation)]
@@ -37,7 +41,12 @@ def build_report(recording: Recording, ack_hold: str) -> tuple[list[str], bool]:
         "availability": availability.check_availability(outcomes),
         "coverage": check_coverage(recording, groups, control_counts),
     }
-    lines = [*describe_traffic(recording, groups, outcomes), f"negative controls: {control_counts}"]
+    lines = [
+        *describe_traffic(recording, groups, outcomes),
+        f"cold key burst: {sum(map(index.is_stale, follower_reads))} of {len(follower_reads)} stale"
+        + ("" if ack_hold == "always" else " (documented limit; left out of the windows)"),
+        f"negative controls: {control_counts}",
+    ]
     has_passed = True
     for name, check in checks.items():
         violations = list(check)
@@ -45,6 +54,10 @@ def build_report(recording: Recording, ack_hold: str) -> tuple[list[str], bool]:
         lines.append(f"FAIL {name}: {len(violations)}" if violations else f"pass {name}")
         lines += [f"    {violation}" for violation in violations[:PRINTED_VIOLATION_COUNT]]
     return lines, has_passed
+
+
+def is_follower(read: Read) -> bool:
+    return read.request.deadline_ms == FOLLOWER_DEADLINE_MS
 
 
 def is_control(operation: Read | Write) -> bool:

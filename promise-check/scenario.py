@@ -8,6 +8,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from bursts import Bursts
 from cluster import Cluster, ClusterError, wait_until
 from faults import Faults
 from recorder import Command, Recorder, Route
@@ -23,6 +24,7 @@ class Scenario:
     regions: str = "abc"
     round_trips_ms: str = "12,70,62"
     shard_count: int = 1
+    settings: tuple[str, ...] = ()
 
 
 SCENARIOS = {
@@ -30,6 +32,11 @@ SCENARIOS = {
     "five": Scenario("always", "abcde", "12,70,62,30,62,55,25,20,45,40"),
     "off": Scenario("off", shard_count=2),
     "adaptive": Scenario("adaptive"),
+    # Forces cache misses, stream overflows and snapshots.
+    "small-buffers": Scenario(
+        "always",
+        settings=("cache_size_mb=1", "stream_buffer_mb=4", "log_retention_mb=1"),
+    ),
 }
 
 
@@ -47,10 +54,10 @@ async def record_scenario(name: str, seed: int, base_port: int, directory: Path)
     recording = Recording(History(), cluster.timeline, [], [])
     try:
         await cluster.start_cluster(
+            [f"ack_hold={scenario.ack_hold}", *scenario.settings],
             f"--base-port={base_port}",
             f"--shards={scenario.shard_count}",
             f"--rtt-ms={scenario.round_trips_ms}",
-            f"--set=ack_hold={scenario.ack_hold}",
         )
         recording.history.add_history(await load_items(cluster))
         await run_faults_under_load(cluster, f"{name}:{seed}", recording)
@@ -83,10 +90,13 @@ async def run_faults_under_load(cluster: Cluster, seed: str, recording: Recordin
     ]
     for process in processes:
         process.start()
+    recorder = Recorder("burst", cluster.nodes)
     try:
-        await run_phases(cluster, seed)
+        await run_phases(cluster, seed, Bursts(recorder))
     finally:
         stop_event.set()
+        await recorder.finish_requests(timeout_s=5)
+        recording.history.add_history(recorder.history)
         for process, file in zip(processes, files.values()):
             await asyncio.to_thread(process.join)
             if process.exitcode != 0:
@@ -95,10 +105,13 @@ async def run_faults_under_load(cluster: Cluster, seed: str, recording: Recordin
             file.unlink()
 
 
-async def run_phases(cluster: Cluster, seed: str) -> None:
+async def run_phases(cluster: Cluster, seed: str, bursts: Bursts) -> None:
     faults = Faults(cluster, seed)
     phases = [
+        bursts.run_flash_sale,
+        bursts.follow_cold_keys,
         faults.freeze_nodes,
+        faults.pause_nodes_briefly,
         faults.restore_old_disks,
         faults.damage_disks,
         faults.erase_all_copies_but_one,

@@ -12,7 +12,6 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
-import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.ErrorCode;
 import java.nio.ByteBuffer;
@@ -42,9 +41,6 @@ public final class WriteCoordinator {
    */
   private static final long MAX_UNSENT_BYTES = 512 << 10;
 
-  /** They are not stopped, since the peer may be draining a freeze or have a slow disk. */
-  private static final double SLOWED_BYTES_PER_SECOND = 3e6;
-
   private static final int REQUEST_OVERHEAD_BYTES = 128;
   private static final long NO_FLOOR = Long.MAX_VALUE;
 
@@ -58,7 +54,7 @@ public final class WriteCoordinator {
   private final Replicator replicator;
 
   private final AtomicLong admittedBytes = new AtomicLong();
-  private final TokenBucket slowedBudget = new TokenBucket(0.1);
+  private final WriteThrottle throttle = new WriteThrottle();
 
   /** Writes that wait for a round trip, and later writes of the same key, in order. */
   private final ArrayDeque<UnstampedWrite> unstampedWrites = new ArrayDeque<>();
@@ -147,8 +143,8 @@ public final class WriteCoordinator {
           && sender.getUnsentBytes() > MAX_UNSENT_BYTES
           && peer.isReachableVoter(nowNanos)) {
         byte[] value = write.value();
-        slowedBudget.refillTokens(SLOWED_BYTES_PER_SECOND, nowNanos);
-        return !slowedBudget.tryTakeTokens(write.key().length + (value == null ? 0 : value.length));
+        int sizeBytes = write.key().length + (value == null ? 0 : value.length);
+        return !throttle.tryAdmitWrite(sizeBytes, nowNanos);
       }
     }
     return false;
