@@ -28,7 +28,6 @@ public final class Recovery {
   private final PeerSet peers;
   private final GroupCommit commit;
   private final Replicator replicator;
-  private final long startNanos;
   private boolean forced;
   private long caughtUpClock = NOT_CAUGHT_UP;
   private long votingStartClock;
@@ -40,8 +39,7 @@ public final class Recovery {
     this.peers = peers;
     this.commit = commit;
     this.replicator = replicator;
-    this.startNanos = local.getNowNanos();
-    this.nextReportNanos = startNanos + REPORT_INTERVAL_NANOS;
+    this.nextReportNanos = local.getNowNanos() + REPORT_INTERVAL_NANOS;
   }
 
   /** Treats every disk as complete from now on. */
@@ -66,7 +64,6 @@ public final class Recovery {
       // A session may have read, from the last incarnation, an entry that is now pending.
       if (local.getVisibleThrough() >= votingStartClock && nowNanos >= earliestServingNanos) {
         local.setState(ReplicaState.SERVING);
-        LOGGER.info("Serving after {} ms", (nowNanos - startNanos) / MILLISECOND);
       }
     }
     if (local.getState() != ReplicaState.SERVING && nowNanos >= nextReportNanos) {

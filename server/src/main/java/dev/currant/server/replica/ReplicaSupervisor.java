@@ -240,7 +240,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private void watchReplica(Replica replica, AtomicReference<@Nullable Throwable> failure)
       throws IOException {
     ReplicaState loggedState = null;
-    long resolvedNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
+    long resolvedNanos = startNanos;
     while (!awaitClose(CHECK_INTERVAL_MILLIS)) {
       ReplicaState state = replica.getState();
       Throwable cause = failure.get();
@@ -259,7 +260,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
         outageReason = CATCHING_UP + ": " + wait;
       }
       if (state != loggedState) {
-        LOG.info("node {} is {}", config.getNode().id(), state);
+        String detail =
+            state == ReplicaState.SERVING
+                ? "after " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + " ms"
+                : "(" + outageReason + ")";
+        LOG.info("node {} is {} {}", config.getNode().id(), state, detail);
         loggedState = state;
       }
       if (System.nanoTime() - resolvedNanos > RESOLVE_INTERVAL_NANOS) {
