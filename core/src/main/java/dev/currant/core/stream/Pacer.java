@@ -5,6 +5,7 @@ import static dev.currant.core.time.Times.SECOND;
 
 import dev.currant.core.time.Times;
 import dev.currant.core.time.TokenBucket;
+import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.PeerStatus;
 import java.util.ArrayDeque;
 
@@ -25,16 +26,8 @@ public final class Pacer {
   private static final double CONGESTION_LOSS = 0.15;
   private static final long MAX_QUEUE_DELAY_NANOS = 10 * MILLISECOND;
 
-  /** The loss rate that is assumed until more is measured. */
-  private static final double MIN_LOSS = 1e-4;
-
-  /** The share of time for which a stream may stall behind a retransmission. */
-  private static final double MAX_STALL_SHARE = 0.002;
-
-  private static final int MAX_COPY_COUNT = 3;
-
-  /** Copies never take a link past this rate: a bulk load needs throughput more than low delay. */
-  private static final double MAX_REDUNDANT_BYTES_PER_SECOND = 16e6;
+  /** With a standing queue, this much loss means that the queue overflows. */
+  private static final double OVERFLOW_LOSS = 0.04;
 
   private static final long MIN_PACKETS_PER_INTERVAL = 16;
   private static final double LOSS_MEMORY_PACKETS = 4_000;
@@ -49,6 +42,11 @@ public final class Pacer {
     }
   }
 
+  final Redundancy redundancy = new Redundancy();
+
+  /** Gives the delay without a queue; {@link #roundTripNanos} adopts a queue that is stable. */
+  private final WindowedMaximum negatedEchoDelays = new WindowedMaximum(30 * SECOND);
+
   private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
   private final ArrayDeque<Burst> burstsInFlight = new ArrayDeque<>();
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
@@ -56,13 +54,14 @@ public final class Pacer {
   private long roundTripNanos = 100 * MILLISECOND;
   private long echoNanos = Times.DISTANT_PAST;
   private double averageLoss;
-  private int copyCount = 2;
+  private double previousLoss;
 
   private long intervalStartNanos = Times.DISTANT_PAST;
   private long intervalStartPacketNumber;
   private long intervalStartReceivedCount;
   private long intervalSegmentCount;
   private long intervalNewBytes;
+  private long intervalEchoedBytes;
   private long intervalShortestEchoNanos;
   private boolean intervalLimited;
 
@@ -71,9 +70,9 @@ public final class Pacer {
     return echoNanos;
   }
 
-  /** Returns in how many consecutive heartbeats each segment is sent. */
+  /** Returns how many times each segment is sent. */
   public int getCopyCount() {
-    return copyCount;
+    return 1 + redundancy.getRepeatCount();
   }
 
   public double getAverageLoss() {
@@ -106,7 +105,9 @@ public final class Pacer {
     roundTripNanos = newRoundTripNanos;
     echoNanos = Math.max(echoNanos, status.echoNanos());
     while (!burstsInFlight.isEmpty() && burstsInFlight.element().sendNanos <= echoNanos) {
-      bytesInFlight -= burstsInFlight.remove().byteCount;
+      long byteCount = burstsInFlight.remove().byteCount;
+      bytesInFlight -= byteCount;
+      intervalEchoedBytes += byteCount;
     }
     intervalShortestEchoNanos = Math.min(intervalShortestEchoNanos, nowNanos - echoNanos);
     long packetCount = status.highestPacketNumber() - intervalStartPacketNumber;
@@ -120,20 +121,41 @@ public final class Pacer {
       double loss = 1 - (double) receivedCount / packetCount;
       double weight = Math.min(1, packetCount / LOSS_MEMORY_PACKETS);
       averageLoss += weight * (Math.clamp(loss, -CONGESTION_LOSS, CONGESTION_LOSS) - averageLoss);
-      adjustRate(loss);
-      copyCount = chooseCopyCount((double) elapsedNanos / SECOND);
+      adjustLink(loss, (double) elapsedNanos / SECOND, nowNanos);
     }
     intervalStartNanos = nowNanos;
     intervalStartPacketNumber = status.highestPacketNumber();
     intervalStartReceivedCount = status.receivedPacketCount();
     intervalSegmentCount = 0;
     intervalNewBytes = 0;
+    intervalEchoedBytes = 0;
     intervalShortestEchoNanos = Long.MAX_VALUE;
     intervalLimited = false;
   }
 
-  private void adjustRate(double loss) {
-    if (loss > CONGESTION_LOSS) {
+  private void adjustLink(double loss, double elapsedSeconds, long nowNanos) {
+    // One burst of loss can fill much of one interval, but congestion lasts.
+    boolean heavyLoss = Math.min(loss, previousLoss) > CONGESTION_LOSS;
+    previousLoss = loss;
+    // A queue without loss may be another flow's, and then fewer copies would only add stalls.
+    negatedEchoDelays.addSample(-intervalShortestEchoNanos, nowNanos);
+    long queueNanos = intervalShortestEchoNanos + negatedEchoDelays.getMaximum(nowNanos);
+    if (heavyLoss || (queueNanos > MAX_QUEUE_DELAY_NANOS && loss > OVERFLOW_LOSS)) {
+      redundancy.recordCapacity((1 - loss) * intervalEchoedBytes / elapsedSeconds, nowNanos);
+    }
+    adjustRate(heavyLoss);
+    // A sale can start at any moment, so an idle link is protected as if it were busy.
+    double segmentsPerSecond = Math.max(1_000, intervalSegmentCount / elapsedSeconds);
+    double maxBytesPerSecond = Math.min(bytesPerSecond, redundancy.getMaxBytesPerSecond(nowNanos));
+    redundancy.chooseRepeats(
+        averageLoss,
+        segmentsPerSecond * roundTripNanos / SECOND,
+        maxBytesPerSecond * elapsedSeconds / (1 + intervalNewBytes),
+        nowNanos);
+  }
+
+  private void adjustRate(boolean heavyLoss) {
+    if (heavyLoss) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, 0.7 * bytesPerSecond);
     } else if (intervalShortestEchoNanos > roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
       bytesPerSecond =
@@ -145,23 +167,5 @@ public final class Pacer {
     } else {
       bytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, 0.98 * bytesPerSecond);
     }
-  }
-
-  /** Losing every copy of a segment stalls the stream for one round trip. */
-  private int chooseCopyCount(double elapsedSeconds) {
-    double loss = Math.max(MIN_LOSS, averageLoss);
-    // A sale can start at any moment, so an idle link is protected as if it were busy.
-    double segmentsPerSecond = Math.max(1_000, intervalSegmentCount / elapsedSeconds);
-    double stallShare = loss * segmentsPerSecond * roundTripNanos / SECOND;
-    double affordableCount =
-        Math.min(bytesPerSecond, MAX_REDUNDANT_BYTES_PER_SECOND)
-            * elapsedSeconds
-            / (1 + intervalNewBytes);
-    int count = 1;
-    while (stallShare > MAX_STALL_SHARE && count + 1 <= Math.min(MAX_COPY_COUNT, affordableCount)) {
-      stallShare *= loss;
-      count++;
-    }
-    return count;
   }
 }

@@ -7,9 +7,10 @@ import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.StreamRecord;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 
 /**
  * The sending end of one stream. Records are cut into numbered segments, which are kept until the
@@ -28,14 +29,17 @@ public final class StreamSender {
   private static final class Segment {
     final long number;
     final byte[] data;
+
+    /** The time of the first transmission or the last retransmission; repeats do not count. */
     long lastSentNanos;
-    int remainingCopyCount;
 
     Segment(long number, byte[] data) {
       this.number = number;
       this.data = data;
     }
   }
+
+  private record Repeat(Segment segment, long dueNanos) {}
 
   private final StreamIdentity identity;
   private final Pacer pacer;
@@ -44,7 +48,8 @@ public final class StreamSender {
   /** Holds the segments from {@link #firstListedNumber}; applied ones are removed in bulk. */
   private final List<Segment> segments = new ArrayList<>();
 
-  private final ArrayDeque<Segment> segmentsToRepeat = new ArrayDeque<>();
+  private final PriorityQueue<Repeat> repeats =
+      new PriorityQueue<>(Comparator.comparingLong(Repeat::dueNanos));
   private List<StreamAck.Range> missingRanges = List.of();
   private long firstListedNumber;
   private long appliedCount;
@@ -133,19 +138,17 @@ public final class StreamSender {
     // Only a packet sent later that did arrive shows a loss; a timeout would mistake a queue for
     // one.
     retransmitSegments(writer, pacer.getEchoNanos() - REORDERING_NANOS, nowNanos);
-    int repeatCount = segmentsToRepeat.size();
     long sendLimit = Math.min(getSegmentCount(), appliedCount + WINDOW_SEGMENTS);
     while (sentCount < sendLimit && trySend(getSegment(sentCount), writer, nowNanos)) {
       Segment segment = getSegment(sentCount++);
-      pacer.countNewSegment(segment.data.length);
+      pacer.countNewSegment(SEGMENT_HEADER_BYTES + segment.data.length);
       unsentBytes -= segment.data.length;
-      segment.remainingCopyCount = pacer.getCopyCount();
-      scheduleRepeat(segment);
+      recordTransmission(segment, nowNanos);
     }
-    for (; repeatCount > 0; repeatCount--) {
-      Segment segment = segmentsToRepeat.remove();
-      if (segment.number >= appliedCount && trySend(segment, writer, nowNanos)) {
-        scheduleRepeat(segment);
+    while (!repeats.isEmpty() && repeats.element().dueNanos() <= nowNanos) {
+      Segment segment = repeats.remove().segment();
+      if (segment.number >= appliedCount) {
+        trySend(segment, writer, nowNanos);
       }
     }
   }
@@ -153,19 +156,26 @@ public final class StreamSender {
   private void retransmitSegments(PacketWriter writer, long sentBeforeNanos, long nowNanos) {
     int scannedCount = 0;
     for (StreamAck.Range range : missingRanges) {
+      pacer.redundancy.recordGap(range.end() - range.start(), nowNanos);
       for (long number = range.start(); number < Math.min(range.end(), sentCount); number++) {
-        Segment segment = getSegment(number);
-        if (++scannedCount > MAX_RETRANSMISSION_SCAN
-            || (segment.lastSentNanos <= sentBeforeNanos && !trySend(segment, writer, nowNanos))) {
+        if (++scannedCount > MAX_RETRANSMISSION_SCAN) {
           return;
+        }
+        Segment segment = getSegment(number);
+        if (segment.lastSentNanos <= sentBeforeNanos) {
+          if (!trySend(segment, writer, nowNanos)) {
+            return;
+          }
+          recordTransmission(segment, nowNanos);
         }
       }
     }
   }
 
-  private void scheduleRepeat(Segment segment) {
-    if (--segment.remainingCopyCount > 0) {
-      segmentsToRepeat.add(segment);
+  private void recordTransmission(Segment segment, long nowNanos) {
+    segment.lastSentNanos = nowNanos;
+    for (int index = 0; index < pacer.redundancy.getRepeatCount(); index++) {
+      repeats.add(new Repeat(segment, nowNanos + pacer.redundancy.getRepeatDelayNanos(index)));
     }
   }
 
@@ -180,7 +190,6 @@ public final class StreamSender {
         .putLong(segment.number)
         .putInt(segment.data.length)
         .put(segment.data);
-    segment.lastSentNanos = nowNanos;
     return true;
   }
 

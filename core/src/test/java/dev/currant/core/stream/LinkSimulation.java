@@ -1,0 +1,151 @@
+package dev.currant.core.stream;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+import static dev.currant.core.time.Times.SECOND;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.PeerClock;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.HoldPromise;
+import dev.currant.core.wire.PacketHeader;
+import dev.currant.core.wire.PacketWriter;
+import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.Section;
+import dev.currant.core.wire.StreamAck;
+import dev.currant.core.wire.StreamIdentity;
+import dev.currant.core.wire.Watermark;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.LongPredicate;
+
+/** One stream over a link with a 70 ms round trip, loss and a tail-drop queue, in virtual time. */
+final class LinkSimulation {
+  private static final long DELAY_NANOS = 35 * MILLISECOND;
+  private static final long MAX_QUEUE_NANOS = 50 * MILLISECOND;
+  private static final long LATE_AGE_NANOS = DELAY_NANOS + 10 * MILLISECOND;
+  private static final StreamIdentity IDENTITY = new StreamIdentity(1, true, true, 1);
+  private static final EntryRecord RECORD =
+      new EntryRecord(1, true, false, 0, new Entry(new byte[16], new byte[205], 1));
+
+  private record Packet(long arrivalNanos, ByteBuffer bytes) {}
+
+  private record Reply(long sendNanos, long clockReport, PeerStatus status, StreamAck ack) {}
+
+  final Pacer pacer = new Pacer();
+
+  /** Whether a packet sent at the given time is lost. */
+  LongPredicate lossModel = _ -> false;
+
+  double bytesPerSecond = 125e6;
+
+  private final StreamSender sender = new StreamSender(IDENTITY, pacer);
+  private final StreamReceiver receiver = new StreamReceiver(1);
+  private final PeerClock senderClock = new PeerClock(2 * MILLISECOND, 2 * MILLISECOND);
+  private final PeerClock receiverClock = new PeerClock(2 * MILLISECOND, 2 * MILLISECOND);
+  private final PacketHeader sentHeader = new PacketHeader(3);
+  private final PacketHeader receivedHeader = new PacketHeader(3);
+  private final PacketWriter writer = new PacketWriter(this::sendPacket, 0, this::writeHeader);
+  private final ArrayDeque<Packet> packets = new ArrayDeque<>();
+  private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+  private final Random random;
+  private long nowNanos = SECOND;
+  private long nextWriteNanos = nowNanos;
+  private long busyUntilNanos;
+  private long receivedCount;
+  private long watermarkSendNanos = Times.DISTANT_PAST;
+
+  LinkSimulation(Random random) {
+    this.random = random;
+  }
+
+  /** Returns the share of time for which the newest watermark was more than 10 ms late. */
+  double measureLateShare(int writesPerSecond, int durationSeconds) {
+    int lateCount = 0;
+    for (int step = 0; step < 1_000 * durationSeconds; step++) {
+      nowNanos += MILLISECOND;
+      while (nextWriteNanos < nowNanos) {
+        nextWriteNanos += (long) (random.nextExponential() * SECOND / writesPerSecond);
+        sender.appendRecord(RECORD);
+      }
+      receiveReplies();
+      sendHeartbeat();
+      receivePackets();
+      lateCount += nowNanos - watermarkSendNanos > LATE_AGE_NANOS ? 1 : 0;
+    }
+    return lateCount / (1_000.0 * durationSeconds);
+  }
+
+  private void receiveReplies() {
+    while (!replies.isEmpty() && replies.element().sendNanos() + DELAY_NANOS <= nowNanos) {
+      Reply reply = replies.remove();
+      senderClock.recordPacket(reply.sendNanos(), reply.clockReport(), nowNanos);
+      senderClock.recordStatus(reply.clockReport(), 0, nowNanos);
+      pacer.recordDelivery(
+          reply.status(),
+          senderClock.hasOffset(nowNanos) ? senderClock.getRoundTripNanos() : 2 * DELAY_NANOS,
+          nowNanos);
+      sender.receiveAck(reply.ack());
+    }
+  }
+
+  private void sendHeartbeat() {
+    sender.sealSegment();
+    sender.sendSegments(writer, nowNanos);
+    HoldPromise promise = new HoldPromise(0, 0, 0);
+    new Watermark(
+            IDENTITY, sender.getSegmentCount(), sender.getSentCount(), nowNanos, 0, promise, 1)
+        .writeTo(writer);
+    writer.flushPacket();
+  }
+
+  private void writeHeader(ByteBuffer buffer) {
+    sentHeader.packetNumber++;
+    sentHeader.sendNanos = nowNanos;
+    sentHeader.encodeTo(buffer);
+  }
+
+  private void sendPacket(int replicaIndex, byte[] bytes, int length) {
+    if (busyUntilNanos > nowNanos + MAX_QUEUE_NANOS) {
+      return;
+    }
+    busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + (long) (length * SECOND / bytesPerSecond);
+    if (!lossModel.test(nowNanos)) {
+      packets.add(
+          new Packet(busyUntilNanos + DELAY_NANOS, ByteBuffer.wrap(Arrays.copyOf(bytes, length))));
+    }
+  }
+
+  private void receivePackets() {
+    while (!packets.isEmpty() && packets.element().arrivalNanos() <= nowNanos) {
+      receivePacket(packets.remove().bytes());
+    }
+    boolean applied = true;
+    while (applied) {
+      applied = receiver.applyNextSegment(_ -> {});
+    }
+    Watermark reached = receiver.takeReachedWatermark();
+    watermarkSendNanos = reached == null ? watermarkSendNanos : reached.sendNanos();
+    PeerStatus status =
+        new PeerStatus(
+            true, 0, 0, receivedHeader.sendNanos, receivedHeader.packetNumber, receivedCount, 0, 0);
+    replies.add(
+        new Reply(nowNanos, receiverClock.getReport(nowNanos), status, receiver.createAck()));
+  }
+
+  private void receivePacket(ByteBuffer buffer) {
+    receivedCount++;
+    receivedHeader.decodeFrom(buffer, 0);
+    receiverClock.recordPacket(receivedHeader.sendNanos, 0, nowNanos);
+    while (buffer.hasRemaining()) {
+      if (Section.decodeSection(buffer.get()) == Section.WATERMARK) {
+        receiver.receiveWatermark(Watermark.decodeFrom(buffer));
+      } else {
+        buffer.getInt();
+        receiver.receiveSegment(buffer.getLong(), EntryRecord.decodeBytes(buffer));
+      }
+    }
+  }
+}
