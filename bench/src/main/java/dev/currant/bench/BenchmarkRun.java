@@ -7,9 +7,14 @@ import dev.currant.bench.load.Dataset;
 import dev.currant.bench.load.LoadGenerator;
 import dev.currant.bench.measure.Analyzer;
 import dev.currant.bench.measure.CpuMeter;
+import dev.currant.bench.measure.IntervalStatistics;
 import dev.currant.bench.measure.RequestStatistics;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
+import dev.currant.bench.series.GapSampler;
+import dev.currant.bench.series.StaleWindowSeries;
+import dev.currant.bench.series.TimeSeries;
+import dev.currant.bench.series.TrafficPhase;
 import dev.currant.server.config.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,8 +26,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one scenario: catalog load, warm-up, measurement, final reads and the history check. */
@@ -43,6 +50,7 @@ public final class BenchmarkRun {
   private final SplittableRandom random;
   private final TaskGroup tasks = new TaskGroup();
   private final Analyzer analyzer;
+  private final List<TrafficPhase> bulkPhases = new CopyOnWriteArrayList<>();
   private volatile Timeline timeline = new Timeline(System.nanoTime());
 
   public BenchmarkRun(Scenario scenario, Deployment deployment, long seed, PrintWriter progress) {
@@ -100,6 +108,8 @@ public final class BenchmarkRun {
             bulkTrafficEnd,
             this::printEvent);
     startTimeline(startTime);
+    GapSampler gaps = new GapSampler(deployment::probeNode, timeline);
+    gaps.startSampling(deployment.readTopology(), tasks);
     RequestStatistics statistics = new RequestStatistics(scenario, timeline, faults.getPeriods());
     analyzer.setStatistics(statistics);
     LoadGenerator generator =
@@ -131,7 +141,17 @@ public final class BenchmarkRun {
         differingPageCount,
         statistics.computeSendDelayP99Millis(),
         clientCpu.computeCpuSeconds(),
-        serverCpu.computeCpuSeconds());
+        serverCpu.computeCpuSeconds(),
+        buildSeries(statistics.getIntervals(), gaps));
+  }
+
+  private TimeSeries buildSeries(IntervalStatistics intervals, GapSampler gaps) {
+    return new TimeSeries(
+        TimeSeries.INTERVAL_SECONDS,
+        Stream.concat(intervals.buildPhases().stream(), bulkPhases.stream()).toList(),
+        intervals.buildSeries(),
+        StaleWindowSeries.splitByRegion(analyzer.buildStaleIntervals(), timeline),
+        gaps.stopSampling());
   }
 
   private void startTimeline(@Nullable Instant startTime) {
@@ -156,6 +176,9 @@ public final class BenchmarkRun {
       throws InterruptedException {
     timeline.sleepUntil(traffic.timing().startSeconds());
     writeKeys(bulk, traffic.firstKeyIndex(), traffic.keyCount(), traffic.writeRegions());
+    bulkPhases.add(
+        new TrafficPhase(
+            traffic.name(), traffic.timing().startSeconds(), timeline.getElapsedSeconds()));
     end.countDown();
   }
 

@@ -7,6 +7,8 @@ import dev.currant.cluster.ClusterSpec;
 import dev.currant.cluster.FileTrees;
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.LocalNode;
+import dev.currant.cluster.status.NodeProbe;
+import dev.currant.cluster.status.NodeStatus;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import java.io.IOException;
@@ -89,6 +91,10 @@ public final class Deployment implements AutoCloseable {
 
   @Nullable LocalCluster getLocalCluster() {
     return localCluster;
+  }
+
+  NodeStatus probeNode(Topology.Node node) {
+    return NodeProbe.probeNode(node.id(), node.getAddress(node.region()), password);
   }
 
   Path getSnapshotDirectory() {

@@ -4,6 +4,7 @@ import dev.currant.bench.measure.FaultPeriod;
 import dev.currant.bench.measure.RequestGroup;
 import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
+import dev.currant.bench.series.TimeSeries;
 import dev.currant.history.HistoryReport;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,8 @@ public record Measurements(
     @Nullable Integer differingPageCount,
     double sendDelayP99Millis,
     double clientCpuSeconds,
-    double serverCpuSeconds) {
+    double serverCpuSeconds,
+    TimeSeries series) {
 
   /** Returns the rows that cover the whole run. */
   public Stream<RequestRow> streamTotals() {

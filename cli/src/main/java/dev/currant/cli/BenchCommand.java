@@ -4,6 +4,7 @@ import dev.currant.bench.BenchmarkRun;
 import dev.currant.bench.Deployment;
 import dev.currant.bench.Measurements;
 import dev.currant.bench.report.BenchmarkResult;
+import dev.currant.bench.report.HtmlReport;
 import dev.currant.bench.report.TextReport;
 import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.Scenario;
@@ -13,10 +14,12 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +141,12 @@ final class BenchCommand implements Callable<Integer> {
       description = "Also write the full result to this file.")
   private @Nullable Path jsonFile;
 
+  @Option(
+      names = "--html",
+      paramLabel = "FILE",
+      description = "Also write a self-contained page with charts to this file.")
+  private @Nullable Path htmlFile;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = ScenarioParser.readScenario(scenarioFile, collectOverrides());
@@ -157,16 +166,31 @@ final class BenchCommand implements Callable<Integer> {
     if (jsonFile != null) {
       result.writeJson(jsonFile);
     }
+    if (htmlFile != null) {
+      HtmlReport.writePage(result, scenarioFile.toString(), htmlFile);
+    }
     return result.isPassed() ? 0 : 1;
   }
 
-  private void validateOptions() {
-    if (jsonFile != null
-        && (Files.isDirectory(jsonFile)
-            || !Files.isDirectory(jsonFile.toAbsolutePath().resolveSibling("")))) {
-      throw new IllegalArgumentException(
-          "--json " + jsonFile + " must be a file in an existing directory");
+  /** Refuses an output file before the run, and adds it to the {@code usedFiles}. */
+  private static void validateOutputFile(String option, @Nullable Path file, Set<Path> usedFiles) {
+    if (file == null) {
+      return;
     }
+    if (Files.isDirectory(file) || !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
+      throw new IllegalArgumentException(
+          option + " " + file + " must be a file in an existing directory");
+    }
+    if (!usedFiles.add(file.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException(
+          option + " " + file + " would overwrite the scenario or the other result file");
+    }
+  }
+
+  private void validateOptions() {
+    Set<Path> usedFiles = new HashSet<>(Set.of(scenarioFile.toAbsolutePath().normalize()));
+    validateOutputFile("--json", jsonFile, usedFiles);
+    validateOutputFile("--html", htmlFile, usedFiles);
     if (topologyFile != null
         && (keptDirectory != null || basePort != null || lossPercent != null)) {
       throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package dev.currant.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.cluster.LocalCluster;
@@ -50,6 +51,7 @@ class BenchCommandTest {
                   "--base-port=" + ports.getBasePort(),
                   "--dir=" + clusterDirectory,
                   "--json=" + resultFile,
+                  "--html=" + directory.resolve("result.html"),
                   "--limit=min_worst_window_stale_reads=1",
                   "--limit=write_p99_ms=1");
     }
@@ -65,5 +67,26 @@ class BenchCommandTest {
             "write_p99_ms=false", "min_worst_window_stale_reads=true", "compare_replicas=true");
     assertThat(LocalCluster.attachCluster(clusterDirectory).getNodes())
         .noneMatch(node -> ProcessHandle.of(node.pid()).isPresent());
+    assertThat(directory.resolve("result.html")).content(UTF_8).contains("pause b0");
+    assertSeries(Json.MAPPER.readTree(Files.readString(resultFile)).get("measurements"));
+  }
+
+  @Test
+  void refusesOutputFileBeforeRun() throws IOException {
+    Path scenarioFile = Files.writeString(directory.resolve("scenario.yaml"), SCENARIO);
+    CommandResult.runCommand("bench", scenarioFile, "--html", directory.resolve("missing/a.html"))
+        .assertFailure("must be a file in an existing directory");
+    CommandResult.runCommand("bench", scenarioFile, "--html", scenarioFile)
+        .assertFailure("would overwrite");
+  }
+
+  private static void assertSeries(JsonNode measurements) {
+    JsonNode series = measurements.get("series");
+    assertThat(series.get("gaps"))
+        .hasSize(3)
+        .allMatch(node -> node.get("gap_millis").valueStream().anyMatch(JsonNode::isNumber));
+    assertThat(series.findValuesAsString("traffic_name")).contains("standard", "sessions");
+    assertThat(series.findValues("worst_stale_counts").stream().flatMap(JsonNode::valueStream))
+        .anyMatch(count -> count.asInt() > 0);
   }
 }

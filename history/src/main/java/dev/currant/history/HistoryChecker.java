@@ -113,6 +113,11 @@ public final class HistoryChecker {
         durability.countUnverifiedKeys());
   }
 
+  /** Returns the stale bound's worst windows in time order, after {@link #finishCheck}. */
+  public List<StaleInterval> buildStaleIntervals() {
+    return staleBound.buildIntervals();
+  }
+
   private void addEvent(long timeNanos, long event, long horizonNanos) {
     if (timeNanos >= checkedUntilNanos && timeNanos < horizonNanos) {
       eventTimes.add(timeNanos);

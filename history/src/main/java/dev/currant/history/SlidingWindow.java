@@ -21,6 +21,11 @@ final class SlidingWindow {
   private int worstStaleCount;
   private double worstBudgetShare;
 
+  /** The worst values since {@link #closeInterval}. The count is -1 until a read is added. */
+  private int intervalStaleCount = -1;
+
+  private double intervalBudgetShare;
+
   SlidingWindow(int windowSize) {
     this.windowSize = windowSize;
   }
@@ -41,9 +46,23 @@ final class SlidingWindow {
       staleCount++;
       worstStaleCount = Math.max(worstStaleCount, ++windowStaleCount);
     }
+    double budgetShare = computeBudgetShare();
     if (readCount >= windowSize) {
-      worstBudgetShare = Math.max(worstBudgetShare, computeBudgetShare());
+      worstBudgetShare = Math.max(worstBudgetShare, budgetShare);
     }
+    intervalStaleCount = Math.max(intervalStaleCount, windowStaleCount);
+    intervalBudgetShare = Math.max(intervalBudgetShare, budgetShare);
+  }
+
+  /** Returns the worst window since the previous call, or null if no read was added since. */
+  @Nullable StaleInterval closeInterval(long startNanos, @Nullable Integer regionIndex) {
+    StaleInterval interval =
+        intervalStaleCount < 0
+            ? null
+            : new StaleInterval(startNanos, regionIndex, intervalStaleCount, intervalBudgetShare);
+    intervalStaleCount = -1;
+    intervalBudgetShare = 0;
+    return interval;
   }
 
   /** A series shorter than one window is scored against the budget of a whole window. */

@@ -29,6 +29,8 @@ final class StaleBoundCheck {
   private final Map<ReadClass, List<SlidingWindow>> windowsByClass = new HashMap<>();
   private final int windowSize;
   private final IntPredicate saleKeys;
+  private final List<StaleInterval> intervals = new ArrayList<>();
+  private long intervalStartNanos = Long.MIN_VALUE;
 
   StaleBoundCheck(int windowSize, IntPredicate saleKeys) {
     this.windowSize = windowSize;
@@ -37,6 +39,11 @@ final class StaleBoundCheck {
 
   void addDynamicRead(ReadRecord read, boolean isStale) {
     verdict.countCheck();
+    if (read.sentNanos() >= intervalStartNanos + StaleInterval.DURATION_NANOS) {
+      closeInterval();
+      intervalStartNanos =
+          read.sentNanos() - Math.floorMod(read.sentNanos(), StaleInterval.DURATION_NANOS);
+    }
     var readClass =
         new ReadClass(
             read.regionIndex(),
@@ -69,6 +76,24 @@ final class StaleBoundCheck {
       }
     }
     return verdict.buildVerdict();
+  }
+
+  List<StaleInterval> buildIntervals() {
+    closeInterval();
+    return List.copyOf(intervals);
+  }
+
+  private void closeInterval() {
+    Map<@Nullable Integer, StaleInterval> worstByRegion = new LinkedHashMap<>();
+    windows.forEach(
+        (selection, window) -> {
+          StaleInterval interval =
+              window.closeInterval(intervalStartNanos, selection.regionIndex());
+          if (interval != null && !selection.isSaleKeysOnly()) {
+            worstByRegion.merge(selection.regionIndex(), interval, StaleInterval::mergeWorst);
+          }
+        });
+    intervals.addAll(worstByRegion.values());
   }
 
   private List<SlidingWindow> selectWindows(ReadClass readClass) {

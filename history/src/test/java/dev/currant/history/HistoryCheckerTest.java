@@ -241,6 +241,26 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsWorstWindowOfEachInterval() {
+    long secondNanos = 1_000_000_000;
+    addReads(100_000, 1, 0.999, false, ESTIMATE);
+    nowNanos = secondNanos;
+    addReads(50, 1, 0.999, true, ESTIMATE);
+    addReads(100_000, 1, 0.999, false, ESTIMATE);
+    nowNanos = 2 * secondNanos;
+    addReads(1, 1, 0.999, false, ESTIMATE);
+    assertThat(finishCheck(1).findWorstBudgetShare()).isEqualTo(0.5);
+    assertThat(checker.buildStaleIntervals())
+        .containsExactly(
+            new StaleInterval(0, null, 0, 0),
+            new StaleInterval(0, 1, 0, 0),
+            new StaleInterval(secondNanos, null, 50, 0.5),
+            new StaleInterval(secondNanos, 1, 50, 0.5),
+            new StaleInterval(2 * secondNanos, null, 0, 0),
+            new StaleInterval(2 * secondNanos, 1, 0, 0));
+  }
+
+  @Test
   void refusesOperationBeforeCheckedHorizon() {
     checker.checkUntil(11);
     assertThatIllegalStateException().isThrownBy(() -> checker.addOperations(history));

@@ -2,6 +2,7 @@ package dev.currant.bench.measure;
 
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.HistoryReport;
+import dev.currant.history.StaleInterval;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -72,12 +73,21 @@ public final class Analyzer {
                 .formatted(backlogCount));
       }
       checker.checkUntil(horizonNanos);
+      RequestStatistics currentStatistics = statistics;
+      if (currentStatistics != null) {
+        currentStatistics.getIntervals().closeIntervalsBefore(horizonNanos);
+      }
     }
   }
 
   /** Returns the verdicts, after {@link #analyzeUntilDrained} has returned. */
   public HistoryReport finishCheck() {
     return checker.finishCheck(0);
+  }
+
+  /** Returns the stale bound's worst windows over time, after {@link #finishCheck}. */
+  public List<StaleInterval> buildStaleIntervals() {
+    return checker.buildStaleIntervals();
   }
 
   private void consumeBatch(Recorder.Batch batch) {

@@ -23,6 +23,15 @@ final class RequestCounter {
     quorumItemCount += sample.quorumItemCount();
   }
 
+  void addCounter(RequestCounter other) {
+    successMicros.add(other.successMicros);
+    failedRequestCount += other.failedRequestCount;
+    itemCount += other.itemCount;
+    failedItemCount += other.failedItemCount;
+    estimateItemCount += other.estimateItemCount;
+    quorumItemCount += other.quorumItemCount;
+  }
+
   RequestSummary buildSummary() {
     return new RequestSummary(
         successMicros.getTotalCount() + failedRequestCount,

@@ -28,6 +28,7 @@ public final class RequestStatistics {
   private final List<FaultPeriod> faultPeriods;
   private final ConditionClassifier classifier;
   private final long[] nearestRttNanos;
+  private final IntervalStatistics intervals;
   private final Map<RequestGroup, RequestCounter> counters = new HashMap<>();
   private final Histogram sendDelayMicros = new Histogram(2);
   private final List<FaultPeriod> overlappingPeriods = new ArrayList<>();
@@ -39,6 +40,7 @@ public final class RequestStatistics {
     this.scenario = scenario;
     this.timeline = timeline;
     this.faultPeriods = faultPeriods;
+    this.intervals = new IntervalStatistics(scenario, timeline);
     int regionCount = scenario.cluster().listRegions().size();
     this.classifier = new ConditionClassifier(regionCount, scenario.getWriteQuorum());
     this.nearestRttNanos =
@@ -54,6 +56,10 @@ public final class RequestStatistics {
         "%,d reads and writes, %,d failed",
         completedItemCount.get(),
         failedItemCount.get());
+  }
+
+  public IntervalStatistics getIntervals() {
+    return intervals;
   }
 
   public List<RequestRow> buildRows() {
@@ -79,6 +85,7 @@ public final class RequestStatistics {
       failedItemCount.addAndGet(sample.failedItemCount());
       if (sample.scheduledNanos() >= timeline.originNanos()) {
         addSample(sample, recentPeriods);
+        intervals.addSample(sample);
       }
     }
   }

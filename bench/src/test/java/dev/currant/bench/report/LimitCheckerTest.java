@@ -11,6 +11,7 @@ import dev.currant.bench.measure.RequestSummary;
 import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.ScenarioParser;
+import dev.currant.bench.series.TimeSeries;
 import dev.currant.history.HistoryChecker;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +85,8 @@ class LimitCheckerTest {
             null,
             0,
             0,
-            0);
+            0,
+            new TimeSeries(1, List.of(), List.of(), List.of(), List.of()));
     BenchmarkResult result = BenchmarkResult.judgeRun(scenario, measurements);
     List<String> missed =
         result.limits().stream().filter(limit -> !limit.isMet()).map(LimitResult::name).toList();

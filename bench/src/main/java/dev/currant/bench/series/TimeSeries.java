@@ -1,0 +1,19 @@
+package dev.currant.bench.series;
+
+import dev.currant.history.StaleInterval;
+import java.util.List;
+
+/** All series of a run. The lists of one series are parallel to its {@code timeSeconds}. */
+public record TimeSeries(
+    double intervalSeconds,
+    List<TrafficPhase> phases,
+    List<RequestSeries> requests,
+    List<StaleWindowSeries> staleWindows,
+    List<GapSeries> gaps) {
+  public static final double INTERVAL_SECONDS = StaleInterval.DURATION_NANOS / 1e9;
+
+  /** Rounds to milliseconds, which shortens the result files. */
+  static double roundSeconds(double seconds) {
+    return Math.round(seconds * 1000) / 1000.0;
+  }
+}
