@@ -102,6 +102,7 @@ final class PacketReceiver {
 
   private void receiveSections(Peer peer, ByteBuffer buffer, long nowNanos) {
     local.clock.observeClock(header.clock);
+    parts.peers.recordIncarnations(peer, header.incarnations);
     long lostNanos = peer.recordPacket(header, nowNanos);
     if (lostNanos > 0) {
       LOGGER.info(

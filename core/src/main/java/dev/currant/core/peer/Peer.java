@@ -42,6 +42,9 @@ public final class Peer {
   /** How old a watermark is when the next one replaces it: the propagation history. */
   private final RecentQuantile watermarkAge = new RecentQuantile(AGE_WINDOW_SIZE, AGE_FRACTION);
 
+  /** The highest incarnation of each replica that this peer's packets have listed. */
+  private final long[] listedIncarnations;
+
   private IncomingStream incoming = new IncomingStream(0);
   private @Nullable StreamSender outgoing;
   private long outgoingLimitBytes;
@@ -60,6 +63,7 @@ public final class Peer {
     this.index = index;
     this.local = local;
     this.clock = new PeerClock(local.config.clockErrorNanos(), local.config.heartbeatNanos());
+    this.listedIncarnations = new long[local.config.replicaCount()];
     this.outgoingHeader = new PacketHeader(local.config.replicaCount());
     this.writer = new PacketWriter(local.environment.transport(), index, this::writeHeader);
   }
@@ -74,6 +78,18 @@ public final class Peer {
     header.clock = local.clock.getLastClock();
     header.clockReport = clock.getReport(header.sendNanos);
     header.encodeTo(buffer);
+  }
+
+  /** Returns whether {@code incarnations} has one that this peer had not listed before. */
+  boolean recordIncarnations(long[] incarnations) {
+    boolean raised = false;
+    for (int replicaIndex = 0; replicaIndex < incarnations.length; replicaIndex++) {
+      if (incarnations[replicaIndex] > listedIncarnations[replicaIndex]) {
+        listedIncarnations[replicaIndex] = incarnations[replicaIndex];
+        raised = true;
+      }
+    }
+    return raised;
   }
 
   /** Records a packet, and returns how much time the local clock may have lost, or 0. */

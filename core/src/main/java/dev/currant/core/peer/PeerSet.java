@@ -14,7 +14,7 @@ public final class PeerSet implements Iterable<Peer> {
   private final LocalReplica local;
   private final List<Peer> peers = new ArrayList<>();
   private final long[] sortedValues;
-  private long lastResetNanos = Times.DISTANT_PAST;
+  private long incarnationChangeNanos = Times.DISTANT_PAST;
 
   public PeerSet(LocalReplica local) {
     this.local = local;
@@ -37,7 +37,6 @@ public final class PeerSet implements Iterable<Peer> {
 
   /** Forgets everything about the peer's previous incarnation. */
   public void resetPeer(int replicaIndex) {
-    lastResetNanos = local.getNowNanos();
     peers.set(getListIndex(replicaIndex), new Peer(replicaIndex, local));
   }
 
@@ -45,20 +44,33 @@ public final class PeerSet implements Iterable<Peer> {
     peers.replaceAll(peer -> new Peer(peer.index, local));
   }
 
+  /** Records the incarnations that a packet from {@code sender} lists. */
+  public void recordIncarnations(Peer sender, long[] incarnations) {
+    if (sender.recordIncarnations(incarnations)) {
+      incarnationChangeNanos = local.getNowNanos();
+    }
+  }
+
+  /** Returns the last time at which a peer listed an incarnation that it had not listed before. */
+  public long getIncarnationChangeNanos() {
+    return incarnationChangeNanos;
+  }
+
   /**
    * Returns one bit per replica whose votes may be counted now.
    *
-   * <p>A voter that lost its disk tells its donors, and their packets void its old votes. But a
-   * donor that restarts forgets what it was told. So after any new incarnation, a peer's votes
-   * count only once it has shown that it outlived that restart. At W = 2 this replica is always a
-   * donor.
+   * <p>A voter that lost its disk tells its donors, and their packets void its old votes. That
+   * fails if a donor restarts and forgets the successor, or if it learns of the old incarnation
+   * only afterwards and that one is the higher. Either way the donor's list of incarnations changes
+   * after the old voter has ended. So a peer's votes count only once it has shown that it outlived
+   * the last such change. At W = 2 this replica is always a donor.
    */
   public int getCountableVoterMask() {
     int mask = (1 << local.config.replicaCount()) - 1;
     if (local.config.writeQuorum() > 2) {
       for (Peer peer : peers) {
         PeerStatus status = peer.getStatus();
-        if (status == null || status.echoNanos() <= lastResetNanos) {
+        if (status == null || status.echoNanos() <= incarnationChangeNanos) {
           mask &= ~(1 << peer.index);
         }
       }

@@ -2,7 +2,9 @@ package dev.currant.core.replication;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.EntryRecord;
 import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -93,6 +95,19 @@ public final class EntryTable {
 
   Collection<InFlightEntry> getAllEntries() {
     return entriesByVersion.values();
+  }
+
+  /**
+   * Returns this replica's votes for the visible entries of one coordinator. A stream that
+   * overflows takes votes with it, and the coordinator needs their maturity to acknowledge.
+   */
+  List<EntryRecord> describeRecentVotes(int localIndex, int coordinatorIndex) {
+    return visibleEntries.stream()
+        .filter(inFlight -> inFlight.hasVoteOf(localIndex))
+        .filter(inFlight -> Versions.getCoordinatorIndex(inFlight.version) == coordinatorIndex)
+        .map(
+            inFlight -> new EntryRecord(inFlight.version, true, true, inFlight.maturityNanos, null))
+        .toList();
   }
 
   /** Adds an entry that this replica coordinates. */

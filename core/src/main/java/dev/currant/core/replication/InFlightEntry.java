@@ -19,6 +19,9 @@ public final class InFlightEntry {
   /** One bit per replica whose current incarnation has voted. */
   int voterMask;
 
+  /** The maturity with which this replica's vote was published. */
+  long maturityNanos = Times.DISTANT_FUTURE;
+
   /** One bit per peer that holds the entry as pending and must be told once it is saved. */
   int waitingPeerMask;
 

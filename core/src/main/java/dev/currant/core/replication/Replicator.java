@@ -38,6 +38,7 @@ public final class Replicator {
   private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>();
   private long acknowledgedCount;
   private int lastCountableVoterMask;
+  private long lastIncarnationChangeNanos = Times.DISTANT_PAST;
 
   /**
    * {@code horizonSupplier} gives the time before which no unknown entry can have been acknowledged
@@ -132,7 +133,6 @@ public final class Replicator {
 
   /** Discards the votes of a peer's superseded incarnation, whose disk may be gone. */
   public void voidVotes(int voterIndex) {
-    lastCountableVoterMask = 0;
     for (InFlightEntry inFlight : table.getAllEntries()) {
       inFlight.voterMask &= ~(1 << voterIndex);
       if (inFlight.write != null) {
@@ -148,11 +148,7 @@ public final class Replicator {
         openStream(peer, nowNanos);
       }
     }
-    int countableVoterMask = peers.getCountableVoterMask();
-    if (countableVoterMask != lastCountableVoterMask) {
-      lastCountableVoterMask = countableVoterMask;
-      List.copyOf(table.getAllEntries()).forEach(inFlight -> updateEntry(inFlight, false));
-    }
+    recountVotesIfNeeded();
     commit.submitBatchIfDue(this::onFlushed, nowNanos);
     table.removeExpiredEntries(nowNanos);
     while (!capacityWaiters.isEmpty() && !commit.isBacklogged()) {
@@ -192,8 +188,20 @@ public final class Replicator {
     }
   }
 
+  /** The mask can shrink and grow back between two polls, so the time is compared too. */
+  private void recountVotesIfNeeded() {
+    int countableVoterMask = peers.getCountableVoterMask();
+    if (countableVoterMask != lastCountableVoterMask
+        || peers.getIncarnationChangeNanos() != lastIncarnationChangeNanos) {
+      lastCountableVoterMask = countableVoterMask;
+      lastIncarnationChangeNanos = peers.getIncarnationChangeNanos();
+      List.copyOf(table.getAllEntries()).forEach(inFlight -> updateEntry(inFlight, false));
+    }
+  }
+
   private void openStream(Peer peer, long nowNanos) {
     List<StreamRecord> head = new ArrayList<>(heldKeys.describeRequests());
+    head.addAll(table.describeRecentVotes(localIndex, peer.index));
     head.addAll(describePendingEntries(nowNanos));
     peer.openOutgoing(head, local.clock.advanceClock(nowNanos, 0));
     commit.requestBatch();
@@ -251,6 +259,7 @@ public final class Replicator {
     table.advanceGate(inFlight, nowNanos);
     hold.countVote(nowNanos);
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
+    inFlight.maturityNanos = record.maturityNanos();
     for (Peer peer : peers) {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropEntry() : record);
     }

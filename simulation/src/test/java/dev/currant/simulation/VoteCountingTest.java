@@ -1,0 +1,85 @@
+package dev.currant.simulation;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.simulation.network.NetworkProfile;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.TrafficPhase;
+import org.junit.jupiter.api.Test;
+
+/** Scripts at N = W = 3, where one vote that is lost or wrongly counted decides a write. */
+class VoteCountingTest {
+  private static final int WIPED_NODE = 0;
+  private static final int DONOR = 1;
+  private static final int COORDINATOR = 2;
+
+  private final Scenario scenario = new Scenario(1, 3, 3);
+
+  /** The coordinator never hears of the wipe, and the donor forgets it before it votes. */
+  @Test
+  void voteOfAWipedDiskIsNotCountedAfterItsDonorRestarts() {
+    scenario.setRoundTripsMillis(4, 4, 4);
+    addLinkFault(FaultKind.LINK_CUT, COORDINATOR, DONOR, 2000, 2700);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 2000, 2200);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 2200, 3500);
+    addRestart(FaultKind.EMPTY_DISK, WIPED_NODE, 2200);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 2500, 3500);
+    addRestart(FaultKind.CRASH, DONOR, 2550);
+
+    runAndCheck();
+  }
+
+  /**
+   * The first restart takes its incarnation from the clock reservation, so the one after the wipe
+   * is lower. The donor never saw the higher one, and accepts the lower.
+   */
+  @Test
+  void voteOfAWipedDiskIsNotCountedWhenItsSuccessorHasALowerIncarnation() {
+    scenario.setRoundTripsMillis(4, 4, 4);
+    addLinkFault(FaultKind.ONE_WAY_CUT, COORDINATOR, DONOR, 2000, 3400);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 2000, 2900);
+    addRestart(FaultKind.CRASH, WIPED_NODE, 2100);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 2900, 4000);
+    addRestart(FaultKind.EMPTY_DISK, WIPED_NODE, 2900);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 3300, 4000);
+
+    runAndCheck();
+  }
+
+  @Test
+  void writesAreAcknowledgedAfterTheStreamWithTheirVotesOverflows() {
+    scenario.setRoundTripsMillis(10, 180, 180);
+    scenario.streamBufferBytes = 128 << 10;
+    scenario.maxValueBytes = 12_000;
+    scenario.networkProfile = NetworkProfile.createWithLoss(0.03);
+    scenario.heartbeatNanos = 10 * MILLISECOND;
+    scenario.trafficPhases.add(
+        TrafficPhase.createFlashSale(3 * SECOND, 3200 * MILLISECOND, 0, 100, 3000));
+
+    assertThat(runAndCheck().eligibleFailureCount()).isZero();
+  }
+
+  private void addLinkFault(
+      FaultKind kind, int nodeIndex, int peerIndex, long startMillis, long endMillis) {
+    long durationNanos = (endMillis - startMillis) * MILLISECOND;
+    scenario.faults.add(
+        new Fault(kind, startMillis * MILLISECOND, durationNanos, nodeIndex, peerIndex, 0));
+  }
+
+  private void addRestart(FaultKind kind, int nodeIndex, long startMillis) {
+    scenario.faults.add(new Fault(kind, startMillis * MILLISECOND, MILLISECOND, nodeIndex));
+  }
+
+  private SimulationResult runAndCheck() {
+    scenario.trafficPhases.add(
+        new TrafficPhase(0, 6 * SECOND, 300, 300, 0, scenario.keyCount, 0, 0, 0.2));
+    SimulationResult result = Simulation.runScenario(scenario, null);
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.acknowledgedWriteCount()).isGreaterThan(300);
+    return result;
+  }
+}
