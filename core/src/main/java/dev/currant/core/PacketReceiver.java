@@ -110,7 +110,10 @@ final class PacketReceiver {
           lostNanos / Times.MILLISECOND,
           peer.index);
       parts.gate.discardHorizon();
-      parts.writes.recordPause(lostNanos, nowNanos);
+      // A link cannot become faster by more than its round trip.
+      if (lostNanos > peer.getRoundTripNanos()) {
+        parts.writes.recordPause(lostNanos, nowNanos);
+      }
     }
     while (buffer.hasRemaining()) {
       switch (Section.decodeSection(buffer.get())) {

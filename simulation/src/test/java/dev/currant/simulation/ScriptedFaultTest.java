@@ -169,6 +169,18 @@ class ScriptedFaultTest {
     assertThat(trace).anyMatch(line -> line.contains("the disk is stalled"));
   }
 
+  @Test
+  void linkThatBecomesFasterIsNotTakenForAPause() {
+    Scenario scenario = createThreeRegionScenario();
+    addTraffic(scenario, 6, 500, 500);
+    scenario.faults.add(
+        new Fault(FaultKind.SLOW_LINK, SECOND, 3 * SECOND, 0, FAR_NODE, 300 * MILLISECOND));
+
+    runAndCheck(scenario);
+
+    assertThat(trace).noneMatch(line -> line.contains("the node was paused"));
+  }
+
   private static Scenario createThreeRegionScenario() {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);
