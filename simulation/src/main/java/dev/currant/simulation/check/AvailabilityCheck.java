@@ -99,6 +99,12 @@ public final class AvailabilityCheck {
     return nodeHealthySinceNanos[nodeIndex] <= sentNanos - SETTLE_NANOS;
   }
 
+  /** Overlapping throttles add up, and can delay one flush for longer than the settle time. */
+  private boolean isThrottledBeyondSettleTime(NodeProcess process) {
+    return process.getStorage().getThrottleEndNanos()
+        > shard.getContext().getNowNanos() + SETTLE_NANOS;
+  }
+
   /** Returns the mask of the nodes that a healthy node has intact links to, itself included. */
   private int findHealthyNeighbors(int nodeIndex) {
     Node node = shard.getNode(nodeIndex);
@@ -106,7 +112,8 @@ public final class AvailabilityCheck {
     if (process == null
         || process.isImpaired()
         || !node.isServing()
-        || !node.getDiskConditions().isNormal()) {
+        || !node.getDiskConditions().isNormal()
+        || isThrottledBeyondSettleTime(process)) {
       return 0;
     }
     Network network = shard.getNetwork();

@@ -21,6 +21,7 @@ public final class SimulatedStorage implements ReplicaLog {
   private @Nullable LogBatch batchInFlight;
   private boolean flushFailed;
   private long logPinEndNanos;
+  private long throttleEndNanos;
 
   public SimulatedStorage(
       SimulationContext context,
@@ -45,6 +46,7 @@ public final class SimulatedStorage implements ReplicaLog {
       throw new IllegalStateException("appendBatch was called with a batch in flight");
     }
     batchInFlight = batch;
+    throttleEndNanos = context.getNowNanos() + conditions.throttleNanos;
     long flushNanos = profile.flushNanos() / 2 + context.drawUpTo(profile.flushNanos());
     context
         .events()
@@ -72,6 +74,11 @@ public final class SimulatedStorage implements ReplicaLog {
   /** Makes the flush in progress, or else the next one, fail: it never reports completion. */
   public void failFlush() {
     flushFailed = true;
+  }
+
+  /** Returns until when a throttle delays the latest flush, which may be after the fault's end. */
+  public long getThrottleEndNanos() {
+    return throttleEndNanos;
   }
 
   public boolean hasFlushFailed() {
