@@ -56,6 +56,7 @@ public final class ReplicaNode implements Replica {
           parts.readers.getTotalAnswerCount(), parts.readers.getRefusalCount(), nowNanos);
     }
     parts.gate.publishSnapshot(nowNanos);
+    parts.pauseRecovery.recordPoll(nowNanos);
     parts.waitingReads.releaseCoveredReads();
     parts.recovery.advanceState(nowNanos);
     parts.catchUp.startFetchIfNeeded(nowNanos);
@@ -97,6 +98,11 @@ public final class ReplicaNode implements Replica {
   @Override
   public ReplicaState getState() {
     return local.getState();
+  }
+
+  @Override
+  public boolean isResuming() {
+    return parts.pauseRecovery.isResuming();
   }
 
   @Override

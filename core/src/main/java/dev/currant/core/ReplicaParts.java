@@ -3,6 +3,7 @@ package dev.currant.core;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.gate.Gate;
+import dev.currant.core.gate.PauseRecovery;
 import dev.currant.core.gate.QuorumReads;
 import dev.currant.core.gate.QuorumResponder;
 import dev.currant.core.gate.ReaderFactory;
@@ -28,6 +29,7 @@ final class ReplicaParts {
   final Estimator estimator;
   final HeldKeys heldKeys;
   final Gate gate;
+  final PauseRecovery pauseRecovery;
   final GroupCommit commit;
   final VoteHold hold;
   final Replicator replicator;
@@ -45,6 +47,7 @@ final class ReplicaParts {
     estimator = new Estimator(config);
     heldKeys = new HeldKeys(local, peers);
     gate = new Gate(local, peers, table, estimator, heldKeys);
+    pauseRecovery = new PauseRecovery(local, peers, gate);
     commit = new GroupCommit(local, peers);
     hold = new VoteHold(local, peers);
     replicator =

@@ -37,6 +37,12 @@ public interface Replica {
   ReplicaState getState();
 
   /**
+   * Returns whether the replica is still applying what it missed in a pause, for at most two
+   * seconds. It answers by quorum meanwhile, so clients do better to stay away. Thread-safe.
+   */
+  boolean isResuming();
+
+  /**
    * Returns this region's entry for a reply's session token. Thread-safe. Call it after the
    * request's rows were read or its write was acknowledged.
    */

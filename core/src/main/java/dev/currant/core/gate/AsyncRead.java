@@ -73,7 +73,6 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   private void awaitPermit(long toleratedGapNanos) {
     context.awaitPermit(
         key,
-        check.slot,
         options,
         arrivalNanos,
         toleratedGapNanos,

@@ -64,6 +64,7 @@ public final class Gate {
   public void discardHorizon() {
     peers.forEach(peer -> peer.clock.discardOffset());
     horizonNanos = DISTANT_PAST;
+    table.setUnvotedGateNanos(DISTANT_PAST);
     table.advanceAllGates();
     snapshot = createSnapshot(local.getNowNanos());
   }
@@ -79,10 +80,19 @@ public final class Gate {
           Math.max(
               streamClock, peers.getQuorumValue(Gate::getTrustedClock, local.clock.getLastClock()));
       local.raiseVisibleThrough(Math.min(streamClock, table.getLowestPendingVersion() - 1));
+      table.setUnvotedGateNanos(findEarliestSafeUntil(nowNanos));
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
     }
     snapshot = createSnapshot(nowNanos);
     heldKeys.confirmRequests(holdSequence);
+  }
+
+  private long findEarliestSafeUntil(long nowNanos) {
+    long earliestNanos = DISTANT_FUTURE;
+    for (Peer peer : peers) {
+      earliestNanos = Math.min(earliestNanos, peer.getSafeUntilNanos(nowNanos));
+    }
+    return earliestNanos;
   }
 
   /** Waits for every live peer, so that held keys keep all their streams to rely on. */

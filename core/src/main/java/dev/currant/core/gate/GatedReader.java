@@ -77,7 +77,6 @@ final class GatedReader implements ReplicaReader {
   public void awaitCurrentShard(RequestOptions options, RequestCallback<Long> callback) {
     context.awaitPermit(
         null,
-        0,
         options,
         batchNanos,
         0,

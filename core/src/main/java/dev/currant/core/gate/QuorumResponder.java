@@ -11,7 +11,6 @@ import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.Section;
-import dev.currant.protocol.Slots;
 import java.nio.ByteBuffer;
 
 /**
@@ -41,7 +40,7 @@ public final class QuorumResponder {
       return;
     }
     // Pending entries are read first: one that becomes visible meanwhile is then in the row.
-    InFlightEntry highest = table.findHighestPending(key, Slots.computeSlot(key), _ -> true);
+    InFlightEntry highest = table.findHighestPending(key, Times.DISTANT_FUTURE, Long.MAX_VALUE);
     EntryRecord pending =
         highest == null ? null : highest.describePending(local.config.replicaIndex());
     rowLookup.lookUpRow(

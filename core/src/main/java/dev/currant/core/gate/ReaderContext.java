@@ -50,7 +50,6 @@ final class ReaderContext {
   /** Hands a read to the replica thread, and its outcome back to this one. */
   void awaitPermit(
       byte @Nullable [] key,
-      int slot,
       RequestOptions options,
       long arrivalNanos,
       long toleratedGapNanos,
@@ -68,8 +67,7 @@ final class ReaderContext {
             executor.execute(() -> failureCallback.onFailure(code, message));
           }
         };
-    WaitingRead read =
-        new WaitingRead(key, slot, options, arrivalNanos, toleratedGapNanos, callback);
+    WaitingRead read = new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, callback);
     shared.local.environment.executor().execute(() -> shared.waitingReads.addRead(read));
   }
 }

@@ -18,7 +18,6 @@ final class WaitingRead {
   /** Null when the read waits for the whole shard. */
   final byte @Nullable [] key;
 
-  final int slot;
   final long arrivalNanos;
   final long startNanos;
   final long deadlineNanos;
@@ -33,13 +32,12 @@ final class WaitingRead {
 
   WaitingRead(
       byte @Nullable [] key,
-      int slot,
       RequestOptions options,
       long arrivalNanos,
       long toleratedGapNanos,
       RequestCallback<Permit> callback) {
     this.key = key;
-    this.slot = slot;
+
     this.arrivalNanos = arrivalNanos;
     this.startNanos = arrivalNanos + options.lostNanos;
     this.deadlineNanos = arrivalNanos + options.timeoutNanos;

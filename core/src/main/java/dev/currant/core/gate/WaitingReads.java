@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Reads that wait for more replicas. The next watermark and a quorum read race, and the quorum read
@@ -213,13 +212,10 @@ public final class WaitingReads {
     // A quorum read rests on no clock, so it ignores the gate times.
     long cutoffNanos =
         quorum ? DISTANT_FUTURE : read.acceptsAnyGap() ? Times.DISTANT_PAST : read.startNanos;
-    Predicate<InFlightEntry> required =
-        inFlight ->
-            inFlight.getGateNanos() < cutoffNanos || inFlight.getVersion() <= read.sessionClock;
     if (read.key == null) {
-      awaitEntries(read, permit, table.listPendingEntries().stream().filter(required).toList());
+      awaitEntries(read, permit, table.listRequiredPending(cutoffNanos, read.sessionClock));
     } else {
-      InFlightEntry highest = table.findHighestPending(read.key, read.slot, required);
+      InFlightEntry highest = table.findHighestPending(read.key, cutoffNanos, read.sessionClock);
       awaitEntries(read, permit, highest == null ? List.of() : List.of(highest));
     }
   }

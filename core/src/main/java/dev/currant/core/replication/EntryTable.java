@@ -8,13 +8,11 @@ import dev.currant.protocol.Versions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,34 +26,47 @@ public final class EntryTable {
   private final Long2ObjectOpenHashMap<InFlightEntry> entriesByVersion =
       new Long2ObjectOpenHashMap<>();
   private final TreeMap<Long, InFlightEntry> pendingByVersion = new TreeMap<>();
-  private final @Nullable InFlightEntry[] pendingBySlot = new InFlightEntry[Slots.SLOT_COUNT];
+  private final PendingByKey ownByKey = new PendingByKey();
+  private final PendingByKey gatingByKey = new PendingByKey();
   private final ArrayDeque<InFlightEntry> visibleEntries = new ArrayDeque<>();
 
   /** Pending entries that gate reads, in order of arrival and so of their initial gate time. */
   private final LinkedHashSet<InFlightEntry> gatingEntries = new LinkedHashSet<>();
 
-  /** The gating entries whose gate time was moved earlier. */
+  /** The gating entries that need no vote still to come from a peer's stream. */
   private final LinkedHashSet<InFlightEntry> advancedEntries = new LinkedHashSet<>();
 
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private long pendingBytes;
+  private long unvotedGateNanos = Times.DISTANT_PAST;
 
   public @Nullable InFlightEntry findEntry(long version) {
     return entriesByVersion.get(version);
   }
 
-  /** Returns the highest pending version of {@code key} that passes {@code filter}, or null. */
-  public @Nullable InFlightEntry findHighestPending(
-      byte[] key, int slot, Predicate<InFlightEntry> filter) {
-    InFlightEntry highest = null;
-    for (InFlightEntry next = pendingBySlot[slot]; next != null; next = next.nextInSlot) {
-      if ((highest == null || next.version > highest.version)
-          && filter.test(next)
-          && Arrays.equals(next.getEntry().getKey(), key)) {
-        highest = next;
-      }
-    }
-    return highest;
+  /**
+   * Returns the highest pending entry of {@code key} that can have been acknowledged before {@code
+   * cutoffNanos} or whose version is at most {@code maxVersion}, or null.
+   */
+  public @Nullable InFlightEntry findHighestPending(byte[] key, long cutoffNanos, long maxVersion) {
+    InFlightEntry own = ownByKey.findHighest(key, maxVersion, _ -> true);
+    InFlightEntry gating =
+        gatingByKey.findHighest(
+            key,
+            getEarliestGateNanos() < cutoffNanos ? Long.MAX_VALUE : maxVersion,
+            inFlight -> isRequired(inFlight, cutoffNanos, maxVersion));
+    return own == null || (gating != null && gating.version > own.version) ? gating : own;
+  }
+
+  /** As {@link #findHighestPending}, but returns every such entry, of any key. */
+  public List<InFlightEntry> listRequiredPending(long cutoffNanos, long maxVersion) {
+    return pendingByVersion.values().stream()
+        .filter(inFlight -> isRequired(inFlight, cutoffNanos, maxVersion))
+        .toList();
+  }
+
+  private boolean isRequired(InFlightEntry inFlight, long cutoffNanos, long maxVersion) {
+    return inFlight.version <= maxVersion || getGateNanos(inFlight) < cutoffNanos;
   }
 
   /** Returns whether an entry of another coordinator is pending in {@code slot}. Thread-safe. */
@@ -68,7 +79,23 @@ public final class EntryTable {
     if (!advancedEntries.isEmpty()) {
       return Times.DISTANT_PAST;
     }
-    return gatingEntries.isEmpty() ? Times.DISTANT_FUTURE : gatingEntries.getFirst().gateNanos;
+    return gatingEntries.isEmpty() ? Times.DISTANT_FUTURE : getGateNanos(gatingEntries.getFirst());
+  }
+
+  /** Returns the earliest time at which a pending entry can have been acknowledged. */
+  private long getGateNanos(InFlightEntry inFlight) {
+    return advancedEntries.contains(inFlight)
+        ? inFlight.gateNanos
+        : Math.max(inFlight.gateNanos, unvotedGateNanos);
+  }
+
+  /**
+   * Sets the time up to which every peer's stream is complete. A pending entry that this replica
+   * has not voted for lacks a vote from one of those streams, so it cannot be acknowledged earlier,
+   * and a slow local disk delays no read.
+   */
+  public void setUnvotedGateNanos(long gateNanos) {
+    unvotedGateNanos = gateNanos;
   }
 
   public long getLowestPendingVersion() {
@@ -80,7 +107,7 @@ public final class EntryTable {
   }
 
   /** Returns a copy, in order of version. */
-  public List<InFlightEntry> listPendingEntries() {
+  List<InFlightEntry> listPendingEntries() {
     return new ArrayList<>(pendingByVersion.values());
   }
 
@@ -111,17 +138,17 @@ public final class EntryTable {
   }
 
   /** Adds an entry that this replica coordinates. */
-  InFlightEntry addPending(Entry entry, long nowNanos) {
+  InFlightEntry addOwnPending(Entry entry, long nowNanos) {
+    InFlightEntry inFlight = addPending(entry, nowNanos);
+    ownByKey.addEntry(inFlight);
+    return inFlight;
+  }
+
+  private InFlightEntry addPending(Entry entry, long nowNanos) {
     InFlightEntry inFlight = new InFlightEntry(entry, nowNanos);
     entriesByVersion.put(inFlight.version, inFlight);
     pendingByVersion.put(inFlight.version, inFlight);
     pendingBytes += entry.getSizeBytes();
-    InFlightEntry head = pendingBySlot[entry.getSlot()];
-    inFlight.nextInSlot = head;
-    if (head != null) {
-      head.previousInSlot = inFlight;
-    }
-    pendingBySlot[entry.getSlot()] = inFlight;
     return inFlight;
   }
 
@@ -130,13 +157,14 @@ public final class EntryTable {
     InFlightEntry inFlight = addPending(entry, nowNanos);
     inFlight.gateNanos = gateNanos;
     gatingEntries.add(inFlight);
+    gatingByKey.addEntry(inFlight);
     gatingCountBySlot.incrementAndGet(entry.getSlot());
     return inFlight;
   }
 
   void advanceGate(InFlightEntry inFlight, long gateNanos) {
-    if (gateNanos < inFlight.gateNanos && gatingEntries.contains(inFlight)) {
-      inFlight.gateNanos = gateNanos;
+    if (gatingEntries.contains(inFlight)) {
+      inFlight.gateNanos = Math.min(inFlight.gateNanos, gateNanos);
       advancedEntries.add(inFlight);
     }
   }
@@ -147,19 +175,12 @@ public final class EntryTable {
     inFlight.visible = true;
     pendingByVersion.remove(inFlight.version);
     pendingBytes -= entry.getSizeBytes();
-    if (inFlight.nextInSlot != null) {
-      inFlight.nextInSlot.previousInSlot = inFlight.previousInSlot;
-    }
-    if (inFlight.previousInSlot != null) {
-      inFlight.previousInSlot.nextInSlot = inFlight.nextInSlot;
-    } else {
-      pendingBySlot[entry.getSlot()] = inFlight.nextInSlot;
-    }
-    inFlight.previousInSlot = null;
-    inFlight.nextInSlot = null;
     if (gatingEntries.remove(inFlight)) {
       advancedEntries.remove(inFlight);
+      gatingByKey.removeEntry(inFlight);
       gatingCountBySlot.decrementAndGet(entry.getSlot());
+    } else {
+      ownByKey.removeEntry(inFlight);
     }
     visibleEntries.add(inFlight);
   }

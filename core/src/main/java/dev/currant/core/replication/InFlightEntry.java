@@ -44,9 +44,6 @@ public final class InFlightEntry {
   /** The client's request, on the coordinator only, until it has an outcome. */
   @Nullable PendingWrite write;
 
-  @Nullable InFlightEntry previousInSlot;
-  @Nullable InFlightEntry nextInSlot;
-
   private @Nullable List<Runnable> visibilityWaiters;
 
   InFlightEntry(Entry entry, long arrivalNanos) {
@@ -57,10 +54,6 @@ public final class InFlightEntry {
 
   public long getVersion() {
     return version;
-  }
-
-  public long getGateNanos() {
-    return gateNanos;
   }
 
   /** Runs {@code action} once the entry is visible, which may be at once. */

@@ -104,6 +104,9 @@ public final class Replicator {
     inFlight.waitingPeerMask =
         (inFlight.waitingPeerMask & ~peerBit) | (record.saved() ? 0 : peerBit);
     updateEntry(inFlight, record.saved());
+    if (!inFlight.visible && Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum()) {
+      table.advanceGate(inFlight, Times.DISTANT_PAST);
+    }
     if (inFlight.entry == null) {
       notifyWaitingPeers(inFlight);
     }
@@ -133,6 +136,8 @@ public final class Replicator {
 
   /** Discards the votes of a peer's superseded incarnation, whose disk may be gone. */
   public void voidVotes(int voterIndex) {
+    // Another coordinator may not have heard of the new incarnation, and still count them.
+    table.advanceAllGates();
     for (InFlightEntry inFlight : table.getAllEntries()) {
       inFlight.voterMask &= ~(1 << voterIndex);
       if (inFlight.write != null) {
@@ -171,7 +176,7 @@ public final class Replicator {
   }
 
   void replicateWrite(Entry entry, WriteRequest request, long nowNanos) {
-    InFlightEntry inFlight = table.addPending(entry, nowNanos);
+    InFlightEntry inFlight = table.addOwnPending(entry, nowNanos);
     inFlight.write =
         new PendingWrite(request, local.config.replicaCount(), local.config.writeQuorum());
     commit.enqueueEntry(inFlight);

@@ -51,6 +51,8 @@ final class NodeCommands {
       writer.writeError(ErrorCode.LOADING, services.supervisor().describeOutage());
     } else if (services.warmingUp().getAsBoolean()) {
       writer.writeError(ErrorCode.LOADING, "warming up");
+    } else if (instance.replica().isResuming()) {
+      writer.writeError(ErrorCode.LOADING, "the node is catching up after a pause");
     } else if (arguments.getCount() == 2) {
       writer.writeBulk(arguments, 1);
     } else {
