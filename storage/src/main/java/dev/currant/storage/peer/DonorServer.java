@@ -10,6 +10,8 @@ import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.BufferUnderflowException;
+import java.util.Comparator;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +63,8 @@ final class DonorServer implements AutoCloseable {
     while (!threads.isStopping()) {
       try {
         Socket socket = serverSocket.accept();
-        if (connections.getConnections().size() >= MAX_CONNECTION_COUNT) {
+        if (connections.getConnections().size() >= MAX_CONNECTION_COUNT
+            && !closeOldestSilentConnection()) {
           socket.close();
         } else {
           FrameConnection connection = connections.addSocket(socket);
@@ -73,6 +76,16 @@ final class DonorServer implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Keeps connections that never complete a TLS handshake from locking the peers out. */
+  private boolean closeOldestSilentConnection() {
+    Optional<FrameConnection> oldest =
+        connections.getConnections().stream()
+            .filter(connection -> !connection.hasReceivedFrame())
+            .min(Comparator.comparingLong(FrameConnection::getLastProgressNanos));
+    oldest.ifPresent(connections::closeConnection);
+    return oldest.isPresent();
   }
 
   private void runTimeoutLoop() throws IOException {

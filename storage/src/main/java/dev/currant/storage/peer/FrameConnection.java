@@ -42,6 +42,7 @@ final class FrameConnection implements AutoCloseable {
   private final long fingerprint;
   private ByteBuffer receiveBuffer = ByteBuffer.allocate(HEADER_BYTES);
   private volatile long lastProgressNanos = System.nanoTime();
+  private volatile boolean frameReceived;
 
   FrameConnection(Socket socket, long fingerprint) {
     this.socket = socket;
@@ -66,6 +67,10 @@ final class FrameConnection implements AutoCloseable {
   /** Returns when a frame other than a heartbeat was last sent or received. */
   long getLastProgressNanos() {
     return lastProgressNanos;
+  }
+
+  boolean hasReceivedFrame() {
+    return frameReceived;
   }
 
   void sendNumbers(FrameType type, long... numbers) throws IOException {
@@ -103,6 +108,7 @@ final class FrameConnection implements AutoCloseable {
       throw new IOException("the peer reported: " + reason);
     }
     lastProgressNanos = System.nanoTime();
+    frameReceived = true;
     return frame;
   }
 
