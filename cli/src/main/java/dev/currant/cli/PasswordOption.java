@@ -14,7 +14,7 @@ final class PasswordOption {
       names = "--password-file",
       paramLabel = "FILE",
       description =
-          "The client password. Default: the environment variable "
+          "The client password of the cluster in --topology. Default: the environment variable "
               + ENVIRONMENT_VARIABLE
               + ", else "
               + SecretFiles.CLIENT_PASSWORD_FILE_NAME

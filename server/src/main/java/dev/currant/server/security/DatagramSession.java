@@ -20,7 +20,7 @@ final class DatagramSession {
   private static final int CIPHERTEXT_OFFSET = HEADER_BYTES + Long.BYTES;
   static final int OVERHEAD_BYTES = CIPHERTEXT_OFFSET + TAG_BYTES;
 
-  /** A key protects 2^23 datagrams, the limit that RFC 9001 gives for AES-GCM. */
+  /** A key protects 2^23 datagrams, within QUIC's AES-GCM limit of 2^28 for packets of 2 KiB. */
   static final int EPOCH_SHIFT = 23;
 
   private static final int NONCE_BYTES = 12;
