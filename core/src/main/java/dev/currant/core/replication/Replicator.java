@@ -180,8 +180,10 @@ public final class Replicator {
     inFlight.write =
         new PendingWrite(request, local.config.replicaCount(), local.config.writeQuorum());
     commit.enqueueEntry(inFlight);
-    local.timers.scheduleAction(
+    local.timers.scheduleTimeout(
         request.deadlineNanos,
+        nowNanos,
+        () -> inFlight.write == null,
         () -> abandonWrite(inFlight, "the write was not confirmed before its deadline"));
   }
 
