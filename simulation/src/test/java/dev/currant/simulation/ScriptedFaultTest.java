@@ -78,6 +78,20 @@ class ScriptedFaultTest {
     runAndCheck(scenario);
   }
 
+  /** Each pause leaves thousands of reads waiting, most of them on their readers' threads. */
+  @Test
+  void readsDeferredBehindAnOpenGapAreCurrent() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.keyCount = 200;
+    scenario.confidences = List.of(0.0, 0.999, 1.0);
+    addTraffic(scenario, 5, 30_000, 1000);
+    scenario.faults.add(
+        new Fault(FaultKind.REPLICA_THREAD_PAUSE, 2 * SECOND, 400 * MILLISECOND, FAR_NODE));
+    scenario.faults.add(
+        new Fault(FaultKind.REPLICA_THREAD_PAUSE, 3 * SECOND, 400 * MILLISECOND, 0));
+    runAndCheck(scenario);
+  }
+
   @Test
   void restartedReplicaReplaysItsBacklogBeforeItAnswers() {
     Scenario scenario = createThreeRegionScenario();

@@ -138,6 +138,7 @@ public final class Gate {
         heldKeys.isWholeShardHeld(holdSequence),
         table.getEarliestGateNanos(),
         expectedHorizonNanos,
+        getCausalHorizonNanos(),
         local.getVisibleThrough(),
         clockConfirmedNanos,
         shardOffsetNanos,

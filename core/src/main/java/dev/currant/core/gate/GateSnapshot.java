@@ -11,6 +11,7 @@ import dev.currant.core.estimator.RiskModel;
  * @param pendingGateNanos no pending entry can have been acknowledged before this time
  * @param expectedHorizonNanos as {@code horizonNanos}, if the peers acknowledge no faster than they
  *     did recently; an estimate, never a proof
+ * @param causalHorizonNanos see {@link Gate#getCausalHorizonNanos}
  * @param visibleThrough every entry saved by this hybrid clock is visible here
  * @param clockConfirmedNanos N-W peers have answered packets sent at this time, so any earlier stop
  *     of the local clock has been noticed
@@ -22,6 +23,7 @@ record GateSnapshot(
     boolean wholeShardHeld,
     long pendingGateNanos,
     long expectedHorizonNanos,
+    long causalHorizonNanos,
     long visibleThrough,
     long clockConfirmedNanos,
     long shardOffsetNanos,

@@ -1,5 +1,7 @@
 package dev.currant.core.gate;
 
+import static dev.currant.core.gate.WaitingReads.NOT_SERVING_MESSAGE;
+
 import dev.currant.core.api.ClientClockTracker;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReadResult;
@@ -18,7 +20,6 @@ import java.util.SequencedMap;
  */
 final class GatedReader implements ReplicaReader {
   private static final int MAX_ASYNC_READS = 65_536;
-  private static final String NOT_SERVING_MESSAGE = "the replica is not serving";
 
   private final ReaderContext context;
   private final LocalReplica local;
@@ -81,7 +82,7 @@ final class GatedReader implements ReplicaReader {
         batchNanos,
         0,
         _ -> callback.onSuccess(local.clock.getLastClock()),
-        callback);
+        callback::onFailure);
   }
 
   @Override

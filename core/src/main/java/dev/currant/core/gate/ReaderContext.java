@@ -6,6 +6,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class ReaderContext {
   final ReadCounters counters;
   final Executor executor;
 
+  final DeferredReads deferredReads;
   int asyncReadCount;
 
   ReaderContext(ReaderFactory shared, ReadScorer scorer, ReadCounters counters, Executor executor) {
@@ -25,6 +27,7 @@ final class ReaderContext {
     this.scorer = scorer;
     this.counters = counters;
     this.executor = executor;
+    this.deferredReads = new DeferredReads(this);
   }
 
   GateCheck createCheck() {
@@ -54,7 +57,7 @@ final class ReaderContext {
       long arrivalNanos,
       long toleratedGapNanos,
       Consumer<WaitingRead.Permit> onPermit,
-      RequestCallback<?> failureCallback) {
+      BiConsumer<ErrorCode, String> onFailure) {
     RequestCallback<WaitingRead.Permit> callback =
         new RequestCallback<>() {
           @Override
@@ -64,7 +67,7 @@ final class ReaderContext {
 
           @Override
           public void onFailure(ErrorCode code, String message) {
-            executor.execute(() -> failureCallback.onFailure(code, message));
+            executor.execute(() -> onFailure.accept(code, message));
           }
         };
     WaitingRead read = new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, callback);

@@ -22,6 +22,8 @@ import java.util.Set;
  * is skipped while the watermark is due first. Owned by the replica thread.
  */
 public final class WaitingReads {
+  static final String NOT_SERVING_MESSAGE = "the replica is not serving";
+  static final String DEADLINE_MESSAGE = "the confidence was not reached in time";
   private static final int MIN_PURGE_SIZE = 4_096;
 
   /** A stream whose echo is later than a round trip and this many heartbeats is stalled. */
@@ -86,7 +88,7 @@ public final class WaitingReads {
 
   void addRead(WaitingRead read) {
     if (local.getState() != ReplicaState.SERVING) {
-      read.reportFailure(ErrorCode.UNAVAILABLE, "the replica is not serving");
+      read.reportFailure(ErrorCode.UNAVAILABLE, NOT_SERVING_MESSAGE);
       return;
     }
     activeReads.add(read);
@@ -153,9 +155,11 @@ public final class WaitingReads {
     if (read.isDone()) {
       return;
     }
-    local.timers.scheduleAction(
+    local.timers.scheduleTimeout(
         read.deadlineNanos,
-        () -> failRead(read, ErrorCode.DEADLINE, "the confidence was not reached in time"));
+        local.getNowNanos(),
+        read::isDone,
+        () -> failRead(read, ErrorCode.DEADLINE, DEADLINE_MESSAGE));
     awaitingEcho.add(read);
     long nowNanos = local.getNowNanos();
     long echoDelayNanos =
