@@ -45,7 +45,7 @@ final class StatusReport {
     return String.format(
         Locale.ROOT,
         "reachable=%d,trusted=%d,gap_ms=%s,hold_ms=%s,round_trip_ms=%s,loss=%.4f,copies=%d,"
-            + "buffered_bytes=%d",
+            + "buffered_bytes=%d,rate_limit_mb_per_s=%.1f",
         peer.isReachable(nowNanos) ? 1 : 0,
         peer.getTrustedWatermark() != null ? 1 : 0,
         Times.formatMillis(nowNanos - peer.getSafeUntilNanos(nowNanos)),
@@ -53,6 +53,7 @@ final class StatusReport {
         Times.formatMillis(peer.getRoundTripNanos()),
         Math.max(0, peer.pacer.getAverageLoss()),
         peer.pacer.getCopyCount(),
-        sender == null ? 0 : sender.getBufferedBytes());
+        sender == null ? 0 : sender.getBufferedBytes(),
+        peer.pacer.getBytesPerSecond() / 1e6);
   }
 }

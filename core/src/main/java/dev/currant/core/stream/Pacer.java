@@ -29,6 +29,9 @@ public final class Pacer {
   /** With a standing queue, this much loss means that the queue overflows. */
   private static final double OVERFLOW_LOSS = 0.04;
 
+  /** A shorter delay is usually a descheduled thread, which a lower rate does not help. */
+  private static final long STANDING_QUEUE_NANOS = 100 * MILLISECOND;
+
   private static final long MIN_PACKETS_PER_INTERVAL = 16;
   private static final double LOSS_MEMORY_PACKETS = 4_000;
 
@@ -53,6 +56,7 @@ public final class Pacer {
   private long bytesInFlight;
   private long roundTripNanos = 100 * MILLISECOND;
   private long echoNanos = Times.DISTANT_PAST;
+  private long lastUndelayedNanos = Times.DISTANT_PAST;
   private double averageLoss;
   private double previousLoss;
 
@@ -73,6 +77,10 @@ public final class Pacer {
   /** Returns how many times each segment is sent. */
   public int getCopyCount() {
     return 1 + redundancy.getRepeatCount();
+  }
+
+  public double getBytesPerSecond() {
+    return bytesPerSecond;
   }
 
   public double getAverageLoss() {
@@ -110,6 +118,9 @@ public final class Pacer {
       intervalEchoedBytes += byteCount;
     }
     intervalShortestEchoNanos = Math.min(intervalShortestEchoNanos, nowNanos - echoNanos);
+    if (nowNanos - echoNanos <= roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
+      lastUndelayedNanos = nowNanos;
+    }
     long packetCount = status.highestPacketNumber() - intervalStartPacketNumber;
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (packetCount < MIN_PACKETS_PER_INTERVAL
@@ -143,7 +154,7 @@ public final class Pacer {
     if (heavyLoss || (queueNanos > MAX_QUEUE_DELAY_NANOS && loss > OVERFLOW_LOSS)) {
       redundancy.recordCapacity((1 - loss) * intervalEchoedBytes / elapsedSeconds, nowNanos);
     }
-    adjustRate(heavyLoss);
+    adjustRate(heavyLoss, nowNanos);
     // A sale can start at any moment, so an idle link is protected as if it were busy.
     double segmentsPerSecond = Math.max(1_000, intervalSegmentCount / elapsedSeconds);
     double maxBytesPerSecond = Math.min(bytesPerSecond, redundancy.getMaxBytesPerSecond(nowNanos));
@@ -154,12 +165,14 @@ public final class Pacer {
         nowNanos);
   }
 
-  private void adjustRate(boolean heavyLoss) {
+  private void adjustRate(boolean heavyLoss, long nowNanos) {
     if (heavyLoss) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, 0.7 * bytesPerSecond);
     } else if (intervalShortestEchoNanos > roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
-      bytesPerSecond =
-          Math.min(bytesPerSecond, Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.8 * bytesPerSecond));
+      if (nowNanos - lastUndelayedNanos >= STANDING_QUEUE_NANOS) {
+        bytesPerSecond =
+            Math.min(bytesPerSecond, Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.8 * bytesPerSecond));
+      }
     } else if (intervalLimited) {
       bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, 1.25 * bytesPerSecond);
     } else if (bytesPerSecond < INITIAL_BYTES_PER_SECOND) {
