@@ -81,6 +81,7 @@ final class Connection {
   }
 
   void sendProbe() throws IOException {
+    sender.window.recordProbeQueued();
     sender.enqueueControlCommand(PROBE);
     flushCommands();
     // The clock is read after the system call, so a pause of this process is not charged to it.
@@ -88,13 +89,33 @@ final class Connection {
   }
 
   void flushCommands() throws IOException {
+    refuseOverdueRequests();
     boolean hasRequests = sender.hasQueuedRequests();
     if (!writeBlocked) {
       writeBlocked = !sender.flushCommands(clock);
       key.interestOps(SelectionKey.OP_READ | (writeBlocked ? SelectionKey.OP_WRITE : 0));
     }
+    long nowNanos = clock.getNanos();
     if (hasRequests) {
-      detector.recordRequestSent(clock.getNanos());
+      detector.recordRequestSent(nowNanos);
+    }
+    sender.updateBacklog(nowNanos);
+    if (sender.window.needsProbe()) {
+      detector.requestProbe(nowNanos);
+    }
+  }
+
+  private void refuseOverdueRequests() {
+    long nowNanos = clock.getNanos();
+    Request request = sender.pollOverdueRequest(nowNanos);
+    if (request == null) {
+      return;
+    }
+    CurrantException error =
+        CurrantException.createForCode(
+            ErrorCode.BUSY, node.getNodeId() + " reads requests more slowly than they arrive");
+    for (; request != null; request = sender.pollOverdueRequest(nowNanos)) {
+      request.router.handleReply(request, node, error, nowNanos);
     }
   }
 
@@ -117,6 +138,9 @@ final class Connection {
       detector.recordUnansweredWrites(nowNanos);
     }
     if (sender.hasQueuedRequests()) {
+      if (sender.window.isFull()) {
+        detector.recordOverload(nowNanos);
+      }
       node.requestFlush();
     }
     return true;
@@ -144,6 +168,7 @@ final class Connection {
         throw new IOException(error.getMessage());
       }
       detector.recordProbeReply(nowNanos, error == null || error.getCode() == ErrorCode.BUSY);
+      sender.window.recordProbeReply(detector.getRoundTripNanos());
       return;
     }
     Request request = inFlight.removeRequest(tag);
@@ -157,7 +182,8 @@ final class Connection {
       }
     }
     if (error != null && error.getCode() == ErrorCode.UNAVAILABLE) {
-      detector.recordRefusal(nowNanos);
+      // The probe tells whether the node has stopped serving.
+      detector.requestProbe(nowNanos);
     }
     request.router.handleReply(request, node, error, nowNanos);
   }

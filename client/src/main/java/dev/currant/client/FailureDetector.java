@@ -20,6 +20,10 @@ final class FailureDetector {
   /** Applies to a node that was suspected too often, which is overloaded rather than frozen. */
   static final long DAMPED_PROBE_TIMEOUT_NANOS = 40 * NANOS_PER_MILLI;
 
+  /** Applies to a node with a backlog, which a failover would copy to the other replicas. */
+  static final long OVERLOADED_PROBE_TIMEOUT_NANOS = 250 * NANOS_PER_MILLI;
+
+  static final long OVERLOAD_MEMORY_NANOS = 1000 * NANOS_PER_MILLI;
   static final int SUSPICION_BURST_COUNT = 10;
   private static final long SUSPICION_REFILL_NANOS = 100 * NANOS_PER_MILLI;
   private static final long IDLE_PROBE_INTERVAL_NANOS = 1000 * NANOS_PER_MILLI;
@@ -37,6 +41,7 @@ final class FailureDetector {
   private long probeSentNanos = NEVER;
   private long periodicProbeNanos;
   private long suspectedNanos = NEVER;
+  private long overloadEndNanos;
   private int probeDelayShift;
 
   /** The time at which the token bucket that limits suspicions will be full again. */
@@ -89,6 +94,9 @@ final class FailureDetector {
     boolean damped =
         suspicionRefillNanos - startNanos > (SUSPICION_BURST_COUNT - 1) * SUSPICION_REFILL_NANOS;
     long timeoutNanos = damped ? DAMPED_PROBE_TIMEOUT_NANOS : PROBE_TIMEOUT_NANOS;
+    if (startNanos < overloadEndNanos) {
+      timeoutNanos = OVERLOADED_PROBE_TIMEOUT_NANOS;
+    }
     return startNanos + roundTripNanos + roundTripNanos / 4 + timeoutNanos;
   }
 
@@ -130,8 +138,13 @@ final class FailureDetector {
     periodicProbeNanos = Math.min(periodicProbeNanos, nowNanos + SHORT_PROBE_INTERVAL_NANOS);
   }
 
-  /** Records an UNAVAILABLE reply. A probe then tells whether the node has stopped serving. */
-  void recordRefusal(long nowNanos) {
+  /** Records that the node answers, but more slowly than requests arrive. */
+  void recordOverload(long nowNanos) {
+    overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
+  }
+
+  /** Makes a probe due, unless one is unanswered. */
+  void requestProbe(long nowNanos) {
     periodicProbeNanos = Math.min(periodicProbeNanos, nowNanos);
   }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outgoing half of one connection. Requests stay objects until the socket accepts them, so an
@@ -16,6 +17,10 @@ final class RequestSender {
   private static final int MAX_WRITE_BYTES = 256 << 10;
   private static final int MIN_PURGE_SIZE = 1024;
 
+  /** A request that waits behind a backlog for this fraction of its deadline is refused. */
+  private static final int DEADLINE_TO_QUEUE_TIME_RATIO = 4;
+
+  final SendWindow window = new SendWindow();
   private final WritableByteChannel channel;
   private final InFlightTable inFlight;
   private final RequestEncoder encoder;
@@ -23,6 +28,9 @@ final class RequestSender {
   private final ArrayDeque<Request> queuedRequests = new ArrayDeque<>();
   private final ArrayDeque<byte[]> controlCommands = new ArrayDeque<>(2);
   private int purgeSize = MIN_PURGE_SIZE;
+
+  /** Since when no flush has emptied the queue, or {@code NEVER}. */
+  private long backlogStartNanos = MonotonicClock.NEVER;
 
   /** For each request in the current chunk, its start offset and then its tag. */
   private int[] chunkEntries = new int[16];
@@ -60,6 +68,30 @@ final class RequestSender {
   void withdrawQueuedRequests() {
     queuedRequests.forEach(request -> request.attemptMask &= ~regionBit);
     queuedRequests.clear();
+    backlogStartNanos = MonotonicClock.NEVER;
+  }
+
+  /** Notes whether a flush has left requests in the queue. */
+  void updateBacklog(long nowNanos) {
+    backlogStartNanos =
+        hasQueuedRequests() ? Math.min(backlogStartNanos, nowNanos) : MonotonicClock.NEVER;
+  }
+
+  /** Removes the oldest request if a backlog has kept it unsent for too long, or returns null. */
+  @Nullable Request pollOverdueRequest(long nowNanos) {
+    Request request = queuedRequests.peek();
+    if (request == null) {
+      return null;
+    }
+    long timeoutNanos = request.options.getDeadlineMillis() * MonotonicClock.NANOS_PER_MILLI;
+    long waitStartNanos = Math.max(backlogStartNanos, request.deadlineNanos - timeoutNanos);
+    return nowNanos - timeoutNanos / DEADLINE_TO_QUEUE_TIME_RATIO > waitStartNanos
+        ? queuedRequests.remove()
+        : null;
+  }
+
+  private boolean canSendRequest() {
+    return hasQueuedRequests() && !inFlight.isFull() && !window.isFull();
   }
 
   /** Writes until nothing can be sent. Returns false if the socket's buffer became full. */
@@ -74,7 +106,7 @@ final class RequestSender {
         remainder = ByteBuffer.allocate(0);
       }
     }
-    while (!controlCommands.isEmpty() || (hasQueuedRequests() && !inFlight.isFull())) {
+    while (!controlCommands.isEmpty() || canSendRequest()) {
       if (!writeChunk(encodeChunk(clock.getNanos()))) {
         return false;
       }
@@ -89,7 +121,7 @@ final class RequestSender {
       encoder.writer.writeEncoded(controlCommands.remove());
     }
     int entryCount = 0;
-    while (encoder.writer.getLength() < CHUNK_BYTES && hasQueuedRequests() && !inFlight.isFull()) {
+    while (encoder.writer.getLength() < CHUNK_BYTES && canSendRequest()) {
       Request request = queuedRequests.remove();
       if (request.finished || request.deadlineNanos <= nowNanos || request.isCancelled()) {
         continue;
@@ -123,6 +155,7 @@ final class RequestSender {
         end = chunkEntries[index];
       }
     }
+    window.recordSentBytes(end);
     if (writtenBytes < end) {
       remainder = ByteBuffer.wrap(Arrays.copyOfRange(chunk, writtenBytes, end));
     }

@@ -40,6 +40,17 @@ class FailureDetectorTest {
   }
 
   @Test
+  void overloadedNodeGetsALongerProbeTimeoutForOneSecond() {
+    FailureDetector detector = createServingDetector();
+    detector.recordOverload(10 * MILLI);
+    detector.recordProbeSent(12 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(262 * MILLI);
+    detector.recordProbeReply(12 * MILLI, true);
+    detector.recordProbeSent(1010 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(1013 * MILLI);
+  }
+
+  @Test
   void readWaitingAtTheGateCausesFewProbesAndNoSuspicion() throws Exception {
     FailureDetector detector = createServingDetector();
     detector.recordRequestSent(MILLI);
