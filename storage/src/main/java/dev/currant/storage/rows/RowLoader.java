@@ -18,6 +18,10 @@ import org.slf4j.LoggerFactory;
 /** Serves cache misses on a bounded pool of threads. Thread-safe. */
 final class RowLoader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RowLoader.class);
+
+  /** The threads wait for the disk, so their number is its queue depth, whatever the core count. */
+  private static final int THREAD_COUNT = 16;
+
   private static final int MAX_QUEUED_LOADS = 32_768;
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
@@ -31,11 +35,11 @@ final class RowLoader implements AutoCloseable {
     this.cache = cache;
     this.unwrittenRows = unwrittenRows;
     this.database = database;
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 16);
+
     executor =
         new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
+            THREAD_COUNT,
+            THREAD_COUNT,
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_LOADS),
