@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +118,7 @@ public final class BenchmarkRun {
     List<CompletableFuture<Void>> events =
         new ArrayList<>(faults.startFaults(timeline, random.split(), tasks));
     for (Traffic traffic : listTraffic(Traffic.Kind.BULK)) {
-      events.add(tasks.startTask(() -> runBulkTraffic(bulk, traffic, bulkTrafficEnd)));
+      events.add(tasks.startTask(() -> runBulkTraffic(bulk, traffic, statistics, bulkTrafficEnd)));
     }
     timeline.sleepUntil(0);
     CpuMeter serverCpu = new CpuMeter(deployment.listNodePids());
@@ -127,7 +128,7 @@ public final class BenchmarkRun {
     generator.stopTraffic();
     double measuredSeconds = timeline.getElapsedSeconds();
     clientCpu.sampleProcesses(ownPid);
-    Integer differingPageCount = verifyKeys(bulk);
+    Integer differingShardCount = verifyKeys(bulk);
     analyzer.requestDrain();
     analysis.join();
     tasks.throwIfFailed();
@@ -138,7 +139,7 @@ public final class BenchmarkRun {
         faults.getPeriods().stream().map(period -> period.buildSummary(timeline)).toList(),
         analyzer.getErrors().buildCounts(),
         analyzer.finishCheck(),
-        differingPageCount,
+        differingShardCount,
         statistics.computeSendDelayP99Millis(),
         clientCpu.computeCpuSeconds(),
         serverCpu.computeCpuSeconds(),
@@ -172,13 +173,16 @@ public final class BenchmarkRun {
             now.plus(delay).truncatedTo(ChronoUnit.MILLIS)));
   }
 
-  private void runBulkTraffic(BulkOperations bulk, Traffic traffic, CountDownLatch end)
+  private void runBulkTraffic(
+      BulkOperations bulk, Traffic traffic, RequestStatistics statistics, CountDownLatch end)
       throws InterruptedException {
     timeline.sleepUntil(traffic.timing().startSeconds());
+    AtomicLong endNanos = statistics.startBulkPeriod();
     writeKeys(bulk, traffic.firstKeyIndex(), traffic.keyCount(), traffic.writeRegions());
     bulkPhases.add(
         new TrafficPhase(
             traffic.name(), traffic.timing().startSeconds(), timeline.getElapsedSeconds()));
+    endNanos.set(System.nanoTime());
     end.countDown();
   }
 
@@ -237,14 +241,15 @@ public final class BenchmarkRun {
             .mapToInt(traffic -> traffic.firstKeyIndex() + traffic.keyCount())
             .reduce(scenario.catalog().keyCount(), Math::max);
     Timeline.sleepSeconds(WRITE_DRAIN_SECONDS);
-    Integer differingPageCount = null;
+    Integer differingShardCount = null;
     if (scenario.comparesReplicas()) {
       printLine(String.format(Locale.ROOT, "comparing the replicas of %,d keys", keyCount));
-      differingPageCount = bulk.compareReplicas(keyCount);
+      differingShardCount = ReplicaComparison.countDifferingShards(deployment.readTopology());
+      printLine("shards whose replicas differ: " + differingShardCount);
     }
     printLine(String.format(Locale.ROOT, "verifying %,d keys by quorum reads", keyCount));
     bulk.sendFinalReads(keyCount);
-    return differingPageCount;
+    return differingShardCount;
   }
 
   private List<Traffic> listTraffic(Traffic.Kind kind) {

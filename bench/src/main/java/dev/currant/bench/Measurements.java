@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param measuredSeconds from the end of the warm-up to the end of the traffic
  * @param errorCounts failed items by message, in all phases of the run
- * @param differingPageCount pages of keys on which the replicas differ, or null if not compared
+ * @param differingShardCount shards whose replicas differ, or null if not compared
  * @param clientCpuSeconds of this whole process: generator, clients, verification and checker
  * @param serverCpuSeconds of all nodes; 0 for an existing cluster
  */
@@ -28,7 +28,7 @@ public record Measurements(
     List<FaultPeriod.Summary> faults,
     Map<String, Long> errorCounts,
     HistoryReport history,
-    @Nullable Integer differingPageCount,
+    @Nullable Integer differingShardCount,
     double sendDelayP99Millis,
     double clientCpuSeconds,
     double serverCpuSeconds,

@@ -1,7 +1,6 @@
 package dev.currant.bench.load;
 
 import dev.currant.bench.TaskGroup;
-import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.history.ReadRecord;
 import java.time.Duration;
@@ -11,19 +10,16 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Closed-loop passes over a range of keys: loading, comparing replicas and the final reads. They
- * are part of the history, and have their own clients so that measured requests never queue behind
- * them.
+ * Closed-loop passes over a range of keys: loading and the final reads. They are part of the
+ * history, and have their own clients so that measured requests never queue behind them.
  */
 public final class BulkOperations {
   private static final RequestOptions OPTIONS =
@@ -84,54 +80,13 @@ public final class BulkOperations {
               clients.getClient(keyIndexes[0] / PAGE_SIZE % clients.getRegionCount());
           return client
               .sendRead(client.createUnmeasuredCall(options), keyIndexes, ReadRecord.Mode.FINAL)
-              .thenApply(items -> extractVersions(items) != null);
+              .thenApply(items -> Arrays.stream(items).allMatch(Objects::nonNull));
         });
   }
 
-  /**
-   * Reads every key from each region's own replica, and returns the number of pages whose versions
-   * still differ, or cannot be read, after the stall timeout.
-   */
-  public int compareReplicas(int keyCount) throws InterruptedException {
-    RequestOptions options = OPTIONS.withConfidence(0);
-    return runPages(
-        keyCount,
-        keyIndexes -> {
-          CompletableFuture<long @Nullable []> common = readVersions(0, keyIndexes, options);
-          for (int regionIndex = 1; regionIndex < clients.getRegionCount(); regionIndex++) {
-            common =
-                common.<long @Nullable [], long @Nullable []>thenCombine(
-                    readVersions(regionIndex, keyIndexes, options),
-                    (first, second) -> Arrays.equals(first, second) ? first : null);
-          }
-          return common.thenApply(Objects::nonNull);
-        });
-  }
-
-  private CompletableFuture<long @Nullable []> readVersions(
-      int regionIndex, int[] keyIndexes, RequestOptions options) {
-    RecordingClient client = clients.getClient(regionIndex);
-    return client
-        .sendRead(client.createUnmeasuredCall(options), keyIndexes, ReadRecord.Mode.DYNAMIC)
-        .<long @Nullable []>thenApply(BulkOperations::extractVersions);
-  }
-
-  /** Returns null if an item failed. */
-  private static long @Nullable [] extractVersions(@Nullable ReadResult[] items) {
-    long[] versions = new long[items.length];
-    for (int index = 0; index < items.length; index++) {
-      ReadResult item = items[index];
-      if (item == null) {
-        return null;
-      }
-      versions[index] = item.getVersion();
-    }
-    return versions;
-  }
-
-  private int runPages(int keyCount, Function<int[], CompletableFuture<Boolean>> step)
+  private void runPages(int keyCount, Function<int[], CompletableFuture<Boolean>> step)
       throws InterruptedException {
-    return runSteps(
+    runSteps(
         Math.ceilDiv(keyCount, PAGE_SIZE),
         maxKeysInFlight / PAGE_SIZE,
         pageIndex ->
@@ -144,7 +99,7 @@ public final class BulkOperations {
   /** Repeats each step until it succeeds or the pass stalls. Returns how many did not succeed. */
   private int runSteps(int stepCount, int maxInFlight, IntFunction<CompletableFuture<Boolean>> step)
       throws InterruptedException {
-    Semaphore permits = new Semaphore(maxInFlight);
+    ConcurrencyWindow window = new ConcurrencyWindow(maxInFlight);
     Queue<Integer> failedSteps = new ConcurrentLinkedQueue<>();
     AtomicInteger successCount = new AtomicInteger();
     AtomicLong lastSuccessNanos = new AtomicLong(System.nanoTime());
@@ -153,14 +108,14 @@ public final class BulkOperations {
         && System.nanoTime() - lastSuccessNanos.get() < STALL_TIMEOUT_NANOS) {
       tasks.throwIfFailed();
       Integer failedStep = failedSteps.poll();
-      if (failedStep != null || nextStep == stepCount) {
+      if (failedStep == null ? nextStep == stepCount : window.isAtMinimum()) {
         TimeUnit.NANOSECONDS.sleep(RETRY_DELAY_NANOS);
       }
       if (failedStep == null && nextStep == stepCount) {
         continue;
       }
       int stepIndex = failedStep != null ? failedStep : nextStep++;
-      permits.acquire();
+      window.startStep();
       tasks.watchFuture(
           step.apply(stepIndex)
               .whenComplete(
@@ -171,10 +126,10 @@ public final class BulkOperations {
                     } else {
                       failedSteps.add(stepIndex);
                     }
-                    permits.release();
+                    window.finishStep(Objects.equals(isSuccess, true));
                   }));
     }
-    permits.acquire(maxInFlight);
+    window.waitUntilIdle();
     return stepCount - successCount.get();
   }
 }

@@ -54,15 +54,15 @@ public final class LimitChecker {
                                 bound + worst.allowance(),
                                 computeExcess(limit, bound, worst) <= 0))
                     .ifPresent(results::add));
-    Integer differingPageCount = measurements.differingPageCount();
-    if (differingPageCount != null) {
+    Integer differingShardCount = measurements.differingShardCount();
+    if (differingShardCount != null) {
       results.add(
           new LimitResult(
               "compare_replicas",
-              "pages that differ",
-              differingPageCount,
+              "shards that differ",
+              differingShardCount,
               0,
-              differingPageCount == 0));
+              differingShardCount == 0));
     }
     return results;
   }
@@ -99,7 +99,11 @@ public final class LimitChecker {
               .toList();
       case MIN_FAULT_SUCCESS_PERCENT ->
           computeErrorPercent(
-                  Set.of(Condition.FAULTY_NODE_KEYS, Condition.OTHER_KEYS, Condition.DEGRADED))
+                  Set.of(
+                      Condition.FAULTY_NODE_KEYS,
+                      Condition.OTHER_KEYS,
+                      Condition.DEGRADED,
+                      Condition.BULK_LOAD))
               .stream()
               .mapToObj(
                   percent -> new Observation("during faults that leave a quorum", 100 - percent))

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks nodes for their state with PING and INFO, under a timeout. */
 public final class NodeProbe {
   private static final int TIMEOUT_MILLIS = 2_000;
+  private static final int DIGEST_TIMEOUT_MILLIS = 1_800_000;
   private static final int MAX_CONCURRENT_PROBES = 1_024;
   private static final int MAX_LINE_BYTES = 4 << 10;
   private static final String REQUESTS = "*1\r\n$4\r\nPING\r\n*1\r\n$4\r\nINFO\r\n";
@@ -35,9 +36,7 @@ public final class NodeProbe {
 
   /** Sends {@code AUTH} first unless {@code password} is null. */
   public static NodeStatus probeNode(String nodeId, Address address, @Nullable String password) {
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
+    try (Socket socket = connectToNode(address, TIMEOUT_MILLIS)) {
       socket.getOutputStream().write(encodeRequests(password));
       InputStream input = new BufferedInputStream(socket.getInputStream());
       // A node without a password replies ERR, and answers the other requests.
@@ -66,6 +65,26 @@ public final class NodeProbe {
     }
   }
 
+  /** Returns the reply to {@code DIGEST}, for which the node reads all of its rows. */
+  public static String requestDigest(Address address) throws IOException {
+    try (Socket socket = connectToNode(address, DIGEST_TIMEOUT_MILLIS)) {
+      socket.getOutputStream().write("*1\r\n$6\r\nDIGEST\r\n".getBytes(UTF_8));
+      return readBulkString(new BufferedInputStream(socket.getInputStream()), "DIGEST");
+    }
+  }
+
+  private static Socket connectToNode(Address address, int readTimeoutMillis) throws IOException {
+    Socket socket = new Socket();
+    try {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
+      socket.setSoTimeout(readTimeoutMillis);
+      return socket;
+    } catch (IOException exception) {
+      socket.close();
+      throw exception;
+    }
+  }
+
   private static byte[] encodeRequests(@Nullable String password) {
     String authRequest =
         password == null
@@ -78,13 +97,17 @@ public final class NodeProbe {
     return (authRequest + REQUESTS).getBytes(UTF_8);
   }
 
-  private static Map<String, String> readInfo(InputStream input) throws IOException {
+  private static String readBulkString(InputStream input, String command) throws IOException {
     String header = readLine(input);
     if (!header.matches("\\$\\d{1,6}")) {
-      throw new IOException("the reply to INFO is '%.200s'".formatted(header));
+      throw new IOException("the reply to %s is '%.200s'".formatted(command, header));
     }
+    return new String(input.readNBytes(Integer.parseInt(header.substring(1))), UTF_8);
+  }
+
+  private static Map<String, String> readInfo(InputStream input) throws IOException {
     Map<String, String> fields = new LinkedHashMap<>();
-    new String(input.readNBytes(Integer.parseInt(header.substring(1))), UTF_8)
+    readBulkString(input, "INFO")
         .lines()
         .map(line -> line.split(":", 2))
         .filter(parts -> parts.length == 2)

@@ -1,0 +1,54 @@
+package dev.currant.bench;
+
+import dev.currant.cluster.status.NodeProbe;
+import dev.currant.server.config.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** Compares the digests of each shard's replicas, which cover every key, version and value. */
+final class ReplicaComparison {
+  /** Writes with an unknown outcome may still be spreading for this long. */
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(30);
+
+  private ReplicaComparison() {}
+
+  /** Returns the number of shards whose replicas still differ after the timeout. */
+  static int countDifferingShards(Topology topology) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
+    while (true) {
+      boolean isLastAttempt = System.nanoTime() - deadlineNanos > 0;
+      Set<Map.Entry<Integer, String>> shardDigests =
+          topology.nodes().stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      topology.nodes().size(),
+                      node -> Map.entry(node.shard(), requestDigest(node))))
+              .collect(Collectors.toSet());
+      Set<Integer> seenShards = new HashSet<>();
+      Set<Integer> differingShards = new HashSet<>();
+      for (Map.Entry<Integer, String> shardDigest : shardDigests) {
+        if (!seenShards.add(shardDigest.getKey())) {
+          differingShards.add(shardDigest.getKey());
+        }
+      }
+      if (differingShards.isEmpty() || isLastAttempt) {
+        return differingShards.size();
+      }
+      Timeline.sleepSeconds(1);
+    }
+  }
+
+  private static String requestDigest(Topology.Node node) {
+    try {
+      return NodeProbe.requestDigest(node.getAddress(node.region()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException("no digest from " + node.id() + ": " + exception, exception);
+    }
+  }
+}
