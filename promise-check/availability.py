@@ -9,6 +9,9 @@ from records import DEFAULT_DEADLINE_MS, OK, Interval, Request, Timeline
 MINIMUM_SUCCESS_RATIO = 0.99
 # Allows for the client's link, retransmissions on it, and scheduling delay.
 REPLY_GRACE_MS = 2000
+# From docs/commands.md: after a pause of 300 ms, a node refuses writes for 100 ms.
+LONG_PAUSE_NS = 300_000_000
+WRITE_REFUSAL_NS = 100_000_000
 
 
 def find_overlapping(intervals: list[Interval], request: Request) -> set[str]:
@@ -40,6 +43,19 @@ def is_quorum_reachable(request: Request, timeline: Timeline) -> bool:
     )
 
 
+def is_documented_refusal(request: Request, timeline: Timeline) -> bool:
+    return (
+        request.outcome == "UNAVAILABLE"
+        and request.command in WRITE_COMMANDS
+        and any(
+            pause.name == request.node_id
+            and pause.end_ns - pause.start_ns >= LONG_PAUSE_NS
+            and 0 <= request.send_ns - pause.end_ns <= WRITE_REFUSAL_NS
+            for pause in timeline.pauses
+        )
+    )
+
+
 def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Counter[str]]:
     """Counts the replies to the requests that have to succeed, per phase, reads and writes apart.
 
@@ -52,6 +68,7 @@ def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Cou
                 phase.start_ns <= request.send_ns < phase.end_ns
                 and not request.is_local
                 and request.deadline_ms >= DEFAULT_DEADLINE_MS
+                and not is_documented_refusal(request, timeline)
                 and is_node_reachable(request, timeline)
                 and is_quorum_reachable(request, timeline)
             ):

@@ -3,7 +3,9 @@
 import asyncio
 import json
 import os
+import shutil
 import signal
+import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -33,7 +35,8 @@ async def wait_until(description: str, predicate: Callable[[], Awaitable[bool]])
 class Cluster:
     def __init__(self, directory: Path, regions: str) -> None:
         self.directory = directory
-        self.marker_directory = directory.with_name(f"{directory.name}-markers")
+        # In memory, like the default: a marker is memory-mapped, and a busy disk would stall it.
+        self.marker_directory = Path(tempfile.mkdtemp(prefix="currant-markers-", dir="/dev/shm"))
         self.timeline = Timeline(regions, write_quorum=len(regions) // 2 + 1)
         self.nodes: list[Node] = []
         self._down_since_ns: dict[str, int] = {}
@@ -62,6 +65,12 @@ class Cluster:
             for node in self._read_nodes().values()
         ]
 
+    async def stop_cluster(self) -> None:
+        try:
+            await self.run_command("stop")
+        finally:
+            shutil.rmtree(self.marker_directory)
+
     def get_data_directory(self, node_id: str) -> Path:
         return Path(self._read_nodes()[node_id]["data_directory"])
 
@@ -76,6 +85,9 @@ class Cluster:
     async def resume_node(self, node_id: str) -> None:
         os.kill(self._read_nodes()[node_id]["pid"], signal.SIGCONT)
         await self._wait_until_serving(node_id)
+        self.timeline.pauses.append(
+            next(item for item in reversed(self.timeline.unresponsive) if item.name == node_id)
+        )
 
     async def kill_nodes(self, *node_ids: str) -> None:
         pids = [self._read_nodes()[node_id]["pid"] for node_id in node_ids]

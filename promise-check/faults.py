@@ -31,6 +31,16 @@ class Faults:
         await asyncio.sleep(FREEZE_DURATION_S)
         await asyncio.gather(*map(self._cluster.resume_node, victims))
 
+    async def stall_majority(self) -> None:
+        """Every entry stays pending for 2 s, and its remaining votes arrive late."""
+        regions = self._random.sample(self._regions, len(self._regions) - self._write_quorum + 1)
+        victims = [f"{region}0" for region in regions]
+        for node_id in victims:
+            self._cluster.pause_node(node_id)
+        await asyncio.sleep(2)
+        await asyncio.gather(*map(self._cluster.resume_node, victims))
+        await asyncio.sleep(1)
+
     async def pause_nodes_briefly(self) -> None:
         """The durations lie on both sides of the hold and of the pause and silence detectors."""
         for duration_s in self._random.sample([0.02, 0.05, 0.1, 0.15, 0.2, 0.28, 0.4, 0.6], 8):

@@ -85,7 +85,7 @@ class History:
 class Timeline:
     """What the fault injector did.
 
-    `unresponsive` and `not_serving` are named by node id, and `cuts` by two regions, such as "ac".
+    `cuts` are named by two regions, such as "ac"; the other intervals but `phases` by node id.
     """
 
     regions: str
@@ -93,4 +93,5 @@ class Timeline:
     phases: list[Interval] = field(default_factory=list)
     unresponsive: list[Interval] = field(default_factory=list)
     not_serving: list[Interval] = field(default_factory=list)
+    pauses: list[Interval] = field(default_factory=list)
     cuts: list[Interval] = field(default_factory=list)

@@ -113,6 +113,11 @@ def describe_traffic(
     paths = Counter(read.path or "unreported" for read in history.reads)
     yield f"{len(history.reads)} reads: {dict(paths)}; {len(history.scans)} scans"
     yield f"{len(history.writes)} writes: {dict(Counter(w.request.outcome for w in history.writes))}"
+    refusal_count = sum(
+        availability.is_documented_refusal(request, recording.timeline)
+        for request in history.requests
+    )
+    yield f"{refusal_count} writes refused within 100 ms after a pause (left out of the phases)"
     for (confidence, scope), flags in sorted(groups.items()):
         if scope == "all":
             worst_count = safety_checks.count_worst_window(flags)

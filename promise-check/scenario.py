@@ -66,7 +66,7 @@ async def record_scenario(name: str, seed: int, base_port: int, directory: Path)
     except ClusterError as error:
         recording.cluster_errors.append(str(error))
     finally:
-        await cluster.run_command("stop")
+        await cluster.stop_cluster()
     return recording
 
 
@@ -112,6 +112,7 @@ async def run_phases(cluster: Cluster, seed: str, bursts: Bursts) -> None:
         bursts.follow_cold_keys,
         faults.freeze_nodes,
         faults.pause_nodes_briefly,
+        faults.stall_majority,
         faults.restore_old_disks,
         faults.damage_disks,
         faults.erase_all_copies_but_one,

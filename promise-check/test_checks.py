@@ -187,6 +187,18 @@ class AvailabilityTest(unittest.TestCase):
         self.assertEqual(0, self.count_violations(2, ["c0"], ["ab"]))
         self.assertEqual(0, self.count_violations(2, ["b0", "c0"], []))
 
+    def test_refusal_after_pause(self) -> None:
+        timeline = Timeline("abc", 2, pauses=[Interval("a0", 0, 10**9)])
+        refused = Request("SET", 10**9 + 1, 2 * 10**9, "UNAVAILABLE")
+        self.assertTrue(availability.is_documented_refusal(refused, timeline))
+        for request in (
+            refused._replace(outcome="UNKNOWN"),
+            refused._replace(command="GET"),
+            refused._replace(node_id="b0"),
+            refused._replace(send_ns=11 * 10**8 + 1),
+        ):
+            self.assertFalse(availability.is_documented_refusal(request, timeline))
+
     def test_deadlines(self) -> None:
         requests = [Request("GET", 0, 4 * 10**9), Request("GET", 0, 10**9)]
         self.assertEqual(1, len(list(availability.check_deadlines(requests, Timeline("abc", 2)))))

@@ -25,7 +25,7 @@ import dev.currant.core.spi.ReplicaEnvironment;
 final class ReplicaParts {
   final LocalReplica local;
   final PeerSet peers;
-  final EntryTable table = new EntryTable();
+  final EntryTable table;
   final Estimator estimator;
   final HeldKeys heldKeys;
   final Gate gate;
@@ -44,6 +44,7 @@ final class ReplicaParts {
   ReplicaParts(ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
     local = new LocalReplica(config, environment, recovered);
     peers = new PeerSet(local);
+    table = new EntryTable(config.replicaCount(), config.writeQuorum());
     estimator = new Estimator(config);
     heldKeys = new HeldKeys(local, peers);
     gate = new Gate(local, peers, table, estimator, heldKeys);

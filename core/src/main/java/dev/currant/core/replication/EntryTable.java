@@ -23,6 +23,19 @@ public final class EntryTable {
   /** How long a visible entry is remembered, so that late votes are not taken for new entries. */
   static final long RETENTION_NANOS = Times.SECOND;
 
+  /** The same, for an entry whose votes are still expected. See {@link #awaitedVoterMask}. */
+  private static final long EXTENDED_RETENTION_NANOS = 60 * Times.SECOND;
+
+  private static final int MAX_EXTENDED_ENTRY_COUNT = 250_000;
+
+  /**
+   * The replicas whose late vote would restart the relay of a forgotten entry. At W <= 2 there are
+   * none, since the first relay is already marked as saved. Above that it is not, and every peer
+   * that has also forgotten the entry relays it again, which multiplies a backlog.
+   */
+  private final int awaitedVoterMask;
+
+  private final ArrayDeque<InFlightEntry> extendedEntries = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<InFlightEntry> entriesByVersion =
       new Long2ObjectOpenHashMap<>();
   private final TreeMap<Long, InFlightEntry> pendingByVersion = new TreeMap<>();
@@ -39,6 +52,10 @@ public final class EntryTable {
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private long pendingBytes;
   private long unvotedGateNanos = Times.DISTANT_PAST;
+
+  public EntryTable(int replicaCount, int writeQuorum) {
+    this.awaitedVoterMask = writeQuorum <= 2 ? 0 : (1 << replicaCount) - 1;
+  }
 
   public @Nullable InFlightEntry findEntry(long version) {
     return entriesByVersion.get(version);
@@ -186,16 +203,23 @@ public final class EntryTable {
   }
 
   void removeExpiredEntries(long nowNanos) {
+    while (!extendedEntries.isEmpty()
+        && (extendedEntries.size() > MAX_EXTENDED_ENTRY_COUNT
+            || nowNanos - extendedEntries.element().arrivalNanos >= EXTENDED_RETENTION_NANOS)) {
+      entriesByVersion.remove(extendedEntries.remove().version);
+    }
     for (int count = visibleEntries.size(); count > 0; count--) {
       InFlightEntry oldest = visibleEntries.element();
       if (nowNanos - oldest.arrivalNanos < RETENTION_NANOS) {
         return;
       }
       visibleEntries.remove();
-      if (oldest.write == null) {
-        entriesByVersion.remove(oldest.version);
-      } else {
+      if (oldest.write != null) {
         visibleEntries.add(oldest);
+      } else if ((awaitedVoterMask & ~oldest.voterMask) != 0) {
+        extendedEntries.add(oldest);
+      } else {
+        entriesByVersion.remove(oldest.version);
       }
     }
   }
