@@ -33,8 +33,6 @@ final class Redundancy {
   private static final long MIN_CAPACITY_MEMORY_NANOS = SECOND;
   private static final long MAX_CAPACITY_MEMORY_NANOS = 60 * SECOND;
 
-  private static final boolean SINGLE_COPY = Boolean.getBoolean("currant.stream.singleCopy");
-
   private long[] delaysNanos = RANDOM_LOSS_DELAYS_NANOS;
   private int repeatCount = 1;
   private long burstNanos = Times.DISTANT_PAST;
@@ -43,7 +41,7 @@ final class Redundancy {
   private long capacityExpiryNanos = Times.DISTANT_PAST;
 
   int getRepeatCount() {
-    return SINGLE_COPY ? 0 : repeatCount;
+    return repeatCount;
   }
 
   long getRepeatDelayNanos(int repeatIndex) {

@@ -41,7 +41,6 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
   private volatile List<InetSocketAddress> peerAddresses = List.of();
   private @Nullable ReplicaLoop receiver;
   private boolean flushNeeded;
-  private final @Nullable TcpPacketLinks tcpLinks;
 
   /** Without {@code protection}, a datagram is the packet itself. */
   PeerSocket(
@@ -63,8 +62,6 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     requestBufferSize(ChannelOption.SO_SNDBUF);
     channel.pipeline().addLast(handler);
     Transport.bindChannel(channel, eventLoop, listenAddress);
-    tcpLinks =
-        TcpPacketLinks.ENABLED ? new TcpPacketLinks(eventLoop, listenAddress, channel) : null;
   }
 
   /** Sets the addresses by replica index. Thread-safe. */
@@ -96,18 +93,12 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     if (flushNeeded) {
       flushNeeded = false;
       channel.flush();
-      if (tcpLinks != null) {
-        tcpLinks.flushFrames();
-      }
     }
   }
 
   @Override
   public void close() {
     channel.close().awaitUninterruptibly();
-    if (tcpLinks != null) {
-      tcpLinks.closeServer();
-    }
   }
 
   /** Linux caps the size silently; other systems refuse a size above their limit. */
@@ -145,9 +136,7 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     @Override
     public void sendDatagram(int peerIndex, byte[] datagram, int length) {
       InetSocketAddress address = peerAddresses.get(peerIndex);
-      if (tcpLinks != null) {
-        tcpLinks.sendFrame(address, datagram, length);
-      } else if (channel.isWritable() && !address.isUnresolved()) {
+      if (channel.isWritable() && !address.isUnresolved()) {
         ByteBuf content = channel.alloc().directBuffer(length, length);
         var _ = channel.write(new DatagramPacket(content.writeBytes(datagram, 0, length), address));
       }

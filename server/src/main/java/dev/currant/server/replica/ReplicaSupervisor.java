@@ -201,14 +201,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private Replica startReplica(NodeStorage storage, ReplicaLoop loop) throws IOException {
     List<InetSocketAddress> addresses = resolvePeerAddresses();
     socket.setPeerAddresses(addresses);
-    if (TcpPacketLinks.ENABLED) {
-      // The stream has the emulated TCP port, so catch-up connects directly on another address.
-      addresses =
-          config.getTopology().getReplicas(config.getNode().shard()).stream()
-              .map(node -> node.getPeerAddress(node.region()).port())
-              .map(port -> new InetSocketAddress("127.0.0.2", port))
-              .toList();
-    }
     PeerNetwork network =
         new PeerNetwork(
             config.getReplicaConfig().replicaIndex(),
