@@ -58,6 +58,7 @@ public final class ReplicaNode implements Replica {
     parts.gate.publishSnapshot(nowNanos);
     parts.pauseRecovery.recordPoll(nowNanos);
     parts.waitingReads.releaseCoveredReads();
+    boolean moreReadsWait = parts.waitingReads.admitNewReads();
     parts.recovery.advanceState(nowNanos);
     parts.catchUp.startFetchIfNeeded(nowNanos);
     parts.writes.stampReadyWrites(nowNanos);
@@ -65,7 +66,9 @@ public final class ReplicaNode implements Replica {
     local.timers.runDueActions(nowNanos);
     long nextRequestNanos = parts.quorumReads.sendDueRequests(nowNanos);
     long nextPacketNanos = sender.sendDuePackets(local.getNowNanos());
-    return Math.min(Math.min(nextRequestNanos, nextPacketNanos), local.timers.getNextDueNanos());
+    return moreReadsWait
+        ? nowNanos
+        : Math.min(Math.min(nextRequestNanos, nextPacketNanos), local.timers.getNextDueNanos());
   }
 
   @Override

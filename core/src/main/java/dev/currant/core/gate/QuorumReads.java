@@ -9,6 +9,7 @@ import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.InFlightEntry;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.Section;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -30,6 +31,9 @@ public final class QuorumReads {
 
   /** Unbounded requests would starve the streams, which are the cheaper way to an answer. */
   private static final int MAX_SENT_READS = 2_048;
+
+  /** Retries included. Each request also takes time on the replica thread of every peer. */
+  private static final double MAX_REQUESTS_PER_SECOND = 15_000;
 
   /** {@code onAnswer} gets the mask of the peers that have answered, after each answer. */
   private record Listener(WaitingRead reader, IntConsumer onAnswer) {}
@@ -61,6 +65,7 @@ public final class QuorumReads {
   private final RowLookup rowLookup;
   private final Map<ByteBuffer, QuorumRead> unsentByKey = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<QuorumRead> sentById = new Long2ObjectOpenHashMap<>();
+  private final TokenBucket requestBudget = new TokenBucket(0.02);
   private long lastId;
   private long lastSendNanos = Times.DISTANT_PAST;
 
@@ -89,13 +94,14 @@ public final class QuorumReads {
     lastSendNanos = nowNanos;
     for (Iterator<QuorumRead> unsent = unsentByKey.values().iterator(); unsent.hasNext(); ) {
       QuorumRead read = unsent.next();
-      if (sentById.size() >= MAX_SENT_READS && read.retainWaitingReaders()) {
+      if (read.retainWaitingReaders()
+          && (sentById.size() >= MAX_SENT_READS || !trySpendRequest(nowNanos))) {
         break;
       }
       unsent.remove();
       read.id = ++lastId;
       sentById.put(read.id, read);
-      attemptRead(read);
+      attemptRead(read, true);
     }
     return Times.DISTANT_FUTURE;
   }
@@ -118,7 +124,7 @@ public final class QuorumReads {
     }
   }
 
-  private void attemptRead(QuorumRead read) {
+  private void attemptRead(QuorumRead read, boolean budgeted) {
     long nowNanos = local.getNowNanos();
     if (!read.retainWaitingReaders()) {
       sentById.remove(read.id);
@@ -126,13 +132,21 @@ public final class QuorumReads {
     }
     long roundTripNanos = -peers.getQuorumValue(peer -> -peer.getRoundTripNanos(), 0);
     long retryNanos = (roundTripNanos + 3 * MILLISECOND) << Math.min(3, read.attemptCount++ / 2);
-    local.timers.scheduleAction(nowNanos + retryNanos, () -> attemptRead(read));
+    local.timers.scheduleAction(nowNanos + retryNanos, () -> attemptRead(read, false));
+    if (!budgeted && !trySpendRequest(nowNanos)) {
+      return;
+    }
     rowLookup.lookUpRow(
         read.key,
         row -> {
           read.knownVersion = Math.max(read.knownVersion, row.version);
           sendRequests(read);
         });
+  }
+
+  private boolean trySpendRequest(long nowNanos) {
+    requestBudget.refillTokens(MAX_REQUESTS_PER_SECOND, nowNanos);
+    return requestBudget.tryTakeTokens(1);
   }
 
   private void sendRequests(QuorumRead read) {

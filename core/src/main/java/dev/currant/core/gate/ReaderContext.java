@@ -71,6 +71,6 @@ final class ReaderContext {
           }
         };
     WaitingRead read = new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, callback);
-    shared.local.environment.executor().execute(() -> shared.waitingReads.addRead(read));
+    shared.waitingReads.inbox.submitRead(read);
   }
 }

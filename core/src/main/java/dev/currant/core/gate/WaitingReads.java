@@ -29,6 +29,8 @@ public final class WaitingReads {
   /** A stream whose echo is later than a round trip and this many heartbeats is stalled. */
   private static final int ECHO_SLACK_HEARTBEATS = 5;
 
+  final ReadInbox inbox;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final EntryTable table;
@@ -54,6 +56,7 @@ public final class WaitingReads {
     this.table = table;
     this.gate = gate;
     this.quorumReads = quorumReads;
+    this.inbox = new ReadInbox(local, this::addRead);
   }
 
   public int getWaitingCount() {
@@ -82,11 +85,17 @@ public final class WaitingReads {
     }
   }
 
+  /** Takes in some of the reads that were submitted, and returns whether more wait. */
+  public boolean admitNewReads() {
+    return inbox.deliverReads();
+  }
+
   public void failAllReads(String reason) {
+    inbox.deliverReads();
     List.copyOf(activeReads).forEach(read -> failRead(read, ErrorCode.UNAVAILABLE, reason));
   }
 
-  void addRead(WaitingRead read) {
+  private void addRead(WaitingRead read) {
     if (local.getState() != ReplicaState.SERVING) {
       read.reportFailure(ErrorCode.UNAVAILABLE, NOT_SERVING_MESSAGE);
       return;
