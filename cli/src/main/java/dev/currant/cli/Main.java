@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       BenchCommand.class,
       SimulateCommand.class,
+      SimulateTrafficCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

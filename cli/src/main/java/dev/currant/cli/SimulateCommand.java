@@ -61,15 +61,15 @@ final class SimulateCommand implements Callable<Integer> {
   public Integer call() {
     long startSeed = firstSeed == null ? 0 : firstSeed;
     long count = seedCount != null ? seedCount : firstSeed != null ? 1 : DEFAULT_SEED_COUNT;
-    checkRange("--count", count, Integer.MAX_VALUE);
-    checkRange("--threads", threadCount, MAX_THREAD_COUNT);
-    checkRange("--max-failures", maxFailureCount, Integer.MAX_VALUE);
+    OptionRanges.checkRange("--count", count, 1, Integer.MAX_VALUE);
+    OptionRanges.checkRange("--threads", threadCount, 1, MAX_THREAD_COUNT);
+    OptionRanges.checkRange("--max-failures", maxFailureCount, 1, Integer.MAX_VALUE);
     if (printsTrace && count != 1) {
       throw new IllegalArgumentException(
           "--trace needs a single seed; give --seed without --count");
     }
     if (!printsTrace) {
-      System.setProperty("org.slf4j.simpleLogger.log.dev.currant.core", "off");
+      silenceReplicaLogs();
     }
     boolean hasPassed = printsTrace ? traceSeed(startSeed) : runSeeds(startSeed, count);
     return hasPassed ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -106,10 +106,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private static void checkRange(String optionName, long value, long maximum) {
-    if (value < 1 || value > maximum) {
-      throw new IllegalArgumentException(
-          "%s is %d; it must be from 1 to %d".formatted(optionName, value, maximum));
-    }
+  static void silenceReplicaLogs() {
+    System.setProperty("org.slf4j.simpleLogger.log.dev.currant.core", "off");
   }
 }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Counts estimated reads and their stale share per decade of stated risk. */
-final class CalibrationCounter {
+public final class CalibrationCounter {
   private static final double[] MIN_CONFIDENCES = {
     0, 0.9, 0.99, 0.999, 0.9999, 0.99999, 0.999999, 0.9999999
   };
@@ -14,17 +14,32 @@ final class CalibrationCounter {
   private final long[] staleCounts = new long[MIN_CONFIDENCES.length];
   private final double[] riskSums = new double[MIN_CONFIDENCES.length];
 
-  void addEstimatedRead(double statedConfidence, boolean isStale) {
+  /** Adds the buckets of another history. */
+  public void addBuckets(List<CalibrationBucket> buckets) {
+    for (CalibrationBucket bucket : buckets) {
+      int index = findBucketIndex(bucket.minConfidence());
+      readCounts[index] += bucket.readCount();
+      staleCounts[index] += bucket.staleCount();
+      riskSums[index] += bucket.meanStatedRisk() * (double) bucket.readCount();
+    }
+  }
+
+  private static int findBucketIndex(double confidence) {
     int index = MIN_CONFIDENCES.length - 1;
-    while (index > 0 && statedConfidence < MIN_CONFIDENCES[index]) {
+    while (index > 0 && confidence < MIN_CONFIDENCES[index]) {
       index--;
     }
+    return index;
+  }
+
+  void addEstimatedRead(double statedConfidence, boolean isStale) {
+    int index = findBucketIndex(statedConfidence);
     readCounts[index]++;
     staleCounts[index] += isStale ? 1 : 0;
     riskSums[index] += 1 - statedConfidence;
   }
 
-  List<CalibrationBucket> buildBuckets() {
+  public List<CalibrationBucket> buildBuckets() {
     List<CalibrationBucket> buckets = new ArrayList<>();
     for (int index = 0; index < MIN_CONFIDENCES.length; index++) {
       if (readCounts[index] > 0) {

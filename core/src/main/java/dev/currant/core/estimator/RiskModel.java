@@ -45,6 +45,11 @@ public final class RiskModel {
     return (1 - confidence) * BUDGET_SHARE;
   }
 
+  /** Returns how many writes the exposure cap assumes in a gap. */
+  public static double countWritesInGap(double writesPerSecond, double gapSeconds) {
+    return Math.max(1, WRITE_RATE_MARGIN * writesPerSecond * gapSeconds);
+  }
+
   /** Returns the longest gap behind which history still says something. */
   public long getMaxGapNanos() {
     return maxGapNanos;

@@ -6,12 +6,12 @@ import dev.currant.simulation.node.RequestHandler;
 import dev.currant.simulation.runtime.EventQueue;
 
 /** One client's ordered connection to one reader thread of a process. */
-final class Connection {
+public final class Connection {
   private final RequestHandler handler;
   private final ClientClockTracker clockTracker;
   private long lastArrivalNanos;
 
-  Connection(RequestHandler handler) {
+  public Connection(RequestHandler handler) {
     this.handler = handler;
     this.clockTracker = handler.acceptConnection();
   }
@@ -20,7 +20,7 @@ final class Connection {
     return handler.isClosed();
   }
 
-  void sendRequest(EventQueue events, long delayNanos, Request request) {
+  public void sendRequest(EventQueue events, long delayNanos, Request request) {
     lastArrivalNanos = Math.max(lastArrivalNanos, events.getNowNanos() + delayNanos);
     events.scheduleAt(lastArrivalNanos, () -> handler.receiveRequest(request, clockTracker));
   }

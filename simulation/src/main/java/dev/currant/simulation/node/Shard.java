@@ -19,7 +19,7 @@ public final class Shard {
     this.context = context;
     this.scenario = scenario;
     this.network = new Network(context, scenario.networkProfile, scenario.delayNanos);
-    this.keySpace = new KeySpace(scenario.keyCount, scenario.longKeys);
+    this.keySpace = new KeySpace(scenario.longKeys, scenario.keySuffix);
     for (int nodeIndex = 0; nodeIndex < scenario.replicaCount; nodeIndex++) {
       nodes.add(new Node(this, nodeIndex));
     }

@@ -27,7 +27,8 @@ public final class Scenario {
 
   public final int replicaCount;
   public final int writeQuorum;
-  public AckHold ackHold = AckHold.ALWAYS;
+  public int shardCount = 1;
+public AckHold ackHold = AckHold.ALWAYS;
   public ReadFanOut readFanOut = ReadFanOut.LAZY;
   public long clockErrorNanos = ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS;
   public long heartbeatNanos = ReplicaConfig.DEFAULT_HEARTBEAT_NANOS;
@@ -54,6 +55,7 @@ public final class Scenario {
 
   public int keyCount = 1000;
   public boolean longKeys;
+public long keySuffix;
 
   /** Most values have up to 300 bytes; one in ten has up to this many. */
   public int maxValueBytes = 300;
@@ -102,9 +104,7 @@ public final class Scenario {
     return new ReplicaConfig(
         replicaIndex,
         replicaCount,
-        writeQuorum,
-        1,
-        SHARD_FINGERPRINT,
+        writeQuorum, shardCount, SHARD_FINGERPRINT,
         ackHold,
         readFanOut,
         clockErrorNanos,

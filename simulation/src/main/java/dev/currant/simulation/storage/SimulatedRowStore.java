@@ -22,6 +22,9 @@ public final class SimulatedRowStore implements RowStore {
   private final int[] readMarks;
   private final int[] cachedKeyIndexes;
   private int cachedKeyCount;
+private @Nullable Catalog catalog;
+private boolean cachesCatalog;
+private Consumer<Entry> installListener = _ -> {};
 
   SimulatedRowStore(
       SimulationContext context,
@@ -43,11 +46,26 @@ public final class SimulatedRowStore implements RowStore {
     this.cachedKeyIndexes = new int[Math.min(keyCount, profile.cacheRowCount())];
   }
 
+  /**
+   * Sets the rows that precede every write of the run.
+   *
+   * @param cachesCatalog whether they count as cached; the cache must then fit every key
+   */
+  public void setCatalog(Catalog catalog, boolean cachesCatalog) {
+    this.catalog = catalog;
+    this.cachesCatalog = cachesCatalog;
+  }
+
+  public void setInstallListener(Consumer<Entry> installListener) {
+    this.installListener = installListener;
+  }
+
   @Override
   public void installRow(Entry entry, HistoryUpdater historyUpdater) {
     scheduler.passPreemptionPoint();
     int keyIndex = KeySpace.decodeKeyIndex(entry.getKey());
-    long previousVersion = cachedFlags[keyIndex] ? visibleRows.getVersion(keyIndex) : 0;
+    long previousVersion = isCached(keyIndex) ? getVersion(keyIndex) : 0;
+installListener.accept(entry);
     if (visibleRows.mergeRow(entry)) {
       cacheRow(keyIndex);
       writeHistories[keyIndex] =
@@ -72,8 +90,7 @@ public final class SimulatedRowStore implements RowStore {
   public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
     scheduler.passPreemptionPoint();
     int keyIndex = KeySpace.decodeKeyIndex(keyBuffer, keyOffset);
-    if (!cachedFlags[keyIndex]) {
-      return false;
+    if (!isCached(keyIndex)) { return false;
     }
     copyRow(keyIndex, row);
     scheduler.passPreemptionPoint();
@@ -85,7 +102,7 @@ public final class SimulatedRowStore implements RowStore {
     scheduler.passPreemptionPoint();
     int keyIndex = KeySpace.decodeKeyIndex(key);
     Row row = conditions.overloadCount > 0 && context.drawBoolean(0.5) ? null : new Row();
-    boolean copiesAtOnce = row == null || cachedFlags[keyIndex] || context.drawBoolean(0.5);
+    boolean copiesAtOnce = row == null || isCached(keyIndex) || context.drawBoolean(0.5);
     if (row != null && cachedFlags[keyIndex] && context.drawBoolean(0.5)) {
       copyRow(keyIndex, row);
       callback.accept(row);
@@ -119,6 +136,21 @@ public final class SimulatedRowStore implements RowStore {
     return visibleRows;
   }
 
+  /** Builds a cached row of the catalog on its first use. */
+  private boolean isCached(int keyIndex) {
+    if (!cachedFlags[keyIndex] && cachesCatalog && catalog != null) {
+      cacheRow(keyIndex);
+      writeHistories[keyIndex] = catalog.createWriteHistory(keyIndex);
+    }
+    return cachedFlags[keyIndex];
+  }
+
+  private long getVersion(int keyIndex) {
+    return catalog != null && visibleRows.getRow(keyIndex) == null
+        ? catalog.getVersion(keyIndex)
+        : visibleRows.getVersion(keyIndex);
+  }
+
   private void cacheRow(int keyIndex) {
     if (cachedFlags[keyIndex]) {
       return;
@@ -143,7 +175,7 @@ public final class SimulatedRowStore implements RowStore {
   private void copyRow(int keyIndex, Row row) {
     Entry entry = visibleRows.getRow(keyIndex);
     byte[] value = entry == null ? null : entry.getValue();
-    row.version = visibleRows.getVersion(keyIndex);
+    row.version = getVersion(keyIndex);
     row.writeHistory = writeHistories[keyIndex];
     row.readMark = readMarks[keyIndex];
     row.cacheHandle = keyIndex;

@@ -1,0 +1,160 @@
+package dev.currant.simulation.traffic;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+
+import dev.currant.history.HistoryChecker;
+import dev.currant.history.OperationBuffer;
+import dev.currant.protocol.Versions;
+import dev.currant.simulation.client.Connection;
+import dev.currant.simulation.network.Network;
+import dev.currant.simulation.node.FaultInjector;
+import dev.currant.simulation.node.Node;
+import dev.currant.simulation.node.NodeProcess;
+import dev.currant.simulation.node.Shard;
+import dev.currant.simulation.runtime.EventQueue;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.runtime.Trace;
+import dev.currant.simulation.storage.KeySpace;
+import dev.currant.simulation.storage.SimulatedRowStore;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Runs one traffic scenario on the calling thread. The same settings give the same run. */
+public final class TrafficRun {
+  private static final long CHECK_INTERVAL_NANOS = 100 * MILLISECOND;
+  private static final int DRAIN_SECONDS = 3;
+
+  private final TrafficPlan plan;
+  private final EventQueue events = new EventQueue();
+  private final Shard shard;
+  private final HistoryChecker checker;
+  private final TrafficStatistics statistics;
+  private final IdealGate idealGate;
+  private final List<Connection> connections = new ArrayList<>();
+  private final Consumer<TrafficCall> replyListener = this::transmitReply;
+  private final OperationBuffer history = new OperationBuffer();
+
+  /** In the order of sending. */
+  private final ArrayDeque<TrafficCall> uncheckedCalls = new ArrayDeque<>();
+
+  private final Int2LongOpenHashMap acknowledgedVersions = new Int2LongOpenHashMap();
+  private final Int2LongOpenHashMap savedVersions = new Int2LongOpenHashMap();
+  private int writeCount;
+
+  private TrafficRun(TrafficSettings settings) {
+    plan = new TrafficPlan(settings);
+    SplittableRandom random = new SplittableRandom(settings.seed());
+    shard =
+        new Shard(new SimulationContext(events, random, new Trace(events, null)), plan.scenario);
+    checker = new HistoryChecker(plan.saleKeys::get);
+    idealGate = new IdealGate(plan);
+    statistics = new TrafficStatistics(plan, idealGate);
+  }
+
+  public static TrafficResult runScenario(TrafficSettings settings) {
+    TrafficRun run = new TrafficRun(settings);
+    run.runEvents();
+    // The fault simulation checks durability; these runs have no final reads.
+    return run.statistics.buildResult(settings, run.checker.finishCheck(Long.MAX_VALUE));
+  }
+
+  private void runEvents() {
+    events.scheduleAt(SECOND, () -> shard.getNodes().forEach(this::connectToNode));
+    new FaultInjector(shard).scheduleFaults(() -> {});
+    for (Flow flow : plan.flows) {
+      scheduleArrival(flow, plan.convertToNanos(flow.startSeconds));
+    }
+    checkHistoryPeriodically();
+    events.scheduleAt(
+        plan.convertToNanos(TrafficPlan.MEASURED_SECONDS + DRAIN_SECONDS), events::stopRun);
+    events.runUntilStopped();
+    if (!uncheckedCalls.isEmpty()) {
+      throw new IllegalStateException(
+          "a request has no outcome %d s after the traffic ended".formatted(DRAIN_SECONDS));
+    }
+  }
+
+  private void connectToNode(Node node) {
+    NodeProcess process = Objects.requireNonNull(node.getProcess());
+    connections.add(new Connection(process.drawRequestHandler()));
+    SimulatedRowStore rowStore = process.getStorage().getRowStore();
+    rowStore.setCatalog(plan.mix, plan.hasWarmCache);
+    rowStore.setInstallListener(
+        entry -> {
+          if (Versions.getCoordinatorIndex(entry.getVersion()) == node.getIndex()) {
+            savedVersions.mergeLong(
+                KeySpace.decodeKeyIndex(entry.getKey()), entry.getVersion(), Math::max);
+          }
+        });
+    if (node.getIndex() == Flow.FAR_REGION) {
+      idealGate.sampleGapPeriodically(process.getReplica(), shard);
+    }
+  }
+
+  private void scheduleArrival(Flow flow, long previousNanos) {
+    long arrivalNanos =
+        previousNanos + (long) (plan.random.nextExponential() * SECOND / flow.requestsPerSecond);
+    if (arrivalNanos < plan.convertToNanos(flow.endSeconds)) {
+      events.scheduleAt(
+          arrivalNanos,
+          () -> {
+            int regionIndex = plan.random.nextInt(flow.regionCount);
+            sendCall(flow, flow.isWrite, flow.keyIndexes.getAsInt(), regionIndex);
+            scheduleArrival(flow, arrivalNanos);
+          });
+    }
+  }
+
+  private void sendCall(Flow flow, boolean isWrite, int keyIndex, int regionIndex) {
+    TrafficCall call =
+        new TrafficCall(flow, isWrite, keyIndex, regionIndex, events.getNowNanos(), replyListener);
+    if (isWrite) {
+      call.writeId = writeCount++;
+    } else {
+      call.confidence = flow.confidences.getAsDouble();
+      call.acknowledgedVersion = acknowledgedVersions.get(keyIndex);
+      call.savedVersion = savedVersions.get(keyIndex);
+    }
+    uncheckedCalls.add(call);
+    connections.get(regionIndex).sendRequest(events, drawLocalDelayNanos(regionIndex), call);
+  }
+
+  private void transmitReply(TrafficCall call) {
+    events.scheduleAfter(drawLocalDelayNanos(call.regionIndex), () -> receiveReply(call));
+  }
+
+  private long drawLocalDelayNanos(int regionIndex) {
+    Network network = shard.getNetwork();
+    return network.drawDelayNanos(regionIndex, regionIndex);
+  }
+
+  private void receiveReply(TrafficCall call) {
+    call.receivedNanos = events.getNowNanos();
+    statistics.addCall(call);
+    if (call.isWrite() && call.errorCode == null) {
+      acknowledgedVersions.mergeLong(call.keyIndex, call.version, Math::max);
+      if (call.flow.isFollowedAt.test(plan.convertToSeconds(call.receivedNanos))) {
+        events.scheduleAfter(
+            call.flow.followerDelayNanos,
+            () -> sendCall(call.flow, false, call.keyIndex, Flow.FAR_REGION));
+      }
+    }
+  }
+
+  private void checkHistoryPeriodically() {
+    while (!uncheckedCalls.isEmpty() && uncheckedCalls.element().receivedNanos != 0) {
+      uncheckedCalls.remove().recordOperation(history);
+    }
+    checker.addOperations(history);
+    history.clearOperations();
+    checker.checkUntil(
+        uncheckedCalls.isEmpty() ? events.getNowNanos() : uncheckedCalls.element().sentNanos);
+    events.scheduleAfter(CHECK_INTERVAL_NANOS, this::checkHistoryPeriodically);
+  }
+}

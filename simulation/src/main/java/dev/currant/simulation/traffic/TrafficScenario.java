@@ -1,0 +1,193 @@
+package dev.currant.simulation.traffic;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.traffic.Flow.FAR_REGION;
+import static dev.currant.simulation.traffic.TrafficPlan.MEASURED_SECONDS;
+
+import dev.currant.simulation.network.NetworkProfile;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.storage.StorageProfile;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+
+/** The events that a run adds to the standard mix. A follower reads a key after its write. */
+public enum TrafficScenario {
+  /** The standard mix alone. */
+  CALM,
+  /** A key with a calm history gets 5,000 writes/s from region a, and 20% of the reads. */
+  SALE,
+  /** The same with writes from every region. */
+  SALE_ALL_REGIONS,
+  /** A key with no history gets 5,000 writes/s from region a. */
+  SALE_NEW_KEY,
+  /** A key with no history gets 5,000 and then 20,000 writes/s from every region. */
+  SALE_20000,
+  /** 200 sale keys, in bursts of half a second every 9 seconds. */
+  SALE_BURSTS,
+  /** A key that had 20% of the reads and no write is written about once in 4 seconds. */
+  HOT_KEY_WRITE,
+  /** 100,000 cold keys are written once each, at 20,000 writes/s. */
+  REPRICE,
+  /** The 100,000 most-read keys are written once each, at 20,000 writes/s. */
+  REPRICE_POPULAR,
+  /** 1,000 writes/s that were running already get followers. */
+  FOLLOWERS_1000,
+  /** The same at 10,000 a second. */
+  FOLLOWERS_10000,
+  /** 10,000 writes/s start together with their followers. */
+  FOLLOWERS_WITH_SURGE,
+  /** 20 followers a second: too few for a quick statistical test. */
+  FOLLOWERS_TRICKLE,
+  /** 1,000 followers a second read 10 ms after the acknowledgement. */
+  FOLLOWERS_DELAYED,
+  /** 1,000 followers a second, for 50 ms in every 1.5 seconds. */
+  FOLLOWERS_PULSED,
+  /** 10,000 followers a second start as both links to the far region stall for 300 ms. */
+  FOLLOWERS_AT_STALL,
+  /** 1,000 followers a second, only during a 40 ms stall of those links every half second. */
+  FOLLOWERS_AT_STALLS,
+  /** Most reads ask for p = 0.9; 3% ask for 0.9999, and so do 20 followers a second. */
+  HIDDEN_STRICT_CLASS,
+  /** 2,000 keys are written within 100 ms every 5 seconds, and polled all the time. */
+  PERIODIC_WRITERS,
+  /** Every 100 ms, 50 other cold keys get 2,000 reads/s and 500 writes/s. */
+  MOVING_HOT_SET,
+  /** A cache of 2,000 rows loses write histories and read marks, under sales and followers. */
+  EVICTIONS,
+  /** Both links to the far region turn ten times slower during a sale. */
+  SLOW_LINK,
+  /** Every link loses 1% more packets, in outages of up to 20 ms, during a sale. */
+  BURST_LOSS,
+  /** The far replica is frozen for 8 seconds, and a sale starts meanwhile. */
+  SALE_DURING_FREEZE,
+  /** A sale, with p drawn from 0.9, 0.99, 0.999 and 0.9999. */
+  MIXED_CONFIDENCE;
+
+  private static final double[] MIXED_CONFIDENCES = {0.9, 0.99, 0.999, 0.9999};
+
+  /** Returns whether light speed can force more stale reads than the budget on unheld keys. */
+  boolean exceedsBudgetWithoutHold() {
+    return this == FOLLOWERS_10000 || this == FOLLOWERS_WITH_SURGE || this == FOLLOWERS_AT_STALL;
+  }
+
+  void addEvent(TrafficPlan plan) {
+    switch (this) {
+      case CALM -> {}
+      case SALE -> addCalmKeySale(plan).regionCount = 1;
+      case SALE_ALL_REGIONS -> addCalmKeySale(plan);
+      case SALE_NEW_KEY -> plan.addSale(0, 10, 5000, plan.getUnusedKey()).regionCount = 1;
+      case SALE_20000 -> {
+        plan.addSale(0, 5, 5000, plan.getUnusedKey());
+        plan.addSale(5, 10, 20_000, plan.getUnusedKey());
+      }
+      case SALE_BURSTS -> addSaleBursts(plan);
+      case HOT_KEY_WRITE -> addHotKeyWrites(plan);
+      case REPRICE -> addReprice(plan, plan.scenario.keyCount / 2);
+      case REPRICE_POPULAR -> addReprice(plan, 0);
+      case FOLLOWERS_1000 -> plan.addFollowedWrites(-15, 1000, time -> time >= 0);
+      case FOLLOWERS_10000 -> plan.addFollowedWrites(-15, 10_000, time -> time >= 0);
+      case FOLLOWERS_WITH_SURGE -> plan.addFollowedWrites(0, 10_000, _ -> true);
+      case FOLLOWERS_TRICKLE -> plan.addFollowedWrites(0, 20, _ -> true);
+      case FOLLOWERS_DELAYED ->
+          plan.addFollowedWrites(-15, 1000, time -> time >= 0).followerDelayNanos =
+              10 * MILLISECOND;
+      case FOLLOWERS_PULSED ->
+          plan.addFollowedWrites(-15, 1000, time -> time >= 0 && time % 1.5 < 0.05);
+      case FOLLOWERS_AT_STALL -> {
+        plan.addFollowedWrites(-15, 10_000, time -> time >= plan.getFarDelaySeconds());
+        plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, 0, 0.3, 0);
+      }
+      case FOLLOWERS_AT_STALLS -> addFollowersAtStalls(plan);
+      case HIDDEN_STRICT_CLASS -> {
+        plan.standardReads.confidences = () -> plan.random.nextDouble() < 0.03 ? 0.9999 : 0.9;
+        plan.addFollowedWrites(0, 20, _ -> true).confidences = () -> 0.9999;
+      }
+      case PERIODIC_WRITERS -> addPeriodicWriters(plan);
+      case MOVING_HOT_SET -> addMovingHotSet(plan);
+      case EVICTIONS -> {
+        plan.hasWarmCache = false;
+        plan.scenario.storageProfile = new StorageProfile(MILLISECOND, 2000, 1);
+        addSaleBursts(plan);
+        plan.addFollowedWrites(0, 100, _ -> true);
+      }
+      case SLOW_LINK -> addSlowLinks(plan);
+      case BURST_LOSS -> addBurstLoss(plan);
+      case SALE_DURING_FREEZE -> {
+        plan.addFault(FaultKind.FREEZE, 0, 8, FAR_REGION, 0);
+        plan.addSale(7.5, 15, 5000, plan.drawCalmKey()).regionCount = FAR_REGION;
+      }
+      case MIXED_CONFIDENCE -> {
+        plan.standardReads.confidences =
+            () -> MIXED_CONFIDENCES[plan.random.nextInt(MIXED_CONFIDENCES.length)];
+        addCalmKeySale(plan);
+      }
+    }
+  }
+
+  private static Flow addCalmKeySale(TrafficPlan plan) {
+    return plan.addSale(0, 10, 5000, plan.drawCalmKey());
+  }
+
+  private static void addSaleBursts(TrafficPlan plan) {
+    int[] keyIndexes = IntStream.generate(plan::drawColdKey).limit(200).toArray();
+    for (int start = 0; start < MEASURED_SECONDS; start += 9) {
+      plan.addSale(start, start + 0.5, 5000, keyIndexes);
+    }
+  }
+
+  private static void addHotKeyWrites(TrafficPlan plan) {
+    int keyIndex = plan.drawColdKey();
+    plan.saleKeys.set(keyIndex);
+    plan.addReads(-15, MEASURED_SECONDS, StandardMix.READS_PER_SECOND / 4, () -> keyIndex);
+    plan.addWrites(0, MEASURED_SECONDS, 0.25, () -> keyIndex).regionCount = 1;
+  }
+
+  private static void addReprice(TrafficPlan plan, int firstKeyIndex) {
+    plan.addWrites(0, 5, 20_000, TrafficPlan.createKeyCycle(firstKeyIndex, 100_000)).regionCount =
+        1;
+  }
+
+  private static void addFollowersAtStalls(TrafficPlan plan) {
+    double delaySeconds = plan.getFarDelaySeconds();
+    plan.addFollowedWrites(
+        -15, 1000, time -> time >= delaySeconds && (time - delaySeconds) % 0.5 < 0.04);
+    for (int index = 0; index < 2 * MEASURED_SECONDS; index++) {
+      plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, index * 0.5, 0.04, 0);
+    }
+  }
+
+  private static void addPeriodicWriters(TrafficPlan plan) {
+    int keyCount = 2000;
+    int firstKeyIndex = plan.drawColdKey() - keyCount;
+    plan.addReads(-15, MEASURED_SECONDS, 1500, () -> firstKeyIndex + plan.random.nextInt(keyCount));
+    IntSupplier writtenKeys = TrafficPlan.createKeyCycle(firstKeyIndex, keyCount);
+    for (int start = 0; start < MEASURED_SECONDS; start += 5) {
+      plan.addWrites(start, start + 0.1, 10 * keyCount, writtenKeys).regionCount = 1;
+    }
+  }
+
+  private static void addMovingHotSet(TrafficPlan plan) {
+    for (int index = 0; index < 10 * MEASURED_SECONDS; index++) {
+      int firstKeyIndex = plan.drawColdKey() - 50;
+      IntSupplier keys = () -> firstKeyIndex + plan.random.nextInt(50);
+      plan.addReads(index * 0.1, (index + 1) * 0.1, 2000, keys);
+      plan.addWrites(index * 0.1, (index + 1) * 0.1, 500, keys);
+    }
+  }
+
+  private static void addSlowLinks(TrafficPlan plan) {
+    addCalmKeySale(plan);
+    for (int region = 0; region < FAR_REGION; region++) {
+      long extraNanos = 9 * plan.scenario.delayNanos[region][FAR_REGION];
+      plan.addFault(FaultKind.SLOW_LINK, 2, 10, region, extraNanos);
+    }
+  }
+
+  private static void addBurstLoss(TrafficPlan plan) {
+    addCalmKeySale(plan);
+    NetworkProfile usual = plan.scenario.networkProfile;
+    plan.scenario.networkProfile =
+        new NetworkProfile(
+            usual.jitterNanos(), usual.lossProbability() + 0.01, 20 * MILLISECOND, 0, 0, 0);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.currant.simulation.traffic;
+
+import dev.currant.core.api.AckHold;
+
+/**
+ * Everything that defines one run of a traffic scenario.
+ *
+ * @param warmUpSeconds how long the standard mix runs before the scenario's event
+ */
+public record TrafficSettings(
+    TrafficScenario scenario,
+    AckHold ackHold,
+    Geometry geometry,
+    double lossPercent,
+    CatalogSize catalogSize,
+    int warmUpSeconds,
+    long maxEstimateGapNanos,
+    long seed) {
+
+  /** Returns a warm-up after which the calibration and the set of held keys have settled. */
+  public static int getDefaultWarmUpSeconds(AckHold ackHold) {
+    return switch (ackHold) {
+      case ALWAYS -> 20;
+      case OFF -> 40;
+      case ADAPTIVE -> 90;
+    };
+  }
+}

@@ -1,0 +1,120 @@
+package dev.currant.simulation.traffic;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+
+import dev.currant.history.HistoryReport;
+import dev.currant.protocol.ReadPath;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/** Counts the calls that were sent after the warm-up. A failed call counts as infinitely slow. */
+final class TrafficStatistics {
+  private static final long READ_LIMIT_NANOS = 10 * MILLISECOND;
+  private static final int WINDOW_SECONDS = 10;
+
+  /** The share of the samples that had some property. */
+  private static final class Share {
+    private long sampleCount;
+    private long matchCount;
+
+    void addSample(boolean matches) {
+      sampleCount++;
+      matchCount += matches ? 1 : 0;
+    }
+
+    double getPercent() {
+      return 100.0 * (double) matchCount / (double) Math.max(1, sampleCount);
+    }
+  }
+
+  private final TrafficPlan plan;
+  private final IdealGate idealGate;
+  private final Share[] slowReads = createWindows();
+  private final Share[] slowSaleReads = createWindows();
+  private final Share failedCalls = new Share();
+  private final Share estimatedFarReads = new Share();
+  private final Share estimatedIdealReads = new Share();
+  private final Share staleFromSave = new Share();
+  private final LongArrayList nearWriteNanos = new LongArrayList();
+  private long firstStaleFollowerNanos = Long.MAX_VALUE;
+  private long lastStaleFollowerNanos;
+
+  TrafficStatistics(TrafficPlan plan, IdealGate idealGate) {
+    this.plan = plan;
+    this.idealGate = idealGate;
+  }
+
+  /** Returns one share per region and latency window. */
+  private static Share[] createWindows() {
+    return Stream.generate(Share::new)
+        .limit(3 * TrafficPlan.MEASURED_SECONDS / WINDOW_SECONDS)
+        .toArray(Share[]::new);
+  }
+
+  void addCall(TrafficCall call) {
+    double sentSeconds = plan.convertToSeconds(call.sentNanos);
+    if (sentSeconds < 0 || sentSeconds >= TrafficPlan.MEASURED_SECONDS) {
+      return;
+    }
+    boolean failed = call.errorCode != null;
+    failedCalls.addSample(failed);
+    long latencyNanos = failed ? Long.MAX_VALUE : call.receivedNanos - call.sentNanos;
+    if (call.isWrite()) {
+      if (call.flow.equals(plan.standardWrites) && call.regionIndex != Flow.FAR_REGION) {
+        nearWriteNanos.add(latencyNanos);
+      }
+      return;
+    }
+    int windowIndex = 3 * ((int) sentSeconds / WINDOW_SECONDS) + call.regionIndex;
+    boolean slow = latencyNanos > READ_LIMIT_NANOS;
+    slowReads[windowIndex].addSample(slow);
+    if (plan.saleKeys.get(call.keyIndex)) {
+      slowSaleReads[windowIndex].addSample(slow);
+    }
+    if (!failed) {
+      addAnswer(call, slow);
+    }
+  }
+
+  private void addAnswer(TrafficCall read, boolean slow) {
+    staleFromSave.addSample(read.version < read.savedVersion);
+    if (read.flow.isWrite && read.version < read.acknowledgedVersion) {
+      firstStaleFollowerNanos = Math.min(firstStaleFollowerNanos, read.sentNanos);
+      lastStaleFollowerNanos = Math.max(lastStaleFollowerNanos, read.sentNanos);
+    }
+    if (read.regionIndex == Flow.FAR_REGION) {
+      boolean estimated = read.path == ReadPath.ESTIMATE && !slow;
+      estimatedFarReads.addSample(estimated);
+      if (read.flow.equals(plan.standardReads)
+          && idealGate.wouldEstimate(read.keyIndex, read.confidence)) {
+        estimatedIdealReads.addSample(estimated);
+      }
+    }
+  }
+
+  TrafficResult buildResult(TrafficSettings settings, HistoryReport report) {
+    nearWriteNanos.unstableSort(null);
+    return new TrafficResult(
+        settings,
+        report,
+        findWorstPercent(slowReads),
+        findWorstPercent(slowSaleReads),
+        failedCalls.getPercent(),
+        estimatedFarReads.getPercent(),
+        estimatedIdealReads.getPercent(),
+        staleFromSave.getPercent(),
+        getWriteMillis(0.5),
+        getWriteMillis(0.99),
+        (double) Math.max(0, lastStaleFollowerNanos - firstStaleFollowerNanos) / MILLISECOND);
+  }
+
+  private double getWriteMillis(double quantile) {
+    long nanos = nearWriteNanos.getLong((int) (quantile * nearWriteNanos.size()));
+    return nanos == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : (double) nanos / MILLISECOND;
+  }
+
+  private static double findWorstPercent(Share[] windows) {
+    return Arrays.stream(windows).mapToDouble(Share::getPercent).max().orElseThrow();
+  }
+}
