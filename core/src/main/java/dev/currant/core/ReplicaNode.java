@@ -53,7 +53,7 @@ public final class ReplicaNode implements Replica {
     receiver.applySegments(nowNanos);
     if (parts.heldKeys.isUpdateDue(nowNanos)) {
       parts.heldKeys.updateRequests(
-          parts.readers.getTotalAnswerCount(), parts.readers.getRefusalCount(), nowNanos);
+          parts.readers.getTotalAnswerCount(), parts.readers.getRefusalCount(), parts.hold.isSurging(nowNanos), nowNanos);
     }
     parts.gate.publishSnapshot(nowNanos);
     parts.pauseRecovery.recordPoll(nowNanos);

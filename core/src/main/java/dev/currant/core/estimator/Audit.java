@@ -7,9 +7,12 @@ package dev.currant.core.estimator;
  */
 final class Audit {
   /** Levels run from 1; 0 marks a read that was not estimated. */
-  static final int LEVEL_COUNT = 8;
+  static final int LEVEL_COUNT = 6;
 
-  private static final double[] LEVEL_BUDGETS = {1, 1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6, 1e-7};
+  /** A window's budget is under 10 reads there, which chance alone could exceed. */
+  private static final int NEVER_ESTIMATED_LEVEL = LEVEL_COUNT - 1;
+
+  private static final double[] LEVEL_BUDGETS = {1, 1e-1, 1e-2, 1e-3, 1e-4, 0};
   private static final double WINDOW_READS = 100_000;
 
   /** The share of one window's budget that all shards together may spend in a burst. */
@@ -32,7 +35,7 @@ final class Audit {
   static int findLevel(double budget) {
     int level = 1;
     // The factor absorbs the rounding of 1-p.
-    while (level < LEVEL_COUNT - 1 && budget * 1.000_001 < LEVEL_BUDGETS[level]) {
+    while (budget * 1.000_001 < LEVEL_BUDGETS[level]) {
       level++;
     }
     return level;
@@ -50,13 +53,14 @@ final class Audit {
   boolean chargeStaleRead(int level) {
     staleCount++;
     boolean hadCredit = credits[level] >= 0;
-    credits[level] = Math.max(-creditLimits[level], credits[level] - 1);
+    // Forgiving less than a window's budget would let short bursts add up within one window.
+    credits[level] = Math.max(-WINDOW_READS * LEVEL_BUDGETS[level], credits[level] - 1);
     return hadCredit && credits[level] < 0;
   }
 
   /** Returns one bit per level that may not be estimated now. */
   int getSuspendedLevelMask() {
-    int mask = 0;
+    int mask = 1 << NEVER_ESTIMATED_LEVEL;
     for (int level = 1; level < LEVEL_COUNT; level++) {
       mask |= credits[level] < 0 ? 1 << level : 0;
     }

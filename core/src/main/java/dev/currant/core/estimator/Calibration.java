@@ -23,38 +23,75 @@ final class Calibration {
     }
   }
 
-  void discardEvidence() {
-    Arrays.fill(longCounts, 0);
+  /** Forgets all but the short memory, after the traffic has changed. */
+  void discardOldEvidence() {
+    System.arraycopy(shortCounts, 0, longCounts, 0, longCounts.length);
   }
 
   /**
-   * Returns the risk per class and bucket: the upper confidence bound of the long memory, or the
-   * lower bound of the short memory if that is higher, which means that the traffic has changed.
+   * Returns the risk per class and bucket: the upper confidence bound of the long memory, or a lower
+   * bound if that is higher, which means that the traffic has changed.
+   *
+   * <p>A class by write rate that has few reads borrows the other classes' bound as its prior, since
+   * its keys' own rates are checked too. It would otherwise never have enough evidence.
    */
   float[] computeRiskTable() {
     float[] table = new float[WriteHistory.CLASS_COUNT * GapBuckets.COUNT];
-    for (int riskClass = 0; riskClass < WriteHistory.UNKNOWN_CLASS; riskClass++) {
-      double longReads = longCounts[ReadEvidence.getClassIndex(riskClass)];
-      double shortReads = shortCounts[ReadEvidence.getClassIndex(riskClass)];
-      double longStale = 0;
-      double shortStale = 0;
+    double totalReads = 0;
+    double[] totalReplayed = new double[GapBuckets.COUNT];
+    for (int riskClass = 0; riskClass < WriteHistory.CLASS_COUNT; riskClass++) {
+      totalReads += longCounts[ReadEvidence.getClassIndex(riskClass)];
+      double replayed = 0;
       for (int bucket = 0; bucket < GapBuckets.COUNT; bucket++) {
-        longStale += countStale(longCounts, riskClass, bucket);
-        shortStale += countStale(shortCounts, riskClass, bucket);
-        double upperBound = (longStale + 2 * Math.sqrt(longStale) + 3) / longReads;
-        double lowerBound = (shortStale - 2 * Math.sqrt(shortStale)) / (shortReads + 1);
-        table[riskClass * GapBuckets.COUNT + bucket] =
-            (float) Math.min(1, Math.max(upperBound, lowerBound));
+        replayed += longCounts[ReadEvidence.getReplayIndex(riskClass, bucket)];
+        totalReplayed[bucket] += replayed;
       }
+    }
+    for (int riskClass = 0; riskClass < WriteHistory.UNKNOWN_CLASS; riskClass++) {
+      fillClassRisk(table, riskClass, totalReads, totalReplayed);
     }
     return table;
   }
 
-  private static double countStale(double[] counts, int riskClass, int bucket) {
-    double count = counts[ReadEvidence.getReplayIndex(riskClass, bucket)];
-    return riskClass < WriteHistory.FIRST_SILENCE_CLASS
-        ? count
-        : count + counts[ReadEvidence.getReplayIndex(WriteHistory.UNKNOWN_CLASS, bucket)];
+  private void fillClassRisk(
+      float[] table, int riskClass, double totalReads, double[] totalReplayed) {
+    boolean hasRate = riskClass < WriteHistory.FIRST_SILENCE_CLASS;
+    // A write to a key that was not cached can belong to any class without a rate.
+    double unknownWeight = hasRate ? 0 : 1;
+    double longReads = longCounts[ReadEvidence.getClassIndex(riskClass)];
+    double shortReads = shortCounts[ReadEvidence.getClassIndex(riskClass)];
+    double otherReads = hasRate ? Math.max(0, totalReads - longReads) : 0;
+    double audited =
+        longCounts[ReadEvidence.getAuditIndex(riskClass)]
+            + unknownWeight * longCounts[ReadEvidence.getAuditIndex(WriteHistory.UNKNOWN_CLASS)];
+    double longReplayed = 0;
+    double shortReplayed = 0;
+    for (int bucket = 0; bucket < GapBuckets.COUNT; bucket++) {
+      int index = ReadEvidence.getReplayIndex(riskClass, bucket);
+      int unknownIndex = ReadEvidence.getReplayIndex(WriteHistory.UNKNOWN_CLASS, bucket);
+      longReplayed += longCounts[index] + unknownWeight * longCounts[unknownIndex];
+      shortReplayed += shortCounts[index] + unknownWeight * shortCounts[unknownIndex];
+      double otherReplayed = Math.max(0, totalReplayed[bucket] - longReplayed);
+      double priorReads = otherReads * computeUpperCount(0) / computeUpperCount(otherReplayed);
+      // Replay misses a follower that was estimated, since it never saw the write.
+      double longStale = Math.max(longReplayed, audited);
+      double upperBound = computeUpperCount(longStale) / (longReads + priorReads);
+      double lowerBound =
+          Math.max(
+              computeLowerCount(longStale) / (longReads + 1),
+              computeLowerCount(shortReplayed) / (shortReads + 1));
+      table[riskClass * GapBuckets.COUNT + bucket] =
+          (float) Math.min(1, Math.max(upperBound, lowerBound));
+    }
+  }
+
+  /** Returns an upper confidence bound on the mean of a Poisson count. */
+  private static double computeUpperCount(double count) {
+    return count + 2 * Math.sqrt(count) + 3;
+  }
+
+  private static double computeLowerCount(double count) {
+    return count - 2 * Math.sqrt(count);
   }
 
   /** Flushes tiny counts to zero, since arithmetic on subnormal numbers is slow. */

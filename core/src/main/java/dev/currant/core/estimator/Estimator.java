@@ -68,11 +68,13 @@ public final class Estimator implements RowStore.HistoryUpdater {
     // A stamp runs ahead of shard time by up to the clock error, and a mark is rounded down.
     long earliestAckClock = version + ackDelayNanos - 2 * config.clockErrorNanos();
     int estimatedLevel = ReadMark.getEstimatedLevel(previousMark);
-    boolean stale =
-        estimatedLevel != 0 && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0;
-    creditOverdrawn |= stale && audit.chargeStaleRead(estimatedLevel);
-    return WriteHistory.appendWrite(
+    long history = WriteHistory.appendWrite(
         previousVersion, previousHistory, version, Math.max(0, clock - version));
+    if (estimatedLevel != 0 && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0) {
+      creditOverdrawn |= audit.chargeStaleRead(estimatedLevel);
+      newCounts[ReadEvidence.getAuditIndex(WriteHistory.getPreviousClass(history))]++;
+    }
+    return history;
   }
 
   /**
@@ -91,7 +93,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
     double elapsedSeconds = (double) Math.max(1, nowNanos - lastRebuildNanos) / Times.SECOND;
     lastRebuildNanos = nowNanos;
     usualGap.addSample(Math.clamp(gapNanos, 0, GapBuckets.MAX_NANOS));
-    Arrays.fill(newCounts, 0);
+    
     readerEvidence.forEach(evidence -> evidence.collectInto(newCounts));
     long newReadCount = newCounts[ReadEvidence.getReadIndex()];
     if (newReadCount > 0 || creditOverdrawn) {
@@ -116,9 +118,10 @@ public final class Estimator implements RowStore.HistoryUpdater {
     calibration.addEvidence(newCounts, (double) (nowNanos - lastEvidenceNanos) / Times.SECOND);
     lastEvidenceNanos = nowNanos;
     audit.earnCredit(newCounts);
+Arrays.fill(newCounts, 0);
     if (creditOverdrawn) {
       creditOverdrawn = false;
-      calibration.discardEvidence();
+      calibration.discardOldEvidence();
     }
     riskTable = calibration.computeRiskTable();
   }

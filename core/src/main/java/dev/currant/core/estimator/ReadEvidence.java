@@ -11,7 +11,8 @@ public final class ReadEvidence {
   private static final int LEVEL_BASE = 1;
   private static final int CLASS_BASE = LEVEL_BASE + Audit.LEVEL_COUNT;
   private static final int REPLAY_BASE = CLASS_BASE + WriteHistory.CLASS_COUNT;
-  static final int SIZE = REPLAY_BASE + WriteHistory.CLASS_COUNT * GapBuckets.COUNT;
+  private static final int AUDIT_BASE = REPLAY_BASE + WriteHistory.CLASS_COUNT * GapBuckets.COUNT;
+static final int SIZE = AUDIT_BASE + WriteHistory.CLASS_COUNT;
 
   private final AtomicLongArray counts = new AtomicLongArray(SIZE);
   private final long[] collectedCounts = new long[SIZE];
@@ -40,6 +41,11 @@ public final class ReadEvidence {
   /** Returns the index of the count of candidates that a gap from this bucket on makes stale. */
   static int getReplayIndex(int riskClass, int bucket) {
     return REPLAY_BASE + riskClass * GapBuckets.COUNT + bucket;
+  }
+
+  /** Returns the index of the count of estimates in a risk class that the audit found stale. */
+  static int getAuditIndex(int riskClass) {
+    return AUDIT_BASE + riskClass;
   }
 
   void incrementCount(int index) {

@@ -20,11 +20,9 @@ public final class RiskModel {
   /** The gap assumed when a read that needed no estimate is sampled for calibration. */
   private static final long MIN_CANDIDATE_GAP_NANOS = 4 * Times.MILLISECOND;
 
-  private static final double HOT_KEY_MARGIN = 8;
-
   private final float[] calibratedRisk;
   private final double readsPerNano;
-  private final double writesPerNano;
+  private final double writesPerSecond;
   private final long maxGapNanos;
   private final int suspendedLevelMask;
 
@@ -36,7 +34,7 @@ public final class RiskModel {
       int suspendedLevelMask) {
     this.calibratedRisk = calibratedRisk;
     this.readsPerNano = readsPerSecond / Times.SECOND;
-    this.writesPerNano = writesPerSecond / Times.SECOND;
+    this.writesPerSecond = writesPerSecond;
     this.maxGapNanos = Math.min(maxGapNanos, GapBuckets.MAX_NANOS);
     this.suspendedLevelMask = suspendedLevelMask;
   }
@@ -108,29 +106,26 @@ public final class RiskModel {
   }
 
   /**
-   * Returns whether a key is likely to be refused soon for its own history: it is read at intervals
-   * within {@link #HOT_KEY_MARGIN} times the exposure cap's, or its write rate alone uses the
-   * budget.
+   * Returns whether a key is about to be refused for its own history: this read is early for the
+   * exposure cap, or its write rate alone uses the budget.
    */
   public boolean isHotKey(Row row, long clock, long gapNanos, double confidence) {
-    double budget = 1 - confidence;
     long usualGapNanos = Math.min(gapNanos, maxGapNanos);
-    return (row.readMark != 0
-            && !passesExposureCap(row, clock, usualGapNanos, budget / HOT_KEY_MARGIN))
+    return countCapIntervals(row, clock, usualGapNanos, 1 - confidence) < 1
         || computeWriteRate(row, clock) * WriteHistory.toSeconds(usualGapNanos)
             > computeRiskLimit(confidence);
   }
 
-  /** Returns whether the audit has stopped estimates at this confidence. */
+  /** Returns whether the audit has stopped estimates at this confidence, or never allows them. */
   public boolean isSuspended(double confidence) {
-    return suspendedLevelMask != 0
-        && ((suspendedLevelMask >>> Audit.findLevel(1 - confidence)) & 1) != 0;
+    return ((suspendedLevelMask >>> Audit.findLevel(1 - confidence)) & 1) != 0;
   }
 
   /**
-   * The exposure cap: a key is estimated at most once in (writes that fit in the gap) / (1-p)
-   * reads, and at most once in two gaps. The budget then survives every write in the gap landing on
-   * the most-read keys at once, and each write spoils at most one read.
+   * The exposure cap: a key is estimated once in (writes that fit in the gap) / (1-p) reads, and at
+   * most once in two gaps. The budget then survives every write in the gap landing on the most-read
+   * keys at once, and each write spoils at most one read. As in a token bucket of size 2, one
+   * estimate may come early, since the reads of a cold key are random and not evenly spaced.
    */
   public boolean passesExposureCap(Row row, long clock, long gapNanos, double budget) {
     if (row.cacheHandle == Row.NOT_CACHED) {
@@ -139,11 +134,20 @@ public final class RiskModel {
     if (row.readMark == 0) {
       return true;
     }
-    long cappedGapNanos = Math.max(gapNanos, MIN_CANDIDATE_GAP_NANOS);
-    long markAgeNanos = ReadMark.getAgeNanos(row.readMark, clock);
-    double writesInGap = Math.max(1, WRITE_RATE_MARGIN * writesPerNano * cappedGapNanos);
-    return Math.abs(markAgeNanos) >= 2 * cappedGapNanos
-        && Math.abs(markAgeNanos) * readsPerNano * budget >= writesInGap;
+    long markAgeNanos = Math.abs(ReadMark.getAgeNanos(row.readMark, clock));
+    return markAgeNanos >= 2 * Math.max(gapNanos, MIN_CANDIDATE_GAP_NANOS)
+        && (!ReadMark.isBurstUsed(row.readMark)
+            || countCapIntervals(row, clock, gapNanos, budget) >= 1);
+  }
+
+  /** Returns how many intervals of the exposure cap have passed since the row's mark. */
+  private double countCapIntervals(Row row, long clock, long gapNanos, double budget) {
+    if (row.readMark == 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    float gapSeconds = WriteHistory.toSeconds(Math.max(gapNanos, MIN_CANDIDATE_GAP_NANOS));
+    double readsSinceMark = Math.abs(ReadMark.getAgeNanos(row.readMark, clock)) * readsPerNano;
+    return readsSinceMark * budget / countWritesInGap(writesPerSecond, gapSeconds);
   }
 
   /**
@@ -151,15 +155,16 @@ public final class RiskModel {
    * the exposure cap are counted, since only those are ever estimated.
    *
    * @param clock the shard time at which the row was read
-   * @param slackNanos by how much the watermark was ahead of that time, or 0
+   * @param gapNanos the gap at that time; negative if the watermark was ahead
    */
-  public static int recordCandidate(
+  public int recordCandidate(
       Row row,
       long clock,
-      long slackNanos,
+      long gapNanos,
       double confidence,
       boolean estimated,
       ReadEvidence evidence) {
+    long slackNanos = Math.clamp(-gapNanos, 0, maxGapNanos);
     int level = Audit.findLevel(1 - confidence);
     evidence.incrementCount(ReadEvidence.getLevelIndex(level));
     float silence = WriteHistory.toSeconds(clock - row.version);
@@ -175,6 +180,9 @@ public final class RiskModel {
               WriteHistory.getPreviousClass(row.writeHistory),
               GapBuckets.findBucket(sinceArrivalNanos)));
     }
-    return ReadMark.createMark(clock, estimated ? level : 0);
+    double intervalCount =
+        countCapIntervals(row, clock, Math.min(gapNanos, maxGapNanos), 1 - confidence);
+    boolean burstUsed = intervalCount < (ReadMark.isBurstUsed(row.readMark) ? 2 : 1);
+    return ReadMark.createMark(clock, burstUsed, estimated ? level : 0);
   }
 }

@@ -26,6 +26,12 @@ final class GateCheck {
   /** The key's bucket if the read needs an adaptive hold and has none of its own. */
   int unheldBucket;
 
+  /**
+   * Whether the read relies on its key's own adaptive hold. Such keys are hot, so they are neither
+   * estimated nor counted in the calibration of the others.
+   */
+  boolean keyHeld;
+
   private final Gate gate;
   private final EntryTable table;
 
@@ -49,14 +55,15 @@ final class GateCheck {
     this.slot = slot;
     this.confidence = options.confidence;
     this.unheldBucket = NO_BUCKET;
+this.keyHeld = false;
     long startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();
     if (gapNanos > 0 && gate.heldKeys.isEnabled() && confidence > 0 && !options.quorum) {
       int bucket = HoldRecord.findBucket(keyBuffer, keyOffset, keyLength);
-      boolean held = gate.heldKeys.renewIfHeld(bucket);
+      keyHeld = gate.heldKeys.renewIfHeld(bucket);
       snapshot = gate.getSnapshot();
-      gapNanos = startNanos - snapshot.getHorizonNanos(held);
-      unheldBucket = held ? NO_BUCKET : bucket;
+      gapNanos = startNanos - snapshot.getHorizonNanos(keyHeld);
+      unheldBucket = keyHeld ? NO_BUCKET : bucket;
     }
     if (options.quorum || options.sessionClock > snapshot.visibleThrough()) {
       gapNanos = BLOCKED;
@@ -70,7 +77,7 @@ final class GateCheck {
     return gapNanos <= 0
         || (gapNanos != BLOCKED
             && (confidence == 0
-                || (confidence < 1 && gapNanos <= snapshot.model().getMaxGapNanos())));
+                || (confidence < 1 && !keyHeld && gapNanos <= snapshot.model().getMaxGapNanos())));
   }
 
   long getShardClock() {

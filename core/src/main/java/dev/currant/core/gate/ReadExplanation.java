@@ -62,10 +62,12 @@ final class ReadExplanation {
       return "a write in this key's slot is pending and may have been acknowledged";
     } else if (check.confidence == 1) {
       return "confidence 1 takes no estimate";
+    } else if (check.keyHeld) {
+      return "the peers hold this key's writes, and their watermarks are late";
     } else if (check.gapNanos > model.getMaxGapNanos()) {
       return "the gap is longer than history can speak for";
     } else if (model.isSuspended(check.confidence)) {
-      return "the audit found too many stale estimates";
+      return "the audit found too many stale estimates, or the confidence is above 0.9999";
     } else if (!model.passesExposureCap(
         row, check.getShardClock(), check.gapNanos, 1 - check.confidence)) {
       return "the key is read too often for the exposure cap";

@@ -14,7 +14,7 @@ import dev.currant.protocol.ReadPath;
  */
 final class ReadScorer {
   /** Without a gap, calibration samples one slot in this many, in rotation. */
-  private static final int SAMPLING_MASK = 63;
+  private static final int SAMPLING_MASK = 15;
 
   /** The sampled slots change about once a minute. */
   private static final int SAMPLING_PERIOD_SHIFT = 36;
@@ -51,7 +51,7 @@ final class ReadScorer {
       return false;
     }
     requestHoldIfHot(result.row, check);
-    recordCandidate(result.row, check, 0, true);
+    recordCandidate(result.row, check, check.gapNanos, true);
     acceptRead(result, ReadPath.ESTIMATE, score);
     return true;
   }
@@ -76,8 +76,9 @@ final class ReadScorer {
 
   /** Treats a proven read as if it had to be estimated, for calibration and the adaptive hold. */
   private void replayRead(Row row, GateCheck check) {
-    RiskModel model = check.snapshot.model();
-    long gapNanos = check.getUnheldGapNanos();
+    if (check.keyHeld) { return; }
+RiskModel model = check.snapshot.model();
+long gapNanos = check.getUnheldGapNanos();
     if (check.unheldBucket != GateCheck.NO_BUCKET
         && gapNanos > 0
         && scoreRead(row, check, gapNanos) == RiskModel.REFUSED) {
@@ -89,7 +90,7 @@ final class ReadScorer {
         && check.confidence < 1
         && model.passesExposureCap(
             row, check.getShardClock(), cappedGapNanos, 1 - check.confidence)) {
-      recordCandidate(row, check, Math.clamp(-gapNanos, 0, model.getMaxGapNanos()), false);
+      recordCandidate(row, check, gapNanos, false);
     }
   }
 
@@ -103,11 +104,10 @@ final class ReadScorer {
     }
   }
 
-  private void recordCandidate(Row row, GateCheck check, long slackNanos, boolean estimated) {
+  private void recordCandidate(Row row, GateCheck check, long gapNanos, boolean estimated) {
     rowStore.writeReadMark(
         row,
-        RiskModel.recordCandidate(
-            row, check.getShardClock(), slackNanos, check.confidence, estimated, evidence));
+        check.snapshot.model().recordCandidate(row, check.getShardClock(), gapNanos, check.confidence, estimated, evidence));
   }
 
   private void acceptRead(ReadResult result, ReadPath path, double confidence) {

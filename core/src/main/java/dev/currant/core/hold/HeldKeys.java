@@ -30,7 +30,7 @@ public final class HeldKeys {
   private static final byte HELD_IN_USE = 4;
 
   private static final long UPDATE_INTERVAL_NANOS = 10 * MILLISECOND;
-  private static final long SWEEP_NANOS = 90 * SECOND;
+  private static final long SWEEP_NANOS = 20 * SECOND;
   private static final int SWEPT_BUCKETS_PER_UPDATE =
       (int) (HoldRecord.BUCKET_COUNT * UPDATE_INTERVAL_NANOS / SWEEP_NANOS);
   private static final int MAX_UNCONFIRMED_RECORDS = 1_024;
@@ -114,9 +114,11 @@ public final class HeldKeys {
    *
    * @param refusedCount how many of {@code readCount} reads the estimator refused, or would have
    *     refused if their key had no hold
+   * @param surging whether writes surge. The peers then hold every key unasked; the request outlasts
+   *     that, while the estimator learns the gap again.
    */
-  public void updateRequests(long readCount, long refusedCount, long nowNanos) {
-    boolean wholeShard = needsWholeShard(readCount, refusedCount, nowNanos);
+  public void updateRequests(long readCount, long refusedCount, boolean surging, long nowNanos) {
+    boolean wholeShard = needsWholeShard(readCount, refusedCount, surging, nowNanos);
     lastUpdateNanos = nowNanos;
     IntList changes = releaseIdleBuckets();
     while (!queuedBuckets.isEmpty() && changes.size() < HoldRecord.MAX_CHANGE_COUNT) {
@@ -169,13 +171,14 @@ public final class HeldKeys {
   }
 
   /** Missing or bad calibration refuses every read, so the refused share covers it too. */
-  private boolean needsWholeShard(long readCount, long refusedCount, long nowNanos) {
+  private boolean needsWholeShard(long readCount, long refusedCount, boolean surging, long nowNanos) {
     excessRefusals *= Math.exp((lastUpdateNanos - nowNanos) / REFUSAL_MEMORY_NANOS);
     excessRefusals +=
         (refusedCount - lastRefusedCount) - MAX_REFUSED_SHARE * (readCount - lastReadCount);
     lastReadCount = readCount;
     lastRefusedCount = refusedCount;
-    if (excessRefusals >= 1 || (wholeShardUntilNanos == Times.DISTANT_FUTURE && readCount > 0)) {
+    boolean isFirstRequest = wholeShardUntilNanos == Times.DISTANT_FUTURE;
+    if (readCount > 0 && (isFirstRequest || surging || excessRefusals >= 1)) {
       wholeShardUntilNanos = nowNanos + MIN_WHOLE_SHARD_NANOS;
     }
     return nowNanos < wholeShardUntilNanos;

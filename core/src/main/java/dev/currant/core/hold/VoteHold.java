@@ -83,10 +83,14 @@ public final class VoteHold {
     boolean holdsEveryKey =
         switch (local.config.ackHold()) {
           case OFF -> false;
-          case ADAPTIVE -> surgeDetector.isSurging(nowNanos);
+          case ADAPTIVE -> isSurging(nowNanos);
           case ALWAYS -> true;
         };
     return holdsEveryKey ? fullHoldNanos : Math.clamp(computeFreeHoldNanos(peer), 0, fullHoldNanos);
+  }
+
+  public boolean isSurging(long nowNanos) {
+    return surgeDetector.isSurging(nowNanos);
   }
 
   public void countVote(long nowNanos) {

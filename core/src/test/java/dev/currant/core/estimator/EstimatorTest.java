@@ -59,7 +59,7 @@ class EstimatorTest {
 
   private void readRow(Row row, boolean estimated) {
     evidence.countRead();
-    row.readMark = RiskModel.recordCandidate(row, clock, 0, CONFIDENCE, estimated, evidence);
+    row.readMark = model.recordCandidate(row, clock, GAP, CONFIDENCE, estimated, evidence);
   }
 
   /** Runs 20,000 cold reads a second, of which {@code followersPerStep} follow a write. */

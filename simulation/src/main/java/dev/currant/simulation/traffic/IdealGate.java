@@ -47,7 +47,8 @@ final class IdealGate implements RequestCallback<SequencedMap<String, String>> {
 
   @Override
   public void onSuccess(SequencedMap<String, String> fields) {
-    gapSeconds = Double.parseDouble(fields.getOrDefault("gap_ms", "")) / 1000;
+    String gapMillis = fields.getOrDefault("gap_ms", "");
+    gapSeconds = gapMillis.equals("inf") ? Double.MAX_VALUE : Double.parseDouble(gapMillis) / 1000;
     exposureSeconds = Double.parseDouble(fields.getOrDefault("exposure_ms", "")) / 1000;
   }
 

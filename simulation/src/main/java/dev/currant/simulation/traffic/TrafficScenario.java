@@ -38,9 +38,11 @@ public enum TrafficScenario {
   FOLLOWERS_WITH_SURGE,
   /** 20 followers a second: too few for a quick statistical test. */
   FOLLOWERS_TRICKLE,
-  /** 1,000 followers a second read 10 ms after the acknowledgement. */
+  /** 3 followers a second, from the start: too few to use up the budget. */
+FOLLOWERS_RARE,
+/** 1,000 followers a second read 10 ms after the acknowledgement. */
   FOLLOWERS_DELAYED,
-  /** 1,000 followers a second, for 50 ms in every 1.5 seconds. */
+  /** 1,000 followers a second, for 30 ms in every second. */
   FOLLOWERS_PULSED,
   /** 10,000 followers a second start as both links to the far region stall for 300 ms. */
   FOLLOWERS_AT_STALL,
@@ -88,11 +90,12 @@ public enum TrafficScenario {
       case FOLLOWERS_10000 -> plan.addFollowedWrites(-15, 10_000, time -> time >= 0);
       case FOLLOWERS_WITH_SURGE -> plan.addFollowedWrites(0, 10_000, _ -> true);
       case FOLLOWERS_TRICKLE -> plan.addFollowedWrites(0, 20, _ -> true);
-      case FOLLOWERS_DELAYED ->
+      case FOLLOWERS_RARE -> plan.addFollowedWrites(-plan.warmUpSeconds, 3, _ -> true);
+case FOLLOWERS_DELAYED ->
           plan.addFollowedWrites(-15, 1000, time -> time >= 0).followerDelayNanos =
               10 * MILLISECOND;
       case FOLLOWERS_PULSED ->
-          plan.addFollowedWrites(-15, 1000, time -> time >= 0 && time % 1.5 < 0.05);
+          plan.addFollowedWrites(-15, 1000, time -> time >= 0 && time % 1 < 0.03);
       case FOLLOWERS_AT_STALL -> {
         plan.addFollowedWrites(-15, 10_000, time -> time >= plan.getFarDelaySeconds());
         plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, 0, 0.3, 0);
