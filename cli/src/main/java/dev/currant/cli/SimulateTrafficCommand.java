@@ -117,7 +117,8 @@ final class SimulateTrafficCommand implements Callable<Integer> {
     try (var executor = Executors.newFixedThreadPool(threadCount)) {
       List<CompletableFuture<TrafficResult>> runs =
           listRuns().stream()
-              .map(run -> CompletableFuture.supplyAsync(() -> TrafficRun.runScenario(run), executor))
+              .map(
+                  run -> CompletableFuture.supplyAsync(() -> TrafficRun.runScenario(run), executor))
               .toList();
       for (CompletableFuture<TrafficResult> run : runs) {
         TrafficResult result = run.join();

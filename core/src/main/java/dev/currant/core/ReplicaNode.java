@@ -53,7 +53,10 @@ public final class ReplicaNode implements Replica {
     receiver.applySegments(nowNanos);
     if (parts.heldKeys.isUpdateDue(nowNanos)) {
       parts.heldKeys.updateRequests(
-          parts.readers.getTotalAnswerCount(), parts.readers.getRefusalCount(), parts.hold.isSurging(nowNanos), nowNanos);
+          parts.readers.getTotalAnswerCount(),
+          parts.readers.getRefusalCount(),
+          parts.hold.isSurging(nowNanos),
+          nowNanos);
     }
     parts.gate.publishSnapshot(nowNanos);
     parts.pauseRecovery.recordPoll(nowNanos);

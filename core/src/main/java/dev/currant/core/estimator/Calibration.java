@@ -1,7 +1,5 @@
 package dev.currant.core.estimator;
 
-import java.util.Arrays;
-
 /**
  * Replay calibration: the measured share of reads that each gap would have made stale, per risk
  * class. A read that returns a version which arrived x ago would have been stale behind a gap
@@ -29,11 +27,11 @@ final class Calibration {
   }
 
   /**
-   * Returns the risk per class and bucket: the upper confidence bound of the long memory, or a lower
-   * bound if that is higher, which means that the traffic has changed.
+   * Returns the risk per class and bucket: the upper confidence bound of the long memory, or a
+   * lower bound if that is higher, which means that the traffic has changed.
    *
-   * <p>A class by write rate that has few reads borrows the other classes' bound as its prior, since
-   * its keys' own rates are checked too. It would otherwise never have enough evidence.
+   * <p>A class by write rate that has few reads borrows the other classes' bound as its prior,
+   * since its keys' own rates are checked too. It would otherwise never have enough evidence.
    */
   float[] computeRiskTable() {
     float[] table = new float[WriteHistory.CLASS_COUNT * GapBuckets.COUNT];

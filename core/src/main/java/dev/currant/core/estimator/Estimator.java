@@ -68,13 +68,22 @@ public final class Estimator implements RowStore.HistoryUpdater {
     // A stamp runs ahead of shard time by up to the clock error, and a mark is rounded down.
     long earliestAckClock = version + ackDelayNanos - 2 * config.clockErrorNanos();
     int estimatedLevel = ReadMark.getEstimatedLevel(previousMark);
-    long history = WriteHistory.appendWrite(
-        previousVersion, previousHistory, version, Math.max(0, clock - version));
-    if (estimatedLevel != 0 && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0) {
+    long history =
+        WriteHistory.appendWrite(
+            previousVersion, previousHistory, version, Math.max(0, clock - version));
+    if (estimatedLevel != 0
+        && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0
+        && !isWrittenSinceMark(previousVersion, previousHistory, previousMark)) {
       creditOverdrawn |= audit.chargeStaleRead(estimatedLevel);
       newCounts[ReadEvidence.getAuditIndex(WriteHistory.getPreviousClass(history))]++;
     }
     return history;
+  }
+
+  /** A stale read is charged for the first write that it missed, not for every one. */
+  private static boolean isWrittenSinceMark(long version, long history, int mark) {
+    long arrivalClock = WriteHistory.getArrivalClock(version, history);
+    return arrivalClock != 0 && ReadMark.getAgeNanos(mark, arrivalClock) > 0;
   }
 
   /**
@@ -93,7 +102,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
     double elapsedSeconds = (double) Math.max(1, nowNanos - lastRebuildNanos) / Times.SECOND;
     lastRebuildNanos = nowNanos;
     usualGap.addSample(Math.clamp(gapNanos, 0, GapBuckets.MAX_NANOS));
-    
+
     readerEvidence.forEach(evidence -> evidence.collectInto(newCounts));
     long newReadCount = newCounts[ReadEvidence.getReadIndex()];
     if (newReadCount > 0 || creditOverdrawn) {
@@ -118,7 +127,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
     calibration.addEvidence(newCounts, (double) (nowNanos - lastEvidenceNanos) / Times.SECOND);
     lastEvidenceNanos = nowNanos;
     audit.earnCredit(newCounts);
-Arrays.fill(newCounts, 0);
+    Arrays.fill(newCounts, 0);
     if (creditOverdrawn) {
       creditOverdrawn = false;
       calibration.discardOldEvidence();

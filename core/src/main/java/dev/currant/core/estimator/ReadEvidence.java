@@ -12,7 +12,7 @@ public final class ReadEvidence {
   private static final int CLASS_BASE = LEVEL_BASE + Audit.LEVEL_COUNT;
   private static final int REPLAY_BASE = CLASS_BASE + WriteHistory.CLASS_COUNT;
   private static final int AUDIT_BASE = REPLAY_BASE + WriteHistory.CLASS_COUNT * GapBuckets.COUNT;
-static final int SIZE = AUDIT_BASE + WriteHistory.CLASS_COUNT;
+  static final int SIZE = AUDIT_BASE + WriteHistory.CLASS_COUNT;
 
   private final AtomicLongArray counts = new AtomicLongArray(SIZE);
   private final long[] collectedCounts = new long[SIZE];

@@ -55,7 +55,7 @@ final class GateCheck {
     this.slot = slot;
     this.confidence = options.confidence;
     this.unheldBucket = NO_BUCKET;
-this.keyHeld = false;
+    this.keyHeld = false;
     long startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();
     if (gapNanos > 0 && gate.heldKeys.isEnabled() && confidence > 0 && !options.quorum) {

@@ -76,9 +76,11 @@ final class ReadScorer {
 
   /** Treats a proven read as if it had to be estimated, for calibration and the adaptive hold. */
   private void replayRead(Row row, GateCheck check) {
-    if (check.keyHeld) { return; }
-RiskModel model = check.snapshot.model();
-long gapNanos = check.getUnheldGapNanos();
+    if (check.keyHeld) {
+      return;
+    }
+    RiskModel model = check.snapshot.model();
+    long gapNanos = check.getUnheldGapNanos();
     if (check.unheldBucket != GateCheck.NO_BUCKET
         && gapNanos > 0
         && scoreRead(row, check, gapNanos) == RiskModel.REFUSED) {
@@ -107,7 +109,11 @@ long gapNanos = check.getUnheldGapNanos();
   private void recordCandidate(Row row, GateCheck check, long gapNanos, boolean estimated) {
     rowStore.writeReadMark(
         row,
-        check.snapshot.model().recordCandidate(row, check.getShardClock(), gapNanos, check.confidence, estimated, evidence));
+        check
+            .snapshot
+            .model()
+            .recordCandidate(
+                row, check.getShardClock(), gapNanos, check.confidence, estimated, evidence));
   }
 
   private void acceptRead(ReadResult result, ReadPath path, double confidence) {

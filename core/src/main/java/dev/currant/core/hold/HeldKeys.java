@@ -114,8 +114,8 @@ public final class HeldKeys {
    *
    * @param refusedCount how many of {@code readCount} reads the estimator refused, or would have
    *     refused if their key had no hold
-   * @param surging whether writes surge. The peers then hold every key unasked; the request outlasts
-   *     that, while the estimator learns the gap again.
+   * @param surging whether writes surge. The peers then hold every key unasked; the request
+   *     outlasts that, while the estimator learns the gap again.
    */
   public void updateRequests(long readCount, long refusedCount, boolean surging, long nowNanos) {
     boolean wholeShard = needsWholeShard(readCount, refusedCount, surging, nowNanos);
@@ -171,7 +171,8 @@ public final class HeldKeys {
   }
 
   /** Missing or bad calibration refuses every read, so the refused share covers it too. */
-  private boolean needsWholeShard(long readCount, long refusedCount, boolean surging, long nowNanos) {
+  private boolean needsWholeShard(
+      long readCount, long refusedCount, boolean surging, long nowNanos) {
     excessRefusals *= Math.exp((lastUpdateNanos - nowNanos) / REFUSAL_MEMORY_NANOS);
     excessRefusals +=
         (refusedCount - lastRefusedCount) - MAX_REFUSED_SHARE * (readCount - lastReadCount);

@@ -95,13 +95,50 @@ class EstimatorTest {
   }
 
   @Test
-  void estimatesEachKeyOncePerExposureInterval() {
+  void estimatesEachKeyOncePerExposureIntervalAndOnceEarly() {
     runTraffic(3 * SECOND, 0);
     Row row = createColdRow();
     readRow(row, true);
     assertThat(scoreRow(row)).isEqualTo(RiskModel.REFUSED);
-    runTraffic(SECOND, 0);
+    // Two gaps are 60 ms. The cap's interval is 2,000 reads at p = 0.9995, or about 105 ms.
+    int estimateCount = 0;
+    for (int step = 0; step < 50; step++) {
+      runTraffic(STEP, 0);
+      if (model.passesExposureCap(row, clock, GAP, 0.0005)) {
+        row.readMark = model.recordCandidate(row, clock, GAP, 0.9995, true, evidence);
+        estimateCount++;
+      }
+      assertThat(estimateCount).as("after step %d", step).isEqualTo((step + 3) / 6);
+    }
+  }
+
+  @Test
+  void estimatesKeyOfRareRateClassFromOtherClassesEvidence() {
+    runTraffic(3 * SECOND, 0);
+    Row row = createColdRow();
+    writeRow(row, clock - 300 * SECOND);
+    writeRow(row, clock - 100 * SECOND);
     assertThat(scoreRow(row)).isGreaterThan(CONFIDENCE);
+  }
+
+  @Test
+  void lowersConfidenceAfterStaleEstimatesThatReplayCannotSee() {
+    runTraffic(10 * SECOND, 0);
+    double calmRisk = 1 - scoreRow(createColdRow());
+    for (int count = 0; count < 4; count++) {
+      Row row = createColdRow();
+      readRow(row, true);
+      writeRow(row, clock - GAP);
+    }
+    runTraffic(STEP, 0);
+    assertThat(1 - scoreRow(createColdRow())).isGreaterThan(3 * calmRisk);
+  }
+
+  @Test
+  void neverEstimatesWithBudgetUnderTenReadsPerWindow() {
+    runTraffic(STEP, 0);
+    assertThat(model.isSuspended(0.9999)).isFalse();
+    assertThat(model.isSuspended(0.99995)).isTrue();
   }
 
   @Test
@@ -123,6 +160,18 @@ class EstimatorTest {
     assertThat(estimator.getAuditedStaleCount()).isEqualTo(6);
     assertThat(model.isSuspended(CONFIDENCE)).isTrue();
     assertThat(model.isSuspended(0.99)).isFalse();
+  }
+
+  @Test
+  void chargesOneStaleReadOnceHoweverManyWritesItMissed() {
+    runTraffic(3 * SECOND, 0);
+    Row row = createColdRow();
+    readRow(row, true);
+    advanceClock(5 * MILLISECOND);
+    for (int index = 0; index < 20; index++) {
+      writeRow(row, clock - GAP + index * MILLISECOND);
+    }
+    assertThat(estimator.getAuditedStaleCount()).isEqualTo(1);
   }
 
   @Test

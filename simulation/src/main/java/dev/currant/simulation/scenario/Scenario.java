@@ -28,7 +28,7 @@ public final class Scenario {
   public final int replicaCount;
   public final int writeQuorum;
   public int shardCount = 1;
-public AckHold ackHold = AckHold.ALWAYS;
+  public AckHold ackHold = AckHold.ALWAYS;
   public ReadFanOut readFanOut = ReadFanOut.LAZY;
   public long clockErrorNanos = ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS;
   public long heartbeatNanos = ReplicaConfig.DEFAULT_HEARTBEAT_NANOS;
@@ -55,7 +55,7 @@ public AckHold ackHold = AckHold.ALWAYS;
 
   public int keyCount = 1000;
   public boolean longKeys;
-public long keySuffix;
+  public long keySuffix;
 
   /** Most values have up to 300 bytes; one in ten has up to this many. */
   public int maxValueBytes = 300;
@@ -104,7 +104,9 @@ public long keySuffix;
     return new ReplicaConfig(
         replicaIndex,
         replicaCount,
-        writeQuorum, shardCount, SHARD_FINGERPRINT,
+        writeQuorum,
+        shardCount,
+        SHARD_FINGERPRINT,
         ackHold,
         readFanOut,
         clockErrorNanos,

@@ -22,9 +22,9 @@ public final class SimulatedRowStore implements RowStore {
   private final int[] readMarks;
   private final int[] cachedKeyIndexes;
   private int cachedKeyCount;
-private @Nullable Catalog catalog;
-private boolean cachesCatalog;
-private Consumer<Entry> installListener = _ -> {};
+  private @Nullable Catalog catalog;
+  private boolean cachesCatalog;
+  private Consumer<Entry> installListener = _ -> {};
 
   SimulatedRowStore(
       SimulationContext context,
@@ -65,7 +65,7 @@ private Consumer<Entry> installListener = _ -> {};
     scheduler.passPreemptionPoint();
     int keyIndex = KeySpace.decodeKeyIndex(entry.getKey());
     long previousVersion = isCached(keyIndex) ? getVersion(keyIndex) : 0;
-installListener.accept(entry);
+    installListener.accept(entry);
     if (visibleRows.mergeRow(entry)) {
       cacheRow(keyIndex);
       writeHistories[keyIndex] =
@@ -90,7 +90,8 @@ installListener.accept(entry);
   public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
     scheduler.passPreemptionPoint();
     int keyIndex = KeySpace.decodeKeyIndex(keyBuffer, keyOffset);
-    if (!isCached(keyIndex)) { return false;
+    if (!isCached(keyIndex)) {
+      return false;
     }
     copyRow(keyIndex, row);
     scheduler.passPreemptionPoint();

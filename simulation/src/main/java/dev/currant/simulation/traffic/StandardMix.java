@@ -43,8 +43,8 @@ final class StandardMix implements Catalog {
   @Override
   public long getVersion(int keyIndex) {
     if (keyIndex >= keyCount) {
- return Versions.NEVER_WRITTEN;
-}
+      return Versions.NEVER_WRITTEN;
+    }
     return drawEarlierVersion(
         MachineClock.EPOCH_NANOS,
         getWritesPerSecond(keyIndex),
@@ -53,9 +53,9 @@ final class StandardMix implements Catalog {
 
   @Override
   public long createWriteHistory(int keyIndex) {
- if (keyIndex >= keyCount) {
- return 0;
-}
+    if (keyIndex >= keyCount) {
+      return 0;
+    }
     SplittableRandom random = new SplittableRandom(seed + keyIndex);
     double writesPerSecond = getWritesPerSecond(keyIndex);
     long[] versions = new long[PAST_WRITE_COUNT];

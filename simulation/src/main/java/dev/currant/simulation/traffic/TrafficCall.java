@@ -92,7 +92,8 @@ final class TrafficCall implements Request {
     Row row = result.row;
     if (row.valueLength != Row.NO_VALUE) {
       int storedId = ByteBuffer.wrap(row.valueBuffer).getInt();
-      writeId = row.valueLength == computeValueBytes(storedId) ? storedId : ReadRecord.CORRUPT_VALUE;
+      writeId =
+          row.valueLength == computeValueBytes(storedId) ? storedId : ReadRecord.CORRUPT_VALUE;
     }
     // The history starts with the run, so a row of the catalog counts as never written.
     version = row.version < MachineClock.EPOCH_NANOS ? Versions.NEVER_WRITTEN : row.version;

@@ -92,9 +92,12 @@ final class TrafficPlan {
     return addWrites(start, end, writesPerSecond, keys);
   }
 
-  /** Writes cold keys from the near regions; the far region reads each after its reply. */
+  /** Writes cold keys in turn from the near regions; the far region reads each after its reply. */
   Flow addFollowedWrites(double start, double writesPerSecond, DoublePredicate isFollowedAt) {
-    Flow writes = addWrites(start, MEASURED_SECONDS, writesPerSecond, this::drawColdKey);
+    int coldKeyCount = getUnusedKey() / 2;
+    Flow writes =
+        addWrites(
+            start, MEASURED_SECONDS, writesPerSecond, createKeyCycle(coldKeyCount, coldKeyCount));
     writes.regionCount = Flow.FAR_REGION;
     writes.isFollowedAt = isFollowedAt;
     return writes;

@@ -41,7 +41,9 @@ public record TrafficResult(
   /** Returns the promises that the run broke, beyond what its policy and scenario allow. */
   public List<Promise> findBrokenPromises() {
     return report.verdicts().stream()
-        .filter(verdict -> verdict.promise() == Promise.STALE_BOUND ? !isStaleBoundKept() : !verdict.isKept())
+        .filter(
+            verdict ->
+                verdict.promise() == Promise.STALE_BOUND ? !isStaleBoundKept() : !verdict.isKept())
         .map(Verdict::promise)
         .toList();
   }

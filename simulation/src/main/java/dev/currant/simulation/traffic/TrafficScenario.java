@@ -39,8 +39,8 @@ public enum TrafficScenario {
   /** 20 followers a second: too few for a quick statistical test. */
   FOLLOWERS_TRICKLE,
   /** 3 followers a second, from the start: too few to use up the budget. */
-FOLLOWERS_RARE,
-/** 1,000 followers a second read 10 ms after the acknowledgement. */
+  FOLLOWERS_RARE,
+  /** 1,000 followers a second read 10 ms after the acknowledgement. */
   FOLLOWERS_DELAYED,
   /** 1,000 followers a second, for 30 ms in every second. */
   FOLLOWERS_PULSED,
@@ -65,6 +65,9 @@ FOLLOWERS_RARE,
   /** A sale, with p drawn from 0.9, 0.99, 0.999 and 0.9999. */
   MIXED_CONFIDENCE;
 
+  /** Writes that start this early no longer count as a surge when their followers start. */
+  private static final double SETTLED_START = -40;
+
   private static final double[] MIXED_CONFIDENCES = {0.9, 0.99, 0.999, 0.9999};
 
   /** Returns whether light speed can force more stale reads than the budget on unheld keys. */
@@ -86,18 +89,18 @@ FOLLOWERS_RARE,
       case HOT_KEY_WRITE -> addHotKeyWrites(plan);
       case REPRICE -> addReprice(plan, plan.scenario.keyCount / 2);
       case REPRICE_POPULAR -> addReprice(plan, 0);
-      case FOLLOWERS_1000 -> plan.addFollowedWrites(-15, 1000, time -> time >= 0);
-      case FOLLOWERS_10000 -> plan.addFollowedWrites(-15, 10_000, time -> time >= 0);
+      case FOLLOWERS_1000 -> plan.addFollowedWrites(SETTLED_START, 1000, time -> time >= 0);
+      case FOLLOWERS_10000 -> plan.addFollowedWrites(SETTLED_START, 10_000, time -> time >= 0);
       case FOLLOWERS_WITH_SURGE -> plan.addFollowedWrites(0, 10_000, _ -> true);
       case FOLLOWERS_TRICKLE -> plan.addFollowedWrites(0, 20, _ -> true);
       case FOLLOWERS_RARE -> plan.addFollowedWrites(-plan.warmUpSeconds, 3, _ -> true);
-case FOLLOWERS_DELAYED ->
-          plan.addFollowedWrites(-15, 1000, time -> time >= 0).followerDelayNanos =
+      case FOLLOWERS_DELAYED ->
+          plan.addFollowedWrites(SETTLED_START, 1000, time -> time >= 0).followerDelayNanos =
               10 * MILLISECOND;
       case FOLLOWERS_PULSED ->
-          plan.addFollowedWrites(-15, 1000, time -> time >= 0 && time % 1 < 0.03);
+          plan.addFollowedWrites(SETTLED_START, 1000, time -> time >= 0 && time % 1 < 0.03);
       case FOLLOWERS_AT_STALL -> {
-        plan.addFollowedWrites(-15, 10_000, time -> time >= plan.getFarDelaySeconds());
+        plan.addFollowedWrites(SETTLED_START, 10_000, time -> time >= plan.getFarDelaySeconds());
         plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, 0, 0.3, 0);
       }
       case FOLLOWERS_AT_STALLS -> addFollowersAtStalls(plan);
@@ -153,7 +156,7 @@ case FOLLOWERS_DELAYED ->
   private static void addFollowersAtStalls(TrafficPlan plan) {
     double delaySeconds = plan.getFarDelaySeconds();
     plan.addFollowedWrites(
-        -15, 1000, time -> time >= delaySeconds && (time - delaySeconds) % 0.5 < 0.04);
+        SETTLED_START, 1000, time -> time >= delaySeconds && (time - delaySeconds) % 0.5 < 0.04);
     for (int index = 0; index < 2 * MEASURED_SECONDS; index++) {
       plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, index * 0.5, 0.04, 0);
     }

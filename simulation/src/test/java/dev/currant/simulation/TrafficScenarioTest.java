@@ -1,0 +1,59 @@
+package dev.currant.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.simulation.traffic.CatalogSize;
+import dev.currant.simulation.traffic.Geometry;
+import dev.currant.simulation.traffic.TrafficResult;
+import dev.currant.simulation.traffic.TrafficRun;
+import dev.currant.simulation.traffic.TrafficScenario;
+import dev.currant.simulation.traffic.TrafficSettings;
+import org.junit.jupiter.api.Test;
+
+/** A few traffic scenarios on the headline geometry at 1% loss, with short warm-ups. */
+class TrafficScenarioTest {
+  /** Pages double the share of slow requests, which must stay under 1%. */
+  private static final double MAX_SLOW_READ_PERCENT = 0.5;
+
+  private static TrafficResult runAndCheck(
+      TrafficScenario scenario, AckHold ackHold, int warmUpSeconds) {
+    TrafficResult result =
+        TrafficRun.runScenario(
+            new TrafficSettings(
+                scenario,
+                ackHold,
+                Geometry.HEADLINE,
+                1,
+                CatalogSize.DENSE,
+                warmUpSeconds,
+                ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
+                1));
+    assertThat(result.findBrokenPromises()).as(result.formatRow()).isEmpty();
+    return result;
+  }
+
+  @Test
+  void defaultHoldKeepsTheSaleKeyFast() {
+    TrafficResult result = runAndCheck(TrafficScenario.SALE, AckHold.ALWAYS, 1);
+
+    assertThat(result.slowSaleReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
+    assertThat(result.staleFromSavePercent()).isGreaterThan(1);
+  }
+
+  @Test
+  void suddenFollowersStopEstimatesWithinTheBudget() {
+    TrafficResult result = runAndCheck(TrafficScenario.FOLLOWERS_1000, AckHold.OFF, 10);
+
+    assertThat(result.report().findWorstBudgetShare()).isBetween(0.05, 1.0);
+  }
+
+  @Test
+  void adaptiveHoldAcknowledgesColdWritesEarlyAndKeepsReadsFast() {
+    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 25);
+
+    assertThat(result.slowReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
+    assertThat(result.writeP50Millis()).isLessThan(20);
+  }
+}
