@@ -20,9 +20,6 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private static final double RATE_MEMORY_SECONDS = 1;
   private static final int GAP_WINDOW_SIZE = 128;
 
-  /** History is trusted behind at most 1.5 times the usual gap, plus this. */
-  private static final long GAP_MARGIN_NANOS = 8 * MILLISECOND;
-
   private final ReplicaConfig config;
   private final List<ReadEvidence> readerEvidence = new CopyOnWriteArrayList<>();
   private final Calibration calibration = new Calibration();
@@ -139,6 +136,8 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private long computeMaxGap(long nowNanos) {
     return nowNanos - lastEvidenceNanos > Times.SECOND
         ? 0
-        : Math.min(config.maxEstimateGapNanos(), usualGap.getQuantile() * 3 / 2 + GAP_MARGIN_NANOS);
+        : Math.min(
+            config.maxEstimateGapNanos(),
+            usualGap.getQuantile() * 3 / 2 + RiskModel.GAP_MARGIN_NANOS);
   }
 }

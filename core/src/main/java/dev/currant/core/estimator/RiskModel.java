@@ -14,6 +14,12 @@ public final class RiskModel {
   /** The share of 1-p that a read may use: a gate that runs at p breaks half of all windows. */
   static final double BUDGET_SHARE = 0.5;
 
+  /** History is trusted behind at most 1.5 times the usual gap, plus this. */
+  static final long GAP_MARGIN_NANOS = 8 * Times.MILLISECOND;
+
+  /** Within the margin, 10,000 followers a second stay within this budget. */
+  private static final double FULL_MARGIN_BUDGET = 1e-3;
+
   /** The exposure cap allows for this many times the measured write rate. */
   private static final double WRITE_RATE_MARGIN = 2;
 
@@ -62,13 +68,18 @@ public final class RiskModel {
   public double scoreRead(
       Row row, long clock, long gapNanos, long exposureNanos, double confidence) {
     double budget = 1 - confidence;
-    if (gapNanos > maxGapNanos
+    if (gapNanos > maxGapNanos - computeMarginCutNanos(budget)
         || !passesExposureCap(row, clock, gapNanos, budget)
         || isSuspended(confidence)) {
       return REFUSED;
     }
     double risk = computeRisk(row, clock - gapNanos, exposureNanos);
     return risk <= computeRiskLimit(confidence) ? 1 - risk : REFUSED;
+  }
+
+  /** No audit arrives during a stall, so the margin shrinks in proportion to a smaller budget. */
+  private static long computeMarginCutNanos(double budget) {
+    return (long) (GAP_MARGIN_NANOS * Math.max(0, 1 - budget / FULL_MARGIN_BUDGET));
   }
 
   /** Returns the longest gap below {@code gapNanos} behind which the read would pass, or 0. */

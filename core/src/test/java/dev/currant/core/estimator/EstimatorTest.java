@@ -175,6 +175,16 @@ class EstimatorTest {
   }
 
   @Test
+  void allowsShorterGapAtStricterConfidence() {
+    runTraffic(10 * SECOND, 0);
+    long longGap = GAP * 3 / 2 + 4 * MILLISECOND;
+    assertThat(model.scoreRead(createColdRow(), clock, GAP, GAP, 0.9999)).isGreaterThan(0.9999);
+    assertThat(model.scoreRead(createColdRow(), clock, longGap, GAP, 0.999)).isGreaterThan(0.9999);
+    assertThat(model.scoreRead(createColdRow(), clock, longGap, GAP, 0.9999))
+        .isEqualTo(RiskModel.REFUSED);
+  }
+
+  @Test
   void raisesWriteRateAtOnceAndLowersItSlowly() {
     Row row = createColdRow();
     writeRow(row, clock);
