@@ -121,7 +121,10 @@ class TimePlotter {
     data.forEach((point, index) => {
       if (point.text && !data[index - 1]?.text && !data[index + 1]?.text) point.symbol = 'circle';
     });
-    return {type: 'line', name, color, data, symbol: 'none', symbolSize: 6, lineStyle: {width: 1.6}, z: 5, ...style};
+    // Without an explicit zlevel, ECharts 5.3.1 logs a warning when a tooltip highlights a point.
+    return {
+      type: 'line', name, color, data, symbol: 'none', symbolSize: 6, lineStyle: {width: 1.6}, z: 5, zlevel: 0, ...style,
+    };
   }
 
   createMarks(bound, scale) {

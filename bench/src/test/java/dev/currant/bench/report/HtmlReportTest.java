@@ -23,6 +23,7 @@ import dev.currant.history.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,34 @@ class HtmlReportTest {
     }
     assertThat(document.select("img, [src], [href]")).isEmpty();
     assertThat(document.select("#licenses").html()).contains("Apache ECharts", "Apache License");
+  }
+
+  @Test
+  void appliesControlsAndShowsTooltip() throws Exception {
+    Path file = writePage(createSeries(), createHistory());
+    String actions =
+        """
+        <script>
+        echarts.getInstanceByDom(getElement('zoom')).dispatchAction({type: 'dataZoom', start: 0, end: 50});
+        getElement('traffic').selectedIndex = 1;
+        getElement('percentile').value = 'max_millis';
+        getElement('percentile').dispatchEvent(new Event('change'));
+        echarts.getInstanceByDom(getElement('read-latency'))
+          .dispatchAction({type: 'showTip', seriesIndex: 0, dataIndex: 0});
+        </script>
+        """;
+    Files.writeString(file, actions, StandardOpenOption.APPEND);
+    Browser.Page page = Browser.loadPage(file);
+
+    assertThat(page.consoleMessages()).isEmpty();
+    assertThat(page.document().select("#read-latency").text()).contains("region c 4 ms");
+    assertThat(listEmptyCharts(page.document())).containsExactly("#write-latency");
+    for (String id : List.of("read-latency", "gaps")) {
+      assertThat(page.document().select("#" + id + " text").eachText())
+          .as(id)
+          .contains("1 s")
+          .doesNotContain("2 s");
+    }
   }
 
   @Test
