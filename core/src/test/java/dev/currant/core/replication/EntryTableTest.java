@@ -22,7 +22,7 @@ class EntryTableTest {
   }
 
   private static boolean isRemembered(EntryTable table, int voterMask, long ageNanos) {
-    InFlightEntry inFlight = table.addPending(new Entry(new byte[1], new byte[1], VERSION), 0);
+    InFlightEntry inFlight = table.addOwnPending(new Entry(new byte[1], new byte[1], VERSION), 0);
     inFlight.voterMask = voterMask;
     table.markVisible(inFlight);
     table.removeExpiredEntries(SECOND);
