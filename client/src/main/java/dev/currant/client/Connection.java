@@ -100,6 +100,7 @@ final class Connection {
       detector.recordRequestSent(nowNanos);
     }
     sender.updateBacklog(nowNanos);
+    node.reportBacklog(sender.getBacklogDelayNanos(nowNanos));
     if (sender.window.needsProbe()) {
       detector.requestProbe(nowNanos);
     }
@@ -111,9 +112,7 @@ final class Connection {
     if (request == null) {
       return;
     }
-    CurrantException error =
-        CurrantException.createForCode(
-            ErrorCode.BUSY, node.getNodeId() + " reads requests more slowly than they arrive");
+    CurrantException error = node.createBacklogError();
     for (; request != null; request = sender.pollOverdueRequest(nowNanos)) {
       request.router.handleReply(request, node, error, nowNanos);
     }

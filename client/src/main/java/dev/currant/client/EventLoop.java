@@ -61,6 +61,11 @@ final class EventLoop extends Thread {
 
   void submitRequest(Request request) {
     long newUsage = usage.addAndGet(getUsage(request));
+    CurrantException refusal = request.router.checkAdmission(request);
+    if (refusal != null) {
+      completeRequest(request, refusal);
+      return;
+    }
     if (newUsage >>> REQUEST_COUNT_SHIFT > context.config.maxInFlightRequests) {
       rejectRequest(request, context.config.maxInFlightRequests + " requests");
       return;

@@ -4,6 +4,7 @@ import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.MonotonicClock.NEVER;
 
 import dev.currant.client.Topology.NodeAddress;
+import dev.currant.protocol.ErrorCode;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -77,6 +78,15 @@ final class Node extends TimerWheel.Timer {
       connection.sender.enqueueRequest(request);
       requestFlush();
     }
+  }
+
+  void reportBacklog(long delayNanos) {
+    router.updateBacklog(this, delayNanos);
+  }
+
+  CurrantException createBacklogError() {
+    return CurrantException.createForCode(
+        ErrorCode.BUSY, getNodeId() + " reads requests more slowly than they arrive");
   }
 
   /** Makes the event loop call {@link #flushCommands} once, at the end of this iteration. */

@@ -45,9 +45,7 @@ abstract class Request extends TimerWheel.Timer {
     this.session = session;
     this.options = options;
     this.payloadBytes = payloadBytes;
-    this.deadlineNanos =
-        router.context.clock.getNanos()
-            + options.getDeadlineMillis() * MonotonicClock.NANOS_PER_MILLI;
+    this.deadlineNanos = router.context.clock.getNanos() + getTimeoutNanos();
   }
 
   abstract CompletableFuture<?> getFuture();
@@ -73,6 +71,10 @@ abstract class Request extends TimerWheel.Timer {
   /** Returns whether the caller cancelled or completed the future itself. */
   final boolean isCancelled() {
     return getFuture().isDone();
+  }
+
+  final long getTimeoutNanos() {
+    return options.getDeadlineMillis() * MonotonicClock.NANOS_PER_MILLI;
   }
 
   final ShardToken getShardToken() {

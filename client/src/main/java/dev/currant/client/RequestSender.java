@@ -77,15 +77,23 @@ final class RequestSender {
         hasQueuedRequests() ? Math.min(backlogStartNanos, nowNanos) : MonotonicClock.NEVER;
   }
 
+  /** Returns for how long a backlog has kept the oldest request unsent, or 0. */
+  long getBacklogDelayNanos(long nowNanos) {
+    Request request = queuedRequests.peek();
+    if (request == null) {
+      return 0;
+    }
+    long startNanos =
+        Math.max(backlogStartNanos, request.deadlineNanos - request.getTimeoutNanos());
+    return startNanos < nowNanos ? nowNanos - startNanos : 0;
+  }
+
   /** Removes the oldest request if a backlog has kept it unsent for too long, or returns null. */
   @Nullable Request pollOverdueRequest(long nowNanos) {
     Request request = queuedRequests.peek();
-    if (request == null) {
-      return null;
-    }
-    long timeoutNanos = request.options.getDeadlineMillis() * MonotonicClock.NANOS_PER_MILLI;
-    long waitStartNanos = Math.max(backlogStartNanos, request.deadlineNanos - timeoutNanos);
-    return nowNanos - timeoutNanos / DEADLINE_TO_QUEUE_TIME_RATIO > waitStartNanos
+    return request != null
+            && getBacklogDelayNanos(nowNanos)
+                > request.getTimeoutNanos() / DEADLINE_TO_QUEUE_TIME_RATIO
         ? queuedRequests.remove()
         : null;
   }

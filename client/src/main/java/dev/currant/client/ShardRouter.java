@@ -26,6 +26,15 @@ final class ShardRouter {
 
   private static final long RETRY_DELAY_NANOS = 50 * NANOS_PER_MILLI;
 
+  /**
+   * A call is refused at once if the backlog already exceeds this fraction of its deadline. The
+   * calls admitted until then wait several times as long, since they arrived faster than they
+   * leave.
+   */
+  private static final int DEADLINE_TO_BACKLOG_RATIO = 16;
+
+  private record Backlog(long delayNanos, CurrantException error) {}
+
   final int shardIndex;
   final ClientContext context;
   final EventLoop loop;
@@ -35,6 +44,9 @@ final class ShardRouter {
   private @Nullable Request oldestRequest;
   private @Nullable Request newestRequest;
   private double hedgeCredit;
+
+  /** The backlog at the node that new requests go to, or null. */
+  private volatile @Nullable Backlog backlog;
 
   ShardRouter(int shardIndex, EventLoop loop) {
     this.shardIndex = shardIndex;
@@ -46,6 +58,21 @@ final class ShardRouter {
       loop.timers.scheduleTimer(nodes[regionIndex], 0);
     }
     this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
+  }
+
+  /** Returns the error for a request that would wait too long, or null. Thread-safe. */
+  @Nullable CurrantException checkAdmission(Request request) {
+    Backlog current = backlog;
+    return current != null
+            && current.delayNanos() > request.getTimeoutNanos() / DEADLINE_TO_BACKLOG_RATIO
+        ? current.error()
+        : null;
+  }
+
+  void updateBacklog(Node node, long delayNanos) {
+    if ((delayNanos > 0 || backlog != null) && node.equals(selectNode(0))) {
+      backlog = delayNanos == 0 ? null : new Backlog(delayNanos, node.createBacklogError());
+    }
   }
 
   void startRequest(Request request, long nowNanos) {
@@ -65,6 +92,7 @@ final class ShardRouter {
 
   /** Applies a change of a node's health to the active requests. */
   void rerouteRequests() {
+    backlog = null;
     long nowNanos = context.clock.getNanos();
     for (Request request = oldestRequest; request != null; request = request.nextRequest) {
       routeRequest(request, nowNanos);
