@@ -6,6 +6,7 @@ import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.server.config.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -28,11 +29,10 @@ public final class ClientSet implements AutoCloseable {
     try {
       for (String region : topology.regions()) {
         ClientConfig.Builder builder = ClientConfig.createBuilder().setRegion(region);
-        for (Topology.Node node : topology.nodes()) {
-          if (node.region().equals(region)) {
-            builder.addSeed(node.getAddress(region).toString());
-          }
-        }
+        // The other regions' nodes are seeds too, since this region's may be down.
+        topology.nodes().stream()
+            .sorted(Comparator.comparing(node -> !node.region().equals(region)))
+            .forEach(node -> builder.addSeed(node.getAddress(region).toString()));
         CurrantClient client = CurrantClient.connect(configuration.apply(builder).build());
         set.clients.add(new RecordingClient(client, set.clients.size(), dataset, analyzer));
       }
