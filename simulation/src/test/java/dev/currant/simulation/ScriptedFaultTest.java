@@ -183,6 +183,19 @@ class ScriptedFaultTest {
     assertThat(trace).anyMatch(line -> line.contains("the disk is stalled"));
   }
 
+  /** Node 0 gets 100 writes/s. Only those sent before its first slow flush ends may time out. */
+  @Test
+  void slowDiskRefusesWritesThatWouldMissTheirDeadline() {
+    Scenario scenario = createThreeRegionScenario();
+    addTraffic(scenario, 13, 500, 300);
+    scenario.faults.add(
+        new Fault(FaultKind.THROTTLED_DISK, 2 * SECOND, 10 * SECOND, 0, 0, 700 * MILLISECOND));
+
+    runAndCheck(scenario);
+
+    assertThat(trace.stream().filter(line -> line.contains("UNKNOWN")).count()).isLessThan(70);
+  }
+
   @Test
   void linkThatBecomesFasterIsNotTakenForAPause() {
     Scenario scenario = createThreeRegionScenario();

@@ -39,6 +39,7 @@ public final class GroupCommit {
   private long inFlightClock;
   private long durableClock;
   private long lastSubmitNanos;
+  private long lastFlushDurationNanos;
 
   public GroupCommit(LocalReplica local, PeerSet peers) {
     this.local = local;
@@ -70,6 +71,13 @@ public final class GroupCommit {
   /** Returns for how long the batch in flight has been waiting for the disk. */
   long getFlushAgeNanos(long nowNanos) {
     return inFlightClock == 0 ? 0 : nowNanos - lastSubmitNanos;
+  }
+
+  /** Predicts from the last flush how long an entry queued now will wait for the disk. */
+  long predictFlushWaitNanos(long nowNanos) {
+    long inFlightWaitNanos =
+        inFlightClock == 0 ? 0 : Math.max(0, lastFlushDurationNanos - getFlushAgeNanos(nowNanos));
+    return inFlightWaitNanos + lastFlushDurationNanos;
   }
 
   /** Submits the next batch even if it is empty. */
@@ -159,6 +167,7 @@ public final class GroupCommit {
     for (Flush flush : flushes) {
       listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
     }
+    lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
     durableClock = inFlightClock;
     inFlightClock = 0;
   }

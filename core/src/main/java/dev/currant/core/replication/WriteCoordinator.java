@@ -33,6 +33,10 @@ public final class WriteCoordinator {
 
   private static final long REFUSAL_AFTER_PAUSE_NANOS = 50 * MILLISECOND;
   private static final long MAX_FLUSH_AGE_NANOS = 500 * MILLISECOND;
+
+  /** A shorter predicted wait for the disk refuses no write, whatever the write's deadline. */
+  private static final long MIN_REFUSED_FLUSH_WAIT_NANOS = 100 * MILLISECOND;
+
   private static final long MAX_ADMITTED_BYTES = 32 << 20;
   private static final long MAX_PENDING_BYTES = 64 << 20;
 
@@ -162,6 +166,12 @@ public final class WriteCoordinator {
     }
     if (commit.getFlushAgeNanos(nowNanos) > MAX_FLUSH_AGE_NANOS) {
       return "the disk is stalled";
+    }
+    // The peers' flushes need the other half. A refused write can go to another replica.
+    long allowedWaitNanos = (request.deadlineNanos - nowNanos) / 2;
+    if (commit.predictFlushWaitNanos(nowNanos)
+        > Math.max(MIN_REFUSED_FLUSH_WAIT_NANOS, allowedWaitNanos)) {
+      return "the disk is too slow for the write's deadline";
     }
     int voterCount = 1 + peers.countPeers(peer -> peer.isReachableVoter(nowNanos));
     if (voterCount < local.config.writeQuorum()) {
