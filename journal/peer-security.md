@@ -65,3 +65,25 @@ A UDP and TCP relay in front of b0 recorded a0's traffic.
 | c0 with another secret | Stayed `LOADING`, forwarded nothing; a0 kept writing |
 | Tokens with clocks of +1 h, 2^63-1 and -2^63; `CLOCK` 0, 2^63-1 and alternating, from two connections on one key | Later versions within 13 ms of wall time. A third client reading that key had no error and a p50 of 0.7-0.9 ms, against 0.9 ms before. |
 
+## Cost
+
+docs/security.md has the commands and the micro-benchmark. These runs alternated, at real-time priority, on 32 shared vCPUs of AMD
+EPYC, on the commit "Keep silent connections from blocking catch-up, and test untrusted input". None had an error.
+
+| Seed | Encryption | Load average | Read p50, ms | Worst read p99, ms | Write p50 in a, ms | Write p99 in c, ms | Server cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | off | 92 | 0.15 | 1.38 | 47.9 | 108 | 3.46 |
+| 1 | on | 105 | 0.16 | 1.82 | 47.4 | 135 | 3.75 |
+| 2 | off | 105 | 0.14 | 1.17 | 46.8 | 81.4 | 3.42 |
+| 2 | on | 89 | 0.14 | 1.89 | 47.4 | 78.3 | 3.37 |
+| 3 | off | 64 | 0.16 | 3.26 | 46.8 | 82.9 | 3.35 |
+| 3 | on | 56 | 0.30 | 1.04 | 48.6 | 75.8 | 4.03 |
+
+Latency shows no consistent difference. CPU is 9% higher on average (-1% to +20%), which three noisy pairs do not settle: at 2 µs
+a datagram, 0.3 cores would be 150,000 datagrams a second. The last run's doubled read p50 is unexplained; reads on the watermark path
+use no cryptography. An earlier run without encryption and with `nice` alone had a read p99 of 86 ms at load average 87.
+
+The goal of low allocation is only partly met. Encrypting or decrypting a datagram allocates about 1 KB whatever its size, against
+none for refusing a replay; the JDK's `Cipher` must be initialized again for each nonce. Avoiding that would take a native library.
+TLS carries a quarter to a half of a plain loopback connection's rate. That is above a 1 Gbit/s link's, but a large catch-up with and
+without TLS was not timed.
