@@ -18,6 +18,9 @@ final class Redundancy {
   /** Independent loss of a few percent almost never removes this many consecutive segments. */
   private static final int MIN_BURST_SEGMENTS = 4;
 
+  /** Reports of gaps that are closer together than this belong to one burst. */
+  private static final long MIN_BURST_SPACING_NANOS = 20 * MILLISECOND;
+
   private static final long BURST_MEMORY_NANOS = 30 * SECOND;
 
   /** The loss rate that is assumed until more is measured. */
@@ -35,6 +38,7 @@ final class Redundancy {
 
   private long[] delaysNanos = RANDOM_LOSS_DELAYS_NANOS;
   private int repeatCount = 1;
+  private long lastGapNanos = Times.DISTANT_PAST;
   private long burstNanos = Times.DISTANT_PAST;
   private double capacityBytesPerSecond;
   private long capacityMemoryNanos = MIN_CAPACITY_MEMORY_NANOS;
@@ -48,9 +52,17 @@ final class Redundancy {
     return delaysNanos[repeatIndex];
   }
 
-  /** Records that the peer lacks {@code segmentCount} consecutive segments. */
+  /**
+   * Records that the peer lacks {@code segmentCount} consecutive segments. Only a second burst adds
+   * copies: a single one is usually a freeze or a cut, and the peer needs its CPU to recover.
+   */
   void recordGap(long segmentCount, long nowNanos) {
-    if (segmentCount >= MIN_BURST_SEGMENTS) {
+    if (segmentCount < MIN_BURST_SEGMENTS) {
+      return;
+    }
+    long spacingNanos = nowNanos - lastGapNanos;
+    lastGapNanos = nowNanos;
+    if (spacingNanos >= MIN_BURST_SPACING_NANOS && spacingNanos < BURST_MEMORY_NANOS) {
       burstNanos = nowNanos;
     }
   }

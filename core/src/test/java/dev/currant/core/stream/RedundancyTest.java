@@ -52,8 +52,16 @@ class RedundancyTest {
   }
 
   @Test
+  void keepsLateCopiesOffAfterOneOutage() {
+    link.lossModel = nowNanos -> nowNanos >= 2 * SECOND && nowNanos < 2_300 * MILLISECOND;
+    link.measureLateShare(WRITES_PER_SECOND, 10);
+
+    assertThat(link.pacer.getCopyCount()).isEqualTo(2);
+  }
+
+  @Test
   void returnsToTwoCopiesAfterBurstsEnd() {
-    link.lossModel = nowNanos -> nowNanos < 3 * SECOND && nowNanos % SECOND < 20 * MILLISECOND;
+    link.lossModel = nowNanos -> nowNanos < 4 * SECOND && nowNanos % SECOND < 20 * MILLISECOND;
     link.measureLateShare(WRITES_PER_SECOND, 3);
 
     assertThat(link.pacer.getCopyCount()).isEqualTo(4);
