@@ -32,6 +32,12 @@ final class Redundancy {
   /** Copies never take a link past this rate: a bulk load needs throughput more than low delay. */
   private static final double MAX_BYTES_PER_SECOND = 16e6;
 
+  /**
+   * On a busy link a third copy costs the replica thread more than the stalls that it prevents,
+   * which the other stream covers. It is sent while this many copies would fit.
+   */
+  private static final double MIN_HEADROOM_FOR_THIRD_COPY = 8;
+
   private static final double USABLE_CAPACITY_SHARE = 0.95;
   private static final long MIN_CAPACITY_MEMORY_NANOS = SECOND;
   private static final long MAX_CAPACITY_MEMORY_NANOS = 60 * SECOND;
@@ -96,6 +102,9 @@ final class Redundancy {
     boolean bursty = nowNanos - burstNanos < BURST_MEMORY_NANOS;
     delaysNanos = bursty ? BURST_LOSS_DELAYS_NANOS : RANDOM_LOSS_DELAYS_NANOS;
     int maxRepeatCount = (int) Math.min(delaysNanos.length, maxCopyCount - 1);
+    if (!bursty && maxCopyCount < MIN_HEADROOM_FOR_THIRD_COPY) {
+      maxRepeatCount = Math.min(1, maxRepeatCount);
+    }
     double loss = Math.max(MIN_LOSS, averageLoss);
     double stallShare = loss * segmentsPerRoundTrip;
     repeatCount = 0;
