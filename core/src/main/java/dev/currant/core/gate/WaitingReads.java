@@ -230,7 +230,25 @@ public final class WaitingReads {
     } else {
       InFlightEntry highest = table.findHighestPending(read.key, cutoffNanos, read.sessionClock);
       awaitEntries(read, permit, highest == null ? List.of() : List.of(highest));
+      recheckGateLater(read, read.key, permit, cutoffNanos, local.config.heartbeatNanos());
     }
+  }
+
+  /** Later watermarks can show that an entry which waits for the disk was not yet acknowledged. */
+  private void recheckGateLater(
+      WaitingRead read, byte[] key, WaitingRead.Permit permit, long cutoffNanos, long delayNanos) {
+    if (read.isDone()) {
+      return;
+    }
+    local.timers.scheduleAction(
+        local.getNowNanos() + delayNanos,
+        () -> {
+          if (!read.isDone()
+              && table.findHighestPending(key, cutoffNanos, read.sessionClock) == null) {
+            awaitEntries(read, permit, List.of());
+          }
+          recheckGateLater(read, key, permit, cutoffNanos, 2 * delayNanos);
+        });
   }
 
   private void awaitEntries(
