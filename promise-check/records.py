@@ -73,12 +73,15 @@ class History:
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     scans: list[Scan] = field(default_factory=list)
+    # Periods in which a workload process ran late: evidence of an overloaded machine.
+    client_stalls: list[Interval] = field(default_factory=list)
 
     def add_history(self, other: "History") -> None:
         self.requests += other.requests
         self.writes += other.writes
         self.reads += other.reads
         self.scans += other.scans
+        self.client_stalls += other.client_stalls
 
 
 @dataclass

@@ -126,4 +126,8 @@ def describe_traffic(
         counts = {kind: outcomes[f"{phase.name} {kind}"] for kind in ("reads", "writes")}
         failures = [f"{c.total() - c[OK]} of {c.total()} {kind}" for kind, c in counts.items()]
         duration_s = (phase.end_ns - phase.start_ns) / 1e9
-        yield f"{phase.name}, {duration_s:.0f} s: {' and '.join(failures)} failed"
+        stall_count = sum(
+            phase.start_ns <= stall.end_ns < phase.end_ns for stall in history.client_stalls
+        )
+        note = f"; the machine stalled the clients {stall_count} times" if stall_count else ""
+        yield f"{phase.name}, {duration_s:.0f} s: {' and '.join(failures)} failed{note}"

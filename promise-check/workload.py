@@ -13,7 +13,7 @@ from typing import Any
 
 from connection import Connection, call_once
 from recorder import Command, Node, Recorder, Route
-from records import OK, Scan
+from records import OK, Interval, Scan
 from resp import ErrorReply
 
 HOT_KEYS = [f"hot:{index}" for index in range(6)]
@@ -25,6 +25,7 @@ CONFIDENCES = [None, None, None, 0.999, 0.999, 0.9999, 0.99, 0.9, 1, 0]
 # Sessions with this prefix withhold their tokens: the negative control of the session check.
 CONTROL_SESSION_PREFIX = "control"
 STEP_TIMEOUT_S = 0.4
+MINIMUM_STALL_NS = 150_000_000
 
 
 class Workload:
@@ -40,6 +41,7 @@ class Workload:
 
     async def run_clients(self) -> None:
         await asyncio.gather(
+            self._record_stalls(),
             self._run_open_loop(250, self._read_page),
             self._run_open_loop(300, self._read_key),
             self._run_open_loop(100, self._write_hot_key),
@@ -61,6 +63,14 @@ class Workload:
                 action()
                 due_s += self._random.expovariate(rate_per_s * self._rate_scale)
             await asyncio.sleep(min(0.5, max(0.002, due_s - time.monotonic())))
+
+    async def _record_stalls(self) -> None:
+        while not self._stop_event.is_set():
+            start_ns = time.monotonic_ns()
+            await asyncio.sleep(0.01)
+            end_ns = time.monotonic_ns()
+            if end_ns - start_ns > MINIMUM_STALL_NS:
+                self.recorder.history.client_stalls.append(Interval(self._region, start_ns, end_ns))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._tasks.add(asyncio.create_task(coroutine))
