@@ -34,8 +34,8 @@ public final class StallDetector {
   }
 
   void observeTick(long nowNanos) {
-    settlingTickCount = Math.max(0, settlingTickCount - 1);
     countStalls(nowNanos);
+    settlingTickCount = Math.max(0, settlingTickCount - 1);
   }
 
   /** Returns true while a socket may hold input from the last stall that was not yet reported. */
