@@ -103,6 +103,7 @@ final class PacketReceiver {
   private void receiveSections(Peer peer, ByteBuffer buffer, long nowNanos) {
     local.clock.observeClock(header.clock);
     parts.peers.recordIncarnations(peer, header.incarnations);
+    boolean wasReachable = peer.isReachable(nowNanos);
     long lostNanos = peer.recordPacket(header, nowNanos);
     if (lostNanos > 0) {
       LOGGER.info(
@@ -110,8 +111,9 @@ final class PacketReceiver {
           lostNanos / Times.MILLISECOND,
           peer.index);
       parts.gate.discardHorizon();
-      // A link cannot become faster by more than its round trip.
-      if (lostNanos > peer.getRoundTripNanos()) {
+      // A link cannot become faster by more than its round trip. A peer that was silent can reveal
+      // a stop long after the writes that queued up in it.
+      if (wasReachable && lostNanos > peer.getRoundTripNanos()) {
         parts.writes.recordPause(lostNanos, nowNanos);
       }
     }

@@ -4,9 +4,9 @@ import dev.currant.core.time.Times;
 
 /**
  * Tracks client time minus local time on one connection. A rise above the baseline is time that the
- * local clock may have lost. A sample joins the baseline only after a later round trip to the
- * peers, which would have revealed a stopped clock. Before the first, any amount of time may be
- * lost: a wall clock that is ahead can hide a stop of the same length. Owned by the reader's
+ * local clock may have lost. A sample joins the baseline only after a later round trip to a peer
+ * has confirmed the clock: see {@link ClockConfirmation}. Before the first, any amount of time may
+ * be lost: a wall clock that is ahead can hide a stop of the same length. Owned by the reader's
  * thread.
  */
 final class ConnectionClock {

@@ -21,6 +21,7 @@ public final class Gate {
   private final PeerSet peers;
   private final EntryTable table;
   private final Estimator estimator;
+  private final ClockConfirmation clockConfirmation;
   final HeldKeys heldKeys;
   private long horizonNanos = DISTANT_PAST;
   private long streamClock;
@@ -33,6 +34,7 @@ public final class Gate {
     this.peers = peers;
     this.table = table;
     this.estimator = estimator;
+    this.clockConfirmation = new ClockConfirmation(peers);
     this.heldKeys = heldKeys;
     this.snapshot = createSnapshot(local.getNowNanos());
   }
@@ -63,14 +65,21 @@ public final class Gate {
   /** Withdraws every claim in local time, after the local clock may have stopped. */
   public void discardHorizon() {
     peers.forEach(peer -> peer.clock.discardOffset());
+    resetHorizon();
+    snapshot = createSnapshot(local.getNowNanos());
+  }
+
+  private void resetHorizon() {
     horizonNanos = DISTANT_PAST;
     table.setUnvotedGateNanos(DISTANT_PAST);
     table.advanceAllGates();
-    snapshot = createSnapshot(local.getNowNanos());
   }
 
   /** Must run after rows are installed, and before any vote for a pending entry is sent. */
   public void publishSnapshot(long nowNanos) {
+    if (clockConfirmation.updateConfirmation(nowNanos)) {
+      resetHorizon();
+    }
     if (local.isVoting()) {
       horizonNanos =
           Math.max(
@@ -131,7 +140,10 @@ public final class Gate {
       shortestAckDelayNanos = Math.min(shortestAckDelayNanos, ackDelayNanos);
     }
     long shardOffsetNanos = local.clock.getShardOffsetNanos();
-    long clockConfirmedNanos = peers.getQuorumEchoNanos();
+    long clockConfirmedNanos =
+        local.config.getRequiredPeerCount() == 0
+            ? DISTANT_FUTURE
+            : clockConfirmation.getConfirmedNanos();
     return new GateSnapshot(
         horizonNanos,
         computeHeldHorizon(nowNanos),

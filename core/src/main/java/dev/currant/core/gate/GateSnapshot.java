@@ -13,8 +13,7 @@ import dev.currant.core.estimator.RiskModel;
  *     did recently; an estimate, never a proof
  * @param causalHorizonNanos see {@link Gate#getCausalHorizonNanos}
  * @param visibleThrough every entry saved by this hybrid clock is visible here
- * @param clockConfirmedNanos N-W peers have answered packets sent at this time, so any earlier stop
- *     of the local clock has been noticed
+ * @param clockConfirmedNanos no stop of the local clock before this time affects the horizons
  * @param shardOffsetNanos shard time minus monotonic time
  */
 record GateSnapshot(

@@ -53,6 +53,7 @@ public final class Peer {
   private @Nullable PeerStatus status;
   private long statusSendNanos = DISTANT_PAST;
   private long newestSendNanos = DISTANT_PAST;
+  private long newestSample = WindowedMaximum.EMPTY;
   private long lastHeardNanos = DISTANT_PAST;
   private boolean hearsLocalReplica;
   private long highestPacketNumber;
@@ -99,6 +100,7 @@ public final class Peer {
     highestPacketNumber = Math.max(highestPacketNumber, header.packetNumber);
     if (header.sendNanos >= newestSendNanos) {
       newestSendNanos = header.sendNanos;
+      newestSample = header.sendNanos - nowNanos;
       hearsLocalReplica = header.clockReport != WindowedMaximum.EMPTY;
     }
     return clock.recordPacket(header.sendNanos, header.clockReport, nowNanos);
@@ -114,6 +116,7 @@ public final class Peer {
         header.clockReport,
         local.clock.getWallOffsetNanos() - newStatus.wallOffsetNanos(),
         nowNanos);
+    clock.recordEcho(newStatus.echoNanos(), newStatus.echoSample(), nowNanos);
     boolean hasOffset = clock.hasOffset(nowNanos);
     roundTripNanos =
         hasOffset
@@ -131,6 +134,7 @@ public final class Peer {
         local.clock.getShardOffsetNanos(),
         local.clock.getWallOffsetNanos(),
         newestSendNanos,
+        newestSample,
         highestPacketNumber,
         receivedPacketCount,
         watermarkAge.getQuantile() + local.config.holdMarginNanos(),

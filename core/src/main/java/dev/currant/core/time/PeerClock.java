@@ -27,6 +27,8 @@ public final class PeerClock {
   private long adoptedReport;
   private long adoptedNanos = Times.DISTANT_PAST;
   private long wallClockOffset;
+  private long discontinuityNanos = Times.DISTANT_PAST;
+  private long confirmedNanos = Times.DISTANT_PAST;
 
   public PeerClock(long clockErrorNanos, long heartbeatNanos) {
     this.clockErrorNanos = clockErrorNanos;
@@ -47,7 +49,7 @@ public final class PeerClock {
     if (!hasOffset(nowNanos)) {
       return 0;
     }
-    long maxRiseNanos = 2 * toleranceNanos + Times.computeMaxDrift(nowNanos - adoptedNanos);
+    long maxRiseNanos = getMaxShiftNanos(nowNanos);
     if (sample > adoptedSample + maxRiseNanos) {
       discardOffset();
       return sample - adoptedSample;
@@ -79,6 +81,9 @@ public final class PeerClock {
       if (nowNanos - anchorNanos < roundTripNanos + 3 * periodNanos) {
         return;
       }
+      if (!matchesAdoptedReport(report, nowNanos)) {
+        discontinuityNanos = nowNanos;
+      }
       adoptedSample = sample;
       adoptedReport = report;
       adoptedNanos = nowNanos;
@@ -86,6 +91,27 @@ public final class PeerClock {
     anchorSample = sample;
     anchorReport = report;
     anchorNanos = nowNanos;
+  }
+
+  /**
+   * Records the peer's sample of the packet that was sent at {@code echoNanos}. An earlier stop of
+   * the local clock lowers that sample, and a slower link lowers it further, so one cannot hide the
+   * other as it can in the packets that arrive here.
+   */
+  public void recordEcho(long echoNanos, long echoSample, long nowNanos) {
+    if (matchesAdoptedReport(echoSample, nowNanos)) {
+      confirmedNanos = echoNanos;
+    }
+  }
+
+  /** Returns a local time before which no stop of the local clock affects the offset. */
+  public long getConfirmedNanos() {
+    return confirmedNanos;
+  }
+
+  /** Returns when an offset was last adopted that may follow a stop of the local clock. */
+  public long getDiscontinuityNanos() {
+    return discontinuityNanos;
   }
 
   public void discardOffset() {
@@ -120,6 +146,14 @@ public final class PeerClock {
   public long getHighestOffset(long nowNanos) {
     long estimate = Math.max(getMidpoint(), getPlausibleWallClockOffset(nowNanos));
     return Math.min(-adoptedReport, estimate + clockErrorNanos) + getDrift(nowNanos);
+  }
+
+  private boolean matchesAdoptedReport(long report, long nowNanos) {
+    return hasOffset(nowNanos) && report >= adoptedReport - getMaxShiftNanos(nowNanos);
+  }
+
+  private long getMaxShiftNanos(long nowNanos) {
+    return 2 * toleranceNanos + Times.computeMaxDrift(nowNanos - adoptedNanos);
   }
 
   private long getMidpoint() {

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
  * @param shardOffsetNanos the sender's shard time minus its monotonic time
  * @param wallOffsetNanos the sender's wall time minus its monotonic time
  * @param echoNanos the latest send time that the sender has received from the receiver
+ * @param echoSample {@code echoNanos} minus the sender's monotonic time at that packet's arrival
  * @param highestPacketNumber the highest packet number that the sender has received
  * @param receivedPacketCount the number of packets that the sender has received
  * @param requestedHoldNanos how far past its send time the sender needs {@code safe_until} to be
@@ -19,6 +20,7 @@ public record PeerStatus(
     long shardOffsetNanos,
     long wallOffsetNanos,
     long echoNanos,
+    long echoSample,
     long highestPacketNumber,
     long receivedPacketCount,
     long requestedHoldNanos,
@@ -26,11 +28,12 @@ public record PeerStatus(
 
   public void writeTo(PacketWriter writer) {
     writer
-        .beginSection(Section.STATUS, 1 + 7 * Long.BYTES)
+        .beginSection(Section.STATUS, 1 + 8 * Long.BYTES)
         .put((byte) (voting ? 1 : 0))
         .putLong(shardOffsetNanos)
         .putLong(wallOffsetNanos)
         .putLong(echoNanos)
+        .putLong(echoSample)
         .putLong(highestPacketNumber)
         .putLong(receivedPacketCount)
         .putLong(requestedHoldNanos)
@@ -40,6 +43,7 @@ public record PeerStatus(
   public static PeerStatus decodeFrom(ByteBuffer buffer) {
     return new PeerStatus(
         buffer.get() != 0,
+        buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

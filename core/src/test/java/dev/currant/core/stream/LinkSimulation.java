@@ -130,7 +130,15 @@ final class LinkSimulation {
     watermarkSendNanos = reached == null ? watermarkSendNanos : reached.sendNanos();
     PeerStatus status =
         new PeerStatus(
-            true, 0, 0, receivedHeader.sendNanos, receivedHeader.packetNumber, receivedCount, 0, 0);
+            true,
+            0,
+            0,
+            receivedHeader.sendNanos,
+            0,
+            receivedHeader.packetNumber,
+            receivedCount,
+            0,
+            0);
     replies.add(
         new Reply(nowNanos, receiverClock.getReport(nowNanos), status, receiver.createAck()));
   }

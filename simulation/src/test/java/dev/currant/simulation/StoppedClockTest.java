@@ -1,0 +1,74 @@
+package dev.currant.simulation;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.TimingModel;
+import dev.currant.simulation.scenario.TrafficPhase;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Scripts in which the first packets after a stop of the clock do not reveal it. */
+class StoppedClockTest {
+  private static final int STOPPED_NODE = 2;
+  private static final long STOP_START_NANOS = 3 * SECOND;
+
+  private final Scenario scenario = new Scenario(1, 3, 2);
+
+  @BeforeEach
+  void configureScenario() {
+    scenario.setRoundTripsMillis(2, 4, 4);
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    scenario.keyCount = 20;
+    scenario.confidences = List.of(1.0);
+    scenario.trafficPhases.add(new TrafficPhase(0, 8 * SECOND, 3000, 300, 0, 20, 0, 0, 1));
+  }
+
+  /** The only peer that answers has restarted, so it has no offset to compare with. */
+  @Test
+  void roundTripToARestartedPeerDoesNotConfirmTheClock() {
+    scenario.holdMarginNanos = 350 * MILLISECOND;
+    stopClockFor(2 * SECOND);
+    long startNanos = STOP_START_NANOS + 50 * MILLISECOND;
+    scenario.faults.add(new Fault(FaultKind.LINK_CUT, STOP_START_NANOS, 3 * SECOND, 0, 2, 0));
+    scenario.faults.add(new Fault(FaultKind.LINK_CUT, STOP_START_NANOS, 2 * SECOND, 1, 2, 0));
+    scenario.faults.add(new Fault(FaultKind.CRASH, startNanos, MILLISECOND, 1));
+
+    runAndCheck();
+  }
+
+  /** The packets are as much later as the clock is behind, so they appear to be on time. */
+  @Test
+  void roundTripOverASlowedLinkDoesNotConfirmTheClock() {
+    stopClockFor(40 * MILLISECOND);
+    for (int peerIndex = 0; peerIndex < STOPPED_NODE; peerIndex++) {
+      scenario.faults.add(
+          new Fault(
+              FaultKind.SLOW_LINK,
+              STOP_START_NANOS,
+              SECOND,
+              peerIndex,
+              STOPPED_NODE,
+              40 * MILLISECOND));
+    }
+
+    runAndCheck();
+  }
+
+  private void stopClockFor(long durationNanos) {
+    scenario.faults.add(
+        new Fault(
+            FaultKind.FREEZE_WITH_STOPPED_CLOCK, STOP_START_NANOS, durationNanos, STOPPED_NODE));
+  }
+
+  private void runAndCheck() {
+    SimulationResult result = Simulation.runScenario(scenario, null);
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.acknowledgedWriteCount()).isGreaterThan(300);
+  }
+}
