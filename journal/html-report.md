@@ -22,3 +22,10 @@ second, a freeze or a growing gap happened, or in which order.
   now adds the shares itself. Only a screenshot showed this; the test, which checks that each chart has data, passed.
 - A null on a category axis does not break a line, so the phase bars were joined. Each period is now its own series.
 - The first test with a tooltip found a console warning from an unset `zlevel`.
+
+## The flash-sale picture
+
+Commit 91fe447, one run per column, none discarded; docs/benchmarking.md has the commands and figures. The default run missed
+`read_p99_ms` for the sale key in `c` (30.1 ms). The page shows that two events of about one second caused it, at the sale's
+start and 15.5 s later. In both, write p99 rose to about 400 ms in every region while the sampled gaps stayed under 10 ms.
+The first-replica run had a similar event before its sale, so the shared disk is a suspect. The cause is not established.

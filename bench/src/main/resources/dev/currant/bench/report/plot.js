@@ -131,9 +131,9 @@ class TimePlotter {
     const areas = this.periods.map(({start, end, color}) =>
       [{xAxis: start, itemStyle: {color, opacity: 0.12}}, {xAxis: Math.min(end, this.endSeconds)}]);
     const markLine = bound && {
-      silent: true, symbol: 'none', precision: 6,
+      silent: true, symbol: 'none', precision: 6, z: 8,
       lineStyle: {color: COLORS.fault, type: 'dashed'},
-      label: {position: 'insideEndTop', color: COLORS.fault, formatter: () => bound.name},
+      label: {position: 'insideEndTop', color: COLORS.fault, backgroundColor: '#fffc', formatter: () => bound.name},
       data: [{yAxis: scale.transform(bound.value)}],
     };
     return {type: 'line', data: [], markArea: {silent: true, z: 7, data: areas}, markLine};
