@@ -79,9 +79,8 @@ def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Cou
 
 def check_availability(outcomes: dict[str, Counter[str]]) -> Iterator[str]:
     for name, counts in outcomes.items():
-        ratio = counts[OK] / counts.total()
-        if ratio < MINIMUM_SUCCESS_RATIO:
-            yield f"{ratio:.2%} of {name} succeeded: {counts.most_common(5)}"
+        if counts[OK] < MINIMUM_SUCCESS_RATIO * counts.total():
+            yield f"{counts[OK] / counts.total():.2%} of {name} succeeded: {counts.most_common(5)}"
 
 
 def check_deadlines(requests: list[Request], timeline: Timeline) -> Iterator[str]:

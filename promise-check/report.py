@@ -39,7 +39,7 @@ def build_report(recording: Recording, ack_hold: str) -> tuple[list[str], bool]:
         "scans": safety_checks.check_scans(history, index),
         "reply shapes and codes": safety_checks.check_replies(history),
         "availability": availability.check_availability(outcomes),
-        "coverage": check_coverage(recording, groups, control_counts),
+        "coverage": check_coverage(recording, groups, outcomes, control_counts),
     }
     lines = [
         *describe_traffic(recording, groups, outcomes),
@@ -92,8 +92,12 @@ def count_control_violations(
 def check_coverage(
     recording: Recording,
     groups: dict[tuple[float, str], list[bool]],
+    outcomes: dict[str, Counter[str]],
     control_counts: dict[str, int],
 ) -> Iterator[str]:
+    for phase in recording.timeline.phases:
+        if not outcomes[f"{phase.name} reads"] or not outcomes[f"{phase.name} writes"]:
+            yield f"phase {phase.name} has no reads or no writes that had to succeed"
     read_count = len(groups.get((DEFAULT_CONFIDENCE, "all"), []))
     if read_count < safety_checks.WINDOW_READ_COUNT:
         yield f"{read_count} reads at p={DEFAULT_CONFIDENCE} do not fill a window"
