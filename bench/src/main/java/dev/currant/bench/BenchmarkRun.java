@@ -244,7 +244,7 @@ public final class BenchmarkRun {
     Integer differingShardCount = null;
     if (scenario.comparesReplicas()) {
       printLine(String.format(Locale.ROOT, "comparing the replicas of %,d keys", keyCount));
-      differingShardCount = ReplicaComparison.countDifferingShards(deployment.readTopology());
+      differingShardCount = ReplicaComparison.countDifferingShards(deployment);
       printLine("shards whose replicas differ: " + differingShardCount);
     }
     printLine(String.format(Locale.ROOT, "verifying %,d keys by quorum reads", keyCount));

@@ -97,6 +97,10 @@ public final class Deployment implements AutoCloseable {
     return NodeProbe.probeNode(node.id(), node.getAddress(node.region()), password);
   }
 
+  String requestDigest(Topology.Node node) throws IOException {
+    return NodeProbe.requestDigest(node.getAddress(node.region()), password);
+  }
+
   Path getSnapshotDirectory() {
     return directory.resolve("snapshots");
   }

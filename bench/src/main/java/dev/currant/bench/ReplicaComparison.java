@@ -1,6 +1,5 @@
 package dev.currant.bench;
 
-import dev.currant.cluster.status.NodeProbe;
 import dev.currant.server.config.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +18,8 @@ final class ReplicaComparison {
   private ReplicaComparison() {}
 
   /** Returns the number of shards whose replicas still differ after the timeout. */
-  static int countDifferingShards(Topology topology) throws InterruptedException {
+  static int countDifferingShards(Deployment deployment) throws InterruptedException {
+    Topology topology = deployment.readTopology();
     long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
     while (true) {
       boolean isLastAttempt = System.nanoTime() - deadlineNanos > 0;
@@ -28,7 +28,7 @@ final class ReplicaComparison {
               .gather(
                   Gatherers.mapConcurrent(
                       topology.nodes().size(),
-                      node -> Map.entry(node.shard(), requestDigest(node))))
+                      node -> Map.entry(node.shard(), requestDigest(deployment, node))))
               .collect(Collectors.toSet());
       Set<Integer> seenShards = new HashSet<>();
       Set<Integer> differingShards = new HashSet<>();
@@ -44,9 +44,9 @@ final class ReplicaComparison {
     }
   }
 
-  private static String requestDigest(Topology.Node node) {
+  private static String requestDigest(Deployment deployment, Topology.Node node) {
     try {
-      return NodeProbe.requestDigest(node.getAddress(node.region()));
+      return deployment.requestDigest(node);
     } catch (IOException exception) {
       throw new UncheckedIOException("no digest from " + node.id() + ": " + exception, exception);
     }

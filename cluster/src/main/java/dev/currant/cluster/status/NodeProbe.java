@@ -37,7 +37,7 @@ public final class NodeProbe {
   /** Sends {@code AUTH} first unless {@code password} is null. */
   public static NodeStatus probeNode(String nodeId, Address address, @Nullable String password) {
     try (Socket socket = connectToNode(address, TIMEOUT_MILLIS)) {
-      socket.getOutputStream().write(encodeRequests(password));
+      socket.getOutputStream().write(encodeRequests(password, REQUESTS));
       InputStream input = new BufferedInputStream(socket.getInputStream());
       // A node without a password replies ERR, and answers the other requests.
       if (password != null && readLine(input).startsWith("-WRONGPASS ")) {
@@ -66,10 +66,15 @@ public final class NodeProbe {
   }
 
   /** Returns the reply to {@code DIGEST}, for which the node reads all of its rows. */
-  public static String requestDigest(Address address) throws IOException {
+  public static String requestDigest(Address address, @Nullable String password)
+      throws IOException {
     try (Socket socket = connectToNode(address, DIGEST_TIMEOUT_MILLIS)) {
-      socket.getOutputStream().write("*1\r\n$6\r\nDIGEST\r\n".getBytes(UTF_8));
-      return readBulkString(new BufferedInputStream(socket.getInputStream()), "DIGEST");
+      socket.getOutputStream().write(encodeRequests(password, "*1\r\n$6\r\nDIGEST\r\n"));
+      InputStream input = new BufferedInputStream(socket.getInputStream());
+      if (password != null && readLine(input).startsWith("-WRONGPASS ")) {
+        throw new IOException("the password is wrong");
+      }
+      return readBulkString(input, "DIGEST");
     }
   }
 
@@ -85,7 +90,7 @@ public final class NodeProbe {
     }
   }
 
-  private static byte[] encodeRequests(@Nullable String password) {
+  private static byte[] encodeRequests(@Nullable String password, String requests) {
     String authRequest =
         password == null
             ? ""
@@ -94,7 +99,7 @@ public final class NodeProbe {
                 + "\r\n"
                 + password
                 + "\r\n";
-    return (authRequest + REQUESTS).getBytes(UTF_8);
+    return (authRequest + requests).getBytes(UTF_8);
   }
 
   private static String readBulkString(InputStream input, String command) throws IOException {

@@ -26,12 +26,29 @@ class NodeProbeTest {
     assertThat(probeMockNode("HTTP/1.1 400\r\n").detail()).contains("HTTP/1.1 400");
   }
 
+  @Test
+  void digestRequestSendsThePasswordFirst() throws Exception {
+    String expected = "*2\r\n$4\r\nAUTH\r\n$6\r\nsecret\r\n*1\r\n$6\r\nDIGEST\r\n";
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      FutureTask<String> digest =
+          new FutureTask<>(() -> NodeProbe.requestDigest(getAddress(listener), "secret"));
+      Thread.ofVirtual().start(digest);
+      try (Socket socket = listener.accept()) {
+        socket.getOutputStream().write("+OK\r\n$3\r\nabc\r\n".getBytes(UTF_8));
+        assertThat(digest.get()).isEqualTo("abc");
+        assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).isEqualTo(expected);
+      }
+    }
+  }
+
+  private static Address getAddress(ServerSocket listener) {
+    return new Address(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
+  }
+
   private static NodeStatus probeMockNode(String reply) throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Address address =
-          new Address(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
       FutureTask<NodeStatus> probe =
-          new FutureTask<>(() -> NodeProbe.probeNode("a0", address, null));
+          new FutureTask<>(() -> NodeProbe.probeNode("a0", getAddress(listener), null));
       Thread.ofVirtual().start(probe);
       try (Socket socket = listener.accept()) {
         socket.getOutputStream().write(reply.getBytes(UTF_8));
