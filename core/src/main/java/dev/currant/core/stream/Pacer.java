@@ -23,6 +23,10 @@ public final class Pacer {
   private static final double INITIAL_BYTES_PER_SECOND = 24e6;
   private static final double MAX_BYTES_PER_SECOND = 500e6;
   private static final double BURST_SECONDS = 0.003;
+
+  /** Data that waits for the rate keeps this much of its allowance when the thread runs late. */
+  private static final double BLOCKED_BURST_SECONDS = 0.025;
+
   private static final double CONGESTION_LOSS = 0.15;
   private static final long MAX_QUEUE_DELAY_NANOS = 10 * MILLISECOND;
 
@@ -53,6 +57,7 @@ public final class Pacer {
   private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
   private final ArrayDeque<Burst> burstsInFlight = new ArrayDeque<>();
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private boolean blocked;
   private long bytesInFlight;
   private long roundTripNanos = 100 * MILLISECOND;
   private long echoNanos = Times.DISTANT_PAST;
@@ -89,9 +94,11 @@ public final class Pacer {
 
   /** Accounts for {@code byteCount}, or returns false if the rate or the window forbids it. */
   boolean trySpend(int byteCount, long nowNanos) {
-    budget.refillTokens(bytesPerSecond, nowNanos);
+    budget.refillTokens(bytesPerSecond, blocked ? BLOCKED_BURST_SECONDS : BURST_SECONDS, nowNanos);
     double windowBytes = bytesPerSecond * (roundTripNanos + 2 * MAX_QUEUE_DELAY_NANOS) / SECOND;
-    if (bytesInFlight > windowBytes || !budget.tryTakeTokens(byteCount)) {
+    boolean windowFull = bytesInFlight > windowBytes;
+    blocked = !windowFull && !budget.tryTakeTokens(byteCount);
+    if (windowFull || blocked) {
       intervalLimited = true;
       return false;
     }

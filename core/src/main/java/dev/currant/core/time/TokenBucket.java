@@ -11,9 +11,19 @@ public final class TokenBucket {
   }
 
   public void refillTokens(double tokensPerSecond, long nowNanos) {
+    refillTokens(tokensPerSecond, burstSeconds, nowNanos);
+  }
+
+  /**
+   * Adds the tokens earned since the last refill, up to a balance of {@code maxSeconds} of them.
+   */
+  public void refillTokens(double tokensPerSecond, double maxSeconds, long nowNanos) {
     double elapsedSeconds = (double) (nowNanos - lastRefillNanos) / Times.SECOND;
     lastRefillNanos = nowNanos;
-    tokens = Math.min(tokens + elapsedSeconds * tokensPerSecond, burstSeconds * tokensPerSecond);
+    tokens =
+        Math.max(
+            tokens,
+            Math.min(tokens + elapsedSeconds * tokensPerSecond, maxSeconds * tokensPerSecond));
   }
 
   public boolean tryTakeTokens(int count) {
