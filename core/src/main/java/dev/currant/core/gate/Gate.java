@@ -85,9 +85,7 @@ public final class Gate {
           Math.max(
               horizonNanos,
               peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), DISTANT_FUTURE));
-      streamClock =
-          Math.max(
-              streamClock, peers.getQuorumValue(Gate::getTrustedClock, local.clock.getLastClock()));
+      streamClock = Math.max(streamClock, peers.getStreamClock());
       local.raiseVisibleThrough(Math.min(streamClock, table.getLowestPendingVersion() - 1));
       table.setUnvotedGateNanos(findEarliestSafeUntil(nowNanos));
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
@@ -156,11 +154,6 @@ public final class Gate {
         shardOffsetNanos,
         estimator.refreshModel(
             nowNanos, nowNanos + shardOffsetNanos, nowNanos - horizonNanos, shortestAckDelayNanos));
-  }
-
-  private static long getTrustedClock(Peer peer) {
-    Watermark watermark = peer.getTrustedWatermark();
-    return watermark == null ? 0 : watermark.clock();
   }
 
   private static long getTrustedEchoNanos(Peer peer) {

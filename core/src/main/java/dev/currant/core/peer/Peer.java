@@ -218,9 +218,17 @@ public final class Peer {
     return trusted ? watermark : null;
   }
 
+  /** A stalled stream's watermark may be from before a stop of the peer's clock. */
+  private @Nullable Watermark getConvertibleWatermark() {
+    Watermark watermark = getTrustedWatermark();
+    return watermark != null && watermark.sendNanos() >= clock.getValidSincePeerNanos()
+        ? watermark
+        : null;
+  }
+
   /** Returns the local time until which this peer's stream is complete, or the distant past. */
   public long getSafeUntilNanos(long nowNanos) {
-    Watermark watermark = getTrustedWatermark();
+    Watermark watermark = getConvertibleWatermark();
     return watermark == null
         ? DISTANT_PAST
         : convertToEarliest(watermark.promise().safeUntilNanos(), nowNanos);
@@ -228,7 +236,7 @@ public final class Peer {
 
   /** As {@link #getSafeUntilNanos}, for the keys whose hold was requested by {@code sequence}. */
   public long getHeldSafeUntilNanos(long sequence, long nowNanos) {
-    Watermark watermark = getTrustedWatermark();
+    Watermark watermark = getConvertibleWatermark();
     return watermark == null || watermark.promise().holdSequence() < sequence
         ? getSafeUntilNanos(nowNanos)
         : convertToEarliest(watermark.promise().heldSafeUntilNanos(), nowNanos);

@@ -2,12 +2,14 @@ package dev.currant.core.peer;
 
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.Watermark;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The N-1 peers of a replica. Owned by the replica thread. */
 public final class PeerSet implements Iterable<Peer> {
@@ -99,9 +101,37 @@ public final class PeerSet implements Iterable<Peer> {
    */
   public long getQuorumValue(ToLongFunction<Peer> valueFunction, long valueWithoutPeers) {
     int requiredCount = local.config.getRequiredPeerCount();
-    if (requiredCount == 0) {
-      return valueWithoutPeers;
+    return requiredCount == 0 ? valueWithoutPeers : getRankedValue(valueFunction, requiredCount);
+  }
+
+  /**
+   * Returns a hybrid clock above which N-W peers will cast every vote that is not yet applied here,
+   * even after they lose their disks.
+   *
+   * <p>A wiped peer takes its clock from its donors, and may skip W-2 replicas. So W-1 peers must
+   * have reached the clock, which is more than N-W at 3 of 4 and at 4 of 5. As with votes, a peer
+   * that may have been superseded does not count.
+   */
+  public long getStreamClock() {
+    if (local.config.getRequiredPeerCount() == 0) {
+      return local.clock.getLastClock();
     }
+    int countableMask = getCountableVoterMask();
+    return Math.min(
+        getRankedValue(
+            peer -> getClock(peer, peer.getTrustedWatermark(), countableMask),
+            local.config.getRequiredPeerCount()),
+        getRankedValue(
+            peer -> getClock(peer, peer.getIncoming().getWatermark(), countableMask),
+            local.config.writeQuorum() - 1));
+  }
+
+  private static long getClock(Peer peer, @Nullable Watermark watermark, int countableMask) {
+    return watermark == null || (countableMask & (1 << peer.index)) == 0 ? 0 : watermark.clock();
+  }
+
+  /** Returns the highest value that {@code requiredCount} peers reach. */
+  private long getRankedValue(ToLongFunction<Peer> valueFunction, int requiredCount) {
     for (int index = 0; index < sortedValues.length; index++) {
       sortedValues[index] = valueFunction.applyAsLong(peers.get(index));
     }

@@ -1,5 +1,7 @@
 package dev.currant.core.time;
 
+import java.util.function.LongBinaryOperator;
+
 /**
  * Bounds the offset of one peer's monotonic clock: peer time minus local time.
  *
@@ -26,7 +28,9 @@ public final class PeerClock {
   private long adoptedSample;
   private long adoptedReport;
   private long adoptedNanos = Times.DISTANT_PAST;
+  private long adoptedWallClockOffset;
   private long wallClockOffset;
+  private long validSincePeerNanos;
   private long discontinuityNanos = Times.DISTANT_PAST;
   private long confirmedNanos = Times.DISTANT_PAST;
 
@@ -81,9 +85,12 @@ public final class PeerClock {
       if (nowNanos - anchorNanos < roundTripNanos + 3 * periodNanos) {
         return;
       }
-      if (!matchesAdoptedReport(report, nowNanos)) {
+      if (!matchesAdoptedReport(report, nowNanos)
+          || sample < adoptedSample - getMaxShiftNanos(nowNanos)) {
         discontinuityNanos = nowNanos;
+        validSincePeerNanos = anchorNanos + anchorSample;
       }
+      adoptedWallClockOffset = wallClockOffset;
       adoptedSample = sample;
       adoptedReport = report;
       adoptedNanos = nowNanos;
@@ -109,9 +116,14 @@ public final class PeerClock {
     return confirmedNanos;
   }
 
-  /** Returns when an offset was last adopted that may follow a stop of the local clock. */
+  /** Returns when an offset was last adopted that may follow a stop of either clock. */
   public long getDiscontinuityNanos() {
     return discontinuityNanos;
+  }
+
+  /** Returns the peer's time before which its clock may have had another offset. */
+  public long getValidSincePeerNanos() {
+    return validSincePeerNanos;
   }
 
   public void discardOffset() {
@@ -139,12 +151,12 @@ public final class PeerClock {
   }
 
   public long getLowestOffset(long nowNanos) {
-    long estimate = Math.min(getMidpoint(), getPlausibleWallClockOffset(nowNanos));
+    long estimate = combineEstimates(Math::min, nowNanos);
     return Math.max(adoptedSample, estimate - clockErrorNanos) - getDrift(nowNanos);
   }
 
   public long getHighestOffset(long nowNanos) {
-    long estimate = Math.max(getMidpoint(), getPlausibleWallClockOffset(nowNanos));
+    long estimate = combineEstimates(Math::max, nowNanos);
     return Math.min(-adoptedReport, estimate + clockErrorNanos) + getDrift(nowNanos);
   }
 
@@ -156,12 +168,24 @@ public final class PeerClock {
     return 2 * toleranceNanos + Times.computeMaxDrift(nowNanos - adoptedNanos);
   }
 
+  /**
+   * A stop of the peer's monotonic clock moves the newest wall clock offset, but its older
+   * watermarks still have the adopted one.
+   */
+  private long combineEstimates(LongBinaryOperator selector, long nowNanos) {
+    return selector.applyAsLong(
+        getMidpoint(),
+        selector.applyAsLong(
+            getPlausibleOffset(adoptedWallClockOffset, nowNanos),
+            getPlausibleOffset(wallClockOffset, nowNanos)));
+  }
+
   private long getMidpoint() {
     return adoptedSample + getRoundTripNanos() / 2;
   }
 
   /** Wall clocks that would make a packet arrive before it was sent are ignored. */
-  private long getPlausibleWallClockOffset(long nowNanos) {
+  private long getPlausibleOffset(long wallClockOffset, long nowNanos) {
     long slackNanos = clockErrorNanos + getDrift(nowNanos);
     boolean plausible =
         wallClockOffset >= adoptedSample - slackNanos
