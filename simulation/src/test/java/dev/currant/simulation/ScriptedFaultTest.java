@@ -196,6 +196,25 @@ class ScriptedFaultTest {
     assertThat(trace.stream().filter(line -> line.contains("UNKNOWN")).count()).isLessThan(70);
   }
 
+  /**
+   * A restart moves node 0's clock ahead, and only node 1 hears it. Node 0 then loses its disk, and
+   * takes a lower clock from the other two.
+   */
+  @Test
+  void sessionDoesNotRelyOnAClockThatAWipeCanTakeBack() {
+    Scenario scenario = new Scenario(1, 4, 3);
+    scenario.setRoundTripsMillis(4, 4, 4, 4, 4, 4);
+    scenario.keyCount = 5;
+    scenario.sessionHopProbability = 0.5;
+    addTraffic(scenario, 6, 2000, 300);
+    scenario.faults.add(new Fault(FaultKind.PARTITION, 2 * SECOND, SECOND / 2, 0, 0, 0b0011));
+    scenario.faults.add(new Fault(FaultKind.CRASH, 2 * SECOND, MILLISECOND, 0));
+    scenario.faults.add(new Fault(FaultKind.PARTITION, 5 * SECOND / 2, SECOND, 0, 0, 0b0010));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 5 * SECOND / 2, MILLISECOND, 0));
+
+    runAndCheck(scenario);
+  }
+
   @Test
   void linkThatBecomesFasterIsNotTakenForAPause() {
     Scenario scenario = createThreeRegionScenario();

@@ -60,6 +60,27 @@ class StoppedClockTest {
     runAndCheck();
   }
 
+  @Test
+  void connectionOpenedDuringTheStopGetsNoLocalAnswer() {
+    scenario.reconnectProbability = 0.05;
+    stopClockFor(SECOND);
+    scenario.faults.add(
+        new Fault(FaultKind.PARTITION, STOP_START_NANOS, 2 * SECOND, 0, 0, 1 << STOPPED_NODE));
+
+    runAndCheck();
+  }
+
+  /** The reader applies no watermark until it has measured the stopped node's new offset. */
+  @Test
+  void watermarkFromBeforeTheStopIsNotConvertedWithTheNewOffset() {
+    long stallStartNanos = STOP_START_NANOS - 10 * MILLISECOND;
+    scenario.faults.add(
+        new Fault(FaultKind.OVERLOADED_ROW_STORE, stallStartNanos, 800 * MILLISECOND, 0));
+    stopClockFor(200 * MILLISECOND);
+
+    runAndCheck();
+  }
+
   private void stopClockFor(long durationNanos) {
     scenario.faults.add(
         new Fault(

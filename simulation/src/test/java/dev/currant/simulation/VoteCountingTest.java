@@ -19,6 +19,20 @@ class VoteCountingTest {
 
   private final Scenario scenario = new Scenario(1, 3, 3);
 
+  /** The coordinator hears the successor, which has not yet flushed the entry again. */
+  @Test
+  void voteOfAWipedDiskIsVoidedByItsSuccessor() {
+    scenario.setRoundTripsMillis(4, 4, 4);
+    addLinkFault(FaultKind.LINK_CUT, COORDINATOR, DONOR, 2000, 2700);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 2000, 2200);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 2200, 2700);
+    addRestart(FaultKind.EMPTY_DISK, WIPED_NODE, 2200);
+    scenario.faults.add(
+        new Fault(FaultKind.THROTTLED_DISK, 2700 * MILLISECOND, SECOND, WIPED_NODE, 0, SECOND / 5));
+
+    runAndCheck();
+  }
+
   /** The coordinator never hears of the wipe, and the donor forgets it before it votes. */
   @Test
   void voteOfAWipedDiskIsNotCountedAfterItsDonorRestarts() {

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One client per region. They send calls, merge session tokens and record the history. */
 public final class Clients {
-  private static final double RECONNECT_PROBABILITY = 0.001;
-
   private final Shard shard;
   private final SimulationContext context;
   private final DiskCopyCheck diskCopyCheck;
@@ -114,7 +112,9 @@ public final class Clients {
       return null;
     }
     Connection connection = connections[regionIndex][nodeIndex];
-    if (connection == null || connection.isClosed() || context.drawBoolean(RECONNECT_PROBABILITY)) {
+    if (connection == null
+        || connection.isClosed()
+        || context.drawBoolean(shard.getScenario().reconnectProbability)) {
       connection = new Connection(process.drawRequestHandler());
       connections[regionIndex][nodeIndex] = connection;
     }

@@ -17,6 +17,10 @@ final class FaultGenerator {
   private static final long LATEST_INDEPENDENT_START_NANOS = 3 * SECOND;
   private static final int MAX_FAULT_COUNT = 14;
   private static final double PATTERN_PROBABILITY = 0.4;
+
+  /** A targeted pattern comes on top of the independent faults, and replaces none. */
+  private static final double TARGETED_PATTERN_PROBABILITY = 0.4;
+
   private static final List<FaultKind> LINK_FAULT_KINDS =
       List.of(FaultKind.LINK_CUT, FaultKind.ONE_WAY_CUT, FaultKind.SLOW_LINK);
   private static final List<FaultKind> RESTART_KINDS =
@@ -39,6 +43,8 @@ final class FaultGenerator {
         addShiftingPartitions();
       }
       kinds = choices.drawBoolean(0.5) ? List.of() : kinds;
+    } else if (scenario.replicaCount > 2 && choices.drawBoolean(TARGETED_PATTERN_PROBABILITY)) {
+      new TargetedPatterns(choices, scenario).addPattern();
     }
     int faultCount = kinds.isEmpty() ? 0 : choices.drawInt(0, MAX_FAULT_COUNT);
     for (int count = 0; count < faultCount; count++) {

@@ -73,6 +73,9 @@ public final class Scenario {
   /** The share of replies after which their session reads the same key in another region. */
   public double sessionHopProbability = 0.01;
 
+  /** The share of requests that open a new connection. */
+  public double reconnectProbability = 0.001;
+
   public boolean clientsSendClock = true;
   public final List<TrafficPhase> trafficPhases = new ArrayList<>();
   public final List<Fault> faults = new ArrayList<>();

@@ -1,0 +1,190 @@
+package dev.currant.simulation.scenario;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Draws sequences of four or more faults that independent draws almost never align. Each attacks
+ * one argument of the protocol, with random roles and times. Needs at least three replicas.
+ */
+final class TargetedPatterns {
+  private final RandomChoices choices;
+  private final Scenario scenario;
+
+  /** The nodes that have no role in the pattern yet. */
+  private final List<Integer> otherIndexes = new ArrayList<>();
+
+  private final long startNanos;
+  private final long longestRoundTripNanos;
+
+  TargetedPatterns(RandomChoices choices, Scenario scenario) {
+    this.choices = choices;
+    this.scenario = scenario;
+    long longestNanos = 0;
+    for (int index = 0; index < scenario.replicaCount; index++) {
+      otherIndexes.add(index);
+      for (int peerIndex = 0; peerIndex < index; peerIndex++) {
+        longestNanos = Math.max(longestNanos, getRoundTripNanos(index, peerIndex));
+      }
+    }
+    this.longestRoundTripNanos = longestNanos;
+    this.startNanos = 6 * longestNanos + choices.drawLong(SECOND, 3 * SECOND / 2);
+  }
+
+  void addPattern() {
+    switch (choices.drawInt(0, 4)) {
+      case 0 -> addWipeHiddenFromCoordinator();
+      case 1 -> addHiddenClockStop();
+      case 2 -> addRestartsOfOnlyVoter();
+      case 3 -> addClockStopBehindStalledStream();
+      default -> addWipeOfDonor();
+    }
+  }
+
+  /** A coordinator keeps the vote of a node that then loses its disk and catches up elsewhere. */
+  private void addWipeHiddenFromCoordinator() {
+    int coordinatorIndex = drawUnusedNode();
+    int wipedIndex = drawUnusedNode();
+    long wipeNanos = startNanos + choices.drawLong(100 * MILLISECOND, 700 * MILLISECOND);
+    long healNanos = wipeNanos + drawRecoveryNanos();
+    long endNanos = healNanos + drawRecoveryNanos();
+    if (choices.drawBoolean(0.5)) {
+      addRestart(FaultKind.CRASH, wipedIndex, startNanos + MILLISECOND);
+    }
+    addRestart(FaultKind.EMPTY_DISK, wipedIndex, wipeNanos);
+    if (choices.drawBoolean(0.7)) {
+      addCut(coordinatorIndex, wipedIndex, wipeNanos, endNanos);
+    } else {
+      addCut(coordinatorIndex, wipedIndex, wipeNanos, healNanos);
+      long durationNanos = endNanos - healNanos;
+      scenario.faults.add(
+          new Fault(
+              FaultKind.THROTTLED_DISK,
+              healNanos,
+              durationNanos,
+              wipedIndex,
+              wipedIndex,
+              SECOND / 2));
+    }
+    FaultKind cutKind = choices.drawBoolean(0.5) ? FaultKind.LINK_CUT : FaultKind.ONE_WAY_CUT;
+    boolean restartsDonors = choices.drawBoolean(0.5);
+    for (int donorIndex : otherIndexes) {
+      addLinkFault(cutKind, coordinatorIndex, donorIndex, startNanos, healNanos, 0);
+      addCut(wipedIndex, donorIndex, startNanos, wipeNanos);
+      addCut(wipedIndex, donorIndex, healNanos - 30 * MILLISECOND, endNanos);
+      if (restartsDonors) {
+        addRestart(FaultKind.CRASH, donorIndex, healNanos - 25 * MILLISECOND);
+      }
+    }
+  }
+
+  /** A node's clock stops, and each peer is silent, restarted or slower when it runs again. */
+  private void addHiddenClockStop() {
+    int stoppedIndex = drawUnusedNode();
+    long stopNanos = choices.drawLogUniform(5 * MILLISECOND, SECOND);
+    long wakeNanos = startNanos + stopNanos;
+    scenario.reconnectProbability = choices.drawOneOf(scenario.reconnectProbability, 0.05);
+    scenario.faults.add(
+        new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, startNanos, stopNanos, stoppedIndex));
+    for (int peerIndex : otherIndexes) {
+      long endNanos = wakeNanos + choices.drawLogUniform(10 * MILLISECOND, SECOND);
+      switch (choices.drawInt(0, 2)) {
+        case 0 -> addCut(stoppedIndex, peerIndex, startNanos, endNanos);
+        case 1 -> {
+          addCut(stoppedIndex, peerIndex, startNanos, wakeNanos);
+          addRestart(FaultKind.CRASH, peerIndex, startNanos + MILLISECOND);
+        }
+        default -> {
+          long delayNanos = Math.min(500 * MILLISECOND, choices.drawLong(stopNanos, 2 * stopNanos));
+          addLinkFault(
+              FaultKind.SLOW_LINK, stoppedIndex, peerIndex, startNanos, endNanos, delayNanos);
+        }
+      }
+    }
+  }
+
+  /** A reader applies no new watermark while a peer's clock stops and is measured again. */
+  private void addClockStopBehindStalledStream() {
+    int readerIndex = drawUnusedNode();
+    long stopStartNanos = startNanos + choices.drawLogUniform(10 * MILLISECOND, 300 * MILLISECOND);
+    long stopNanos = choices.drawLogUniform(20 * MILLISECOND, 400 * MILLISECOND);
+    scenario.faults.add(
+        new Fault(
+            FaultKind.FREEZE_WITH_STOPPED_CLOCK, stopStartNanos, stopNanos, drawUnusedNode()));
+    long stallNanos = stopStartNanos + stopNanos + drawRecoveryNanos() - startNanos;
+    scenario.faults.add(
+        new Fault(FaultKind.OVERLOADED_ROW_STORE, startNanos, stallNanos, readerIndex));
+  }
+
+  /** A reader hears only N-W peers, which restart again and again within their holds. */
+  private void addRestartsOfOnlyVoter() {
+    int readerIndex = drawUnusedNode();
+    int voterIndex = drawUnusedNode();
+    for (int count = scenario.replicaCount - scenario.writeQuorum; count > 1; count--) {
+      drawUnusedNode();
+    }
+    long restartNanos = startNanos + 700 * MILLISECOND;
+    for (int count = choices.drawInt(2, 4); count > 0; count--) {
+      addRestart(FaultKind.CRASH, voterIndex, restartNanos);
+      restartNanos += SECOND + drawRecoveryNanos();
+    }
+    for (int peerIndex : otherIndexes) {
+      addCut(readerIndex, peerIndex, startNanos, restartNanos - SECOND);
+    }
+  }
+
+  /** A donor loses its disk just before a fetch, and few of its successor's datagrams arrive. */
+  private void addWipeOfDonor() {
+    int recipientIndex = drawUnusedNode();
+    int donorIndex = drawUnusedNode();
+    long outageNanos = choices.drawLong(100 * MILLISECOND, 700 * MILLISECOND);
+    scenario.faults.add(new Fault(FaultKind.CRASH, startNanos, outageNanos, recipientIndex));
+    long roundTripNanos = getRoundTripNanos(recipientIndex, donorIndex);
+    long wipeNanos =
+        startNanos + outageNanos + choices.drawLong(0, 3 * roundTripNanos + 50 * MILLISECOND);
+    long endNanos = wipeNanos + drawRecoveryNanos();
+    addRestart(FaultKind.EMPTY_DISK, donorIndex, wipeNanos);
+    addLinkFault(FaultKind.HEAVY_LOSS, recipientIndex, donorIndex, wipeNanos, endNanos, 900);
+    for (int peerIndex : otherIndexes) {
+      if (choices.drawBoolean(0.7)) {
+        addCut(recipientIndex, peerIndex, startNanos, endNanos);
+      }
+    }
+  }
+
+  private int drawUnusedNode() {
+    Integer nodeIndex = choices.drawElement(otherIndexes);
+    otherIndexes.removeIf(nodeIndex::equals);
+    return nodeIndex;
+  }
+
+  private long drawRecoveryNanos() {
+    return 4 * longestRoundTripNanos + choices.drawLong(100 * MILLISECOND, 400 * MILLISECOND);
+  }
+
+  private long getRoundTripNanos(int nodeIndex, int peerIndex) {
+    return scenario.delayNanos[nodeIndex][peerIndex] + scenario.delayNanos[peerIndex][nodeIndex];
+  }
+
+  private void addRestart(FaultKind kind, int nodeIndex, long timeNanos) {
+    scenario.faults.add(new Fault(kind, timeNanos, MILLISECOND, nodeIndex));
+  }
+
+  private void addCut(int nodeIndex, int peerIndex, long fromNanos, long untilNanos) {
+    addLinkFault(FaultKind.LINK_CUT, nodeIndex, peerIndex, fromNanos, untilNanos, 0);
+  }
+
+  private void addLinkFault(
+      FaultKind kind,
+      int nodeIndex,
+      int peerIndex,
+      long fromNanos,
+      long untilNanos,
+      long magnitude) {
+    scenario.faults.add(
+        new Fault(kind, fromNanos, untilNanos - fromNanos, nodeIndex, peerIndex, magnitude));
+  }
+}
