@@ -42,7 +42,7 @@ has its traffic, phases and rules.
 | 5 | 0071476 | `always`, `five`, `small-buffers` | 0 | All failed: 5 phases with client stalls, and 1 without (finding 3). |
 | 6 | e1e3355 + fix 3 | `always` | 0 | 99% in all phases; one reply came 2.04 s late, from a node that had just started |
 | 7 | the same, seed 2 | `five` | no verdict | The checker divided by zero on a phase without traffic; that is now a coverage failure. |
-| 8 | f4b95d1 | `five` | 0 | 7 phases without client stalls: 0 of 117,329 reads and 3 of 39,644 writes failed. The 5 with stalls failed. |
+| 8 | f4b95d1 | `five` | 0 | 7 phases without client stalls: 0 of 117,529 reads and 3 of 39,644 writes failed. The 5 with stalls failed. |
 
 No read at p >= 0.99 was stale in any run; the most at p = 0.9 was 3 in a window. **No full run has passed yet.** Since run 5 the
 clients record their own stalls, and the failures coincide with them, but only a run on an idle machine can settle that.
