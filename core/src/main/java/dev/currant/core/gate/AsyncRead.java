@@ -149,7 +149,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
       context.scorer.acceptAfterWait(
           result, check, permit.quorum() ? ReadPath.QUORUM : ReadPath.WATERMARK);
       onSuccess(result);
-    } else if (context.scorer.tryAccept(result, check)) {
+    } else if (context.scorer.tryAcceptAfterWait(result, check)) {
       onSuccess(result);
     } else {
       awaitPermit(0);

@@ -56,6 +56,15 @@ final class ReadScorer {
     return true;
   }
 
+  /** As {@link #tryAccept}. A read that had to wait for a shorter gap counts as refused. */
+  boolean tryAcceptAfterWait(ReadResult result, GateCheck check) {
+    boolean accepted = tryAccept(result, check);
+    if (accepted && check.unheldBucket != GateCheck.NO_BUCKET) {
+      counters.countRefusal();
+    }
+    return accepted;
+  }
+
   /** Accepts a row that was proven current after a wait. */
   void acceptAfterWait(ReadResult result, GateCheck check, ReadPath path) {
     replayRead(result.row, check);
