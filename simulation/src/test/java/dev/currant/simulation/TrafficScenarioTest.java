@@ -51,7 +51,7 @@ class TrafficScenarioTest {
 
   @Test
   void adaptiveHoldAcknowledgesColdWritesEarlyAndKeepsReadsFast() {
-    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 25);
+    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 45);
 
     assertThat(result.slowReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
     assertThat(result.writeP50Millis()).isLessThan(20);
