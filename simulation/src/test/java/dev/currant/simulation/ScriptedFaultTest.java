@@ -207,10 +207,12 @@ class ScriptedFaultTest {
     scenario.keyCount = 5;
     scenario.sessionHopProbability = 0.5;
     addTraffic(scenario, 6, 2000, 300);
-    scenario.faults.add(new Fault(FaultKind.PARTITION, 2 * SECOND, SECOND / 2, 0, 0, 0b0011));
+    long wipeNanos = 2800 * MILLISECOND;
+    scenario.faults.add(
+        new Fault(FaultKind.PARTITION, 2 * SECOND, 800 * MILLISECOND, 0, 0, 0b0011));
     scenario.faults.add(new Fault(FaultKind.CRASH, 2 * SECOND, MILLISECOND, 0));
-    scenario.faults.add(new Fault(FaultKind.PARTITION, 5 * SECOND / 2, SECOND, 0, 0, 0b0010));
-    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 5 * SECOND / 2, MILLISECOND, 0));
+    scenario.faults.add(new Fault(FaultKind.PARTITION, wipeNanos, SECOND, 0, 0, 0b0010));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, wipeNanos, MILLISECOND, 0));
 
     runAndCheck(scenario);
   }

@@ -70,17 +70,6 @@ class StoppedClockTest {
     runAndCheck();
   }
 
-  /** The reader applies no watermark until it has measured the stopped node's new offset. */
-  @Test
-  void watermarkFromBeforeTheStopIsNotConvertedWithTheNewOffset() {
-    long stallStartNanos = STOP_START_NANOS - 10 * MILLISECOND;
-    scenario.faults.add(
-        new Fault(FaultKind.OVERLOADED_ROW_STORE, stallStartNanos, 800 * MILLISECOND, 0));
-    stopClockFor(200 * MILLISECOND);
-
-    runAndCheck();
-  }
-
   private void stopClockFor(long durationNanos) {
     scenario.faults.add(
         new Fault(

@@ -1,9 +1,8 @@
 package dev.currant.core.gate;
 
-import dev.currant.core.peer.Peer;
-import dev.currant.core.peer.PeerSet;
 import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.Times;
+import java.util.List;
 
 /**
  * Finds the local time before which no stop of the local clock affects any peer's offset.
@@ -15,12 +14,13 @@ import dev.currant.core.time.Times;
 final class ClockConfirmation {
   private static final long CONFIRMATION_TIMEOUT_NANOS = Times.SECOND;
 
-  private final PeerSet peers;
+  private final List<PeerClock> clocks;
   private long discontinuityNanos = Times.DISTANT_PAST;
   private long confirmedNanos = Times.DISTANT_PAST;
 
-  ClockConfirmation(PeerSet peers) {
-    this.peers = peers;
+  /** {@code clocks} is a live view, with one element per peer. */
+  ClockConfirmation(List<PeerClock> clocks) {
+    this.clocks = clocks;
   }
 
   long getConfirmedNanos() {
@@ -30,14 +30,13 @@ final class ClockConfirmation {
   /** Returns whether times that were converted with the earlier offsets must be withdrawn. */
   boolean updateConfirmation(long nowNanos) {
     long previousDiscontinuityNanos = discontinuityNanos;
-    for (Peer peer : peers) {
-      discontinuityNanos = Math.max(discontinuityNanos, peer.clock.getDiscontinuityNanos());
+    for (PeerClock clock : clocks) {
+      discontinuityNanos = Math.max(discontinuityNanos, clock.getDiscontinuityNanos());
     }
     boolean offsetsChanged = discontinuityNanos != previousDiscontinuityNanos;
     boolean consistent = true;
     long latestNanos = confirmedNanos;
-    for (Peer peer : peers) {
-      PeerClock clock = peer.clock;
+    for (PeerClock clock : clocks) {
       if (!clock.hasOffset(nowNanos)) {
         continue;
       }

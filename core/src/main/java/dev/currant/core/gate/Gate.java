@@ -34,7 +34,7 @@ public final class Gate {
     this.peers = peers;
     this.table = table;
     this.estimator = estimator;
-    this.clockConfirmation = new ClockConfirmation(peers);
+    this.clockConfirmation = new ClockConfirmation(peers.getClocks());
     this.heldKeys = heldKeys;
     this.snapshot = createSnapshot(local.getNowNanos());
   }

@@ -43,6 +43,14 @@ class PeerClockTest {
     assertBoundsContainTrueOffset(31 * MILLISECOND);
   }
 
+  /** The peer does not hear this replica, so no report shows that its monotonic clock stopped. */
+  @Test
+  void keepsAdoptedWallClockOffsetAfterThePeersClockStops() {
+    exchangeHeartbeats(SECOND, 60 * MILLISECOND, 10 * MILLISECOND, 0);
+    clock.recordStatus(WindowedMaximum.EMPTY, trueOffset - 300 * MILLISECOND, nowNanos);
+    assertBoundsContainTrueOffset(31 * MILLISECOND);
+  }
+
   @Test
   void hasNoOffsetBeforeMeasurementIsStable() {
     exchangeHeartbeats(100 * MILLISECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);
