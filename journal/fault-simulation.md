@@ -29,21 +29,54 @@ A seed names a run only for the source of its day; each fix changes later timing
 | 5 | 14257 | `DISK_COPIES` | A donor was wiped between its last packet and the fetch. The empty successor served the fetch, which counted for the complete predecessor. | A fetch counts only after a watermark of the same incarnation echoes a later time. |
 | 6 | 17322, 18528 | `CERTAIN_READS`, `DURABILITY` | The monotonic clock stopped and the wall clock did not. A connection's first request took its baseline from a wall offset read after the freeze, or from itself, and so measured no lost time. | The wall offset counts only after a round trip to the peers. A client that disagrees with it gets quorum reads until a round trip confirms its own baseline. |
 | 7 | 27351 | `EXCEPTION` | Two successive processes on empty disks both answered a peer's higher incarnation by adding 1, so their streams were spliced into one. | The step is random. |
-| 8 | 21017 | `DISK_COPIES` | **Open.** See below. | |
+| 8 | 21017 | `DISK_COPIES` | A donor that restarted forgot that a voter had been wiped, and its own vote then completed a quorum with the lost one. | At W >= 3, a vote counts only once its voter has echoed a time after the last new incarnation. |
+| 9 | review of 8 | `DISK_COPIES` | The wiped voter's successor had a lower incarnation, and its donor had never seen the higher one. No new incarnation ever reached the coordinator. | The time is that of the last change in any peer's list of incarnations. |
+| 10 | 36608 | `AVAILABILITY` | A stream overflowed. Its successor repeated only pending entries, so votes for entries that the voter held as saved were lost, and at W = N those writes timed out. The guess that the stream kept restarting was not needed to explain it. | A new stream repeats the last second's votes to their coordinator. |
+| 11 | 49395 | `AVAILABILITY` | One stream stalled for 850 ms at a round trip of 235 ms and 3% loss. Inferred from the latencies: new segments had two copies, retransmissions one, and two of those were lost. | Retransmissions are repeated like new segments; see transport.md. The seed had already shifted with fixes 9 and 10, so this is unconfirmed. |
+| 12 | 38846, 84160 | `AVAILABILITY` | Writes were refused "after a pause" when a link became 290 ms faster, and when a silent peer revealed a stop 1.6 s late. | A rise counts as a pause only if it exceeds the round trip and the peer was reachable. |
+| 13 | review of 6 | `STALE_BOUND`, `DURABILITY` | Any round trip confirmed the local clock. A restarted peer has no offset to compare with, and a link that slows by the length of the stop hides it. | The peer's sample of the echoed packet must match its adopted report. After a new measurement, every other offset is confirmed by its own peer or discarded. |
+| 14 | 13821, 15263 | `SESSIONS` | At 3 of 4, a restart moved a node's clock 1 s ahead, and one peer relied on it. Wiped, the node took a lower clock from the other two and voted below its promise. | The stream clock needs W-1 peers, not only N-W. |
+| 15 | 25452 | `CERTAIN_READS` | A stalled stream's watermark, from before its sender's clock stopped, was converted with the wall clock offset from after. That looked impossible, so the midpoint of an asymmetric link was used. | The adopted wall clock offset counts too. A watermark older than the current measurement is not converted. |
 
-Bug 8, at N = W = 3: node 2 holds its own vote and node 0's. Node 0 loses its disk and catches up
-from node 1, which learns its new incarnation. Node 1 restarts on an old disk, forgets that, catches
-up from node 2 and votes. Node 2 has not heard of the new node 0, counts three votes, and exposes an
-entry that is on two disks. The voiding of superseded votes rests on incarnations that are kept in
-memory only. At W = 2 the voter that completes a quorum cannot be a third node, so the case needs
-W >= 3. Logging the incarnations before a donor serves would cover a crash; an old disk also needs
-its recovery to hear from enough peers that know them. Neither is built.
+The causes of bugs 6 and 7 were inferred from the traces and the code, and their seeds pass with the fixes.
 
-The causes of bugs 6 and 7 were inferred from the traces and the code, and their seeds pass with the fixes. Bug 6
-leaves one known case: the node's wall clock is S ahead, stops with the monotonic clock, and a
-connection's first request is sent within twice the clock error of S into the freeze. Treating every
-unconfirmed connection as unproven closes it, and costs quorum reads in the first round trip of every
-connection. That was not measured.
+### Votes of a wiped disk (bugs 8 and 9)
+
+At N = W = 3, node 2 holds its own vote and node 0's. Node 0 loses its disk and catches up from node
+1. Node 1 restarts, forgets that, and votes. Node 2 counts three votes for an entry on two disks.
+Logging incarnations would cover a crash of the donor but not an old disk. Commit 9fa3223 instead
+requires each voter to outlive the last new incarnation.
+
+A model that had not written that commit reviewed it. The argument: a wiped node asks at least N-W+1 peers, so one
+of the other W-1 voters is its donor. That donor either voted first, and passed the entry on, or
+lists the successor in the packet with its vote, or has restarted, which the dead voter cannot
+outlive. At W = 2 every peer is a donor, the counting replica included.
+
+**Verdict: right for the restart, but incomplete.** Listing the successor voids nothing if its
+incarnation is the lower one. No clock step is needed for that: a restart takes its incarnation from
+the 1 s clock reservation, so a wipe within the next second gets a lower one. A script failed at the
+first attempt (bug 9), after 102,000 seeds had missed it. In both cases the donor's list changes after
+the old voter has ended, so one rule now covers both, with no change to the packets. Cost, at W >= 3
+only: after a restart, votes wait until the lists have settled and one more round trip has passed.
+That was not measured. `VoteCountingTest` has a script for each case.
+
+### Stopped clocks (bugs 6, 13 and 15)
+
+The fix of bug 6 left a case: a wall clock that is S ahead hides a stop of length S from a new
+connection. Commit 9fa3223 treats every unconfirmed connection as unproven.
+
+**Verdict: that case is closed, but the confirmation was unsound.** It assumed that a round trip
+reveals a stop. Two scripts in `StoppedClockTest` showed stale reads or versions out of order at N = 3,
+W = 2 (bug 13), one of them with default settings.
+
+| Option | Why not, or why |
+| --- | --- |
+| Wait 1 s, until old claims expire | Every new connection would read by quorum for that second, in a failover too. |
+| Require the round trip to be no longer than usual | The peer's wait for its next heartbeat is part of it, so a stop shorter than a heartbeat stays hidden. |
+| Send the peer's sample of the echoed packet (chosen) | A stop and a slower link both lower it, so neither hides the other. It costs 8 bytes per heartbeat. |
+
+The first two were not built. What remains, by reasoning only: a peer confirms wrongly if its own
+clock stopped for the same time within the clock error, while every other peer is silent.
 
 ## Failures that were the simulation's own
 
@@ -54,6 +87,19 @@ connection. That was not measured.
 - **Loss grew with the packet rate (seed 1713).** Any packet could start a 10 ms burst, so "3%" was
   far more under load, and half of the requests failed. Bursts now start at random times, with the
   stated mean. How the replica behaves at sustained heavy loss is checked for safety only.
+
+- **A throttle outlasted its fault (seed 48941).** Two overlapping throttles delayed one flush until
+  1.3 s after both had ended, and the availability check called the node healthy after 1 s. A request
+  is now eligible only once that delay is over. One throttle is at most 1 s, so nothing changes
+  without an overlap. No independent review has confirmed this one yet.
+
+A model that had not written the first three checked them. None changed a check or a limit.
+
+| Correction | Evidence | Verdict |
+| --- | --- | --- |
+| Log pin | The real donor pins its log for each snapshot range, for 30 s; the model pins for 1 s, and both lose the pin at a restart. With the pin removed, 5,000 seeds gave 140 `RECOVERY` failures, one `AVAILABILITY` and none of safety. | As strict. Not modelled: the real pin yields at 16 times the retention. |
+| Killed threads | Read, not run: a process is killed only while its thread is at a preemption point or between tasks, and core catches no exception that could stop the unwinding. The batch in flight is still settled at random. | As strict. Only steps that no killed process can take are gone. |
+| Burst loss | The mean is now p/(1+p), 2.9% for 3%. With the old model put back, 5,000 seeds passed every check. | The network is milder than before, and matches the documented loss. The old one now finds nothing more. |
 
 ## Planted bugs
 
