@@ -1,0 +1,98 @@
+# The estimator
+
+All figures are simulated, with `./currant simulate-traffic` (headline geometry, 1% loss, unless stated). The final tables
+are in docs/estimator-results.md, the formulas in docs/estimator.md. "Window" is the worst window's share of its stale
+budget, and "slow" the share of reads over 10 ms in the worst region and 10 seconds.
+
+## The problem
+
+Without a hold the far replica is about 30 ms behind what it can prove, so every read there waits. Most of them would have
+been right. The estimator must pick reads that can be answered at once, state a risk that is true, and keep every window of
+100,000 reads within its budget when traffic changes faster than news can travel.
+
+## The design as built
+
+| Part | Why | Without it (`off`, sparse catalog) |
+| --- | --- | --- |
+| Write rate at three time scales, in 64 bits beside the row | Separates warm keys from cold ones | No window changes, but `adaptive` never releases the shard |
+| Exposure instead of the gap | A write cannot be acknowledged in the first part of the gap | No measurable change; evidence limits the stated risk, not exposure |
+| Exposure cap, from a 32-bit mark per row | One write to a popular key spoils many reads at once | `sale` 113%, `hot_key_write` 123% |
+| Replay calibration | Rates say nothing about readers that follow writers | `followers_1000` 48% against 14%; under `adaptive`, `followers_at_stall` over budget |
+| Audit | Replay is blind to reads that were estimated and stale | `followers_1000` 4,954% |
+| Maximum gap | During a stall no audit arrives | `followers_at_stall` 3,629% against 265%; under `always` 93% against 0 |
+
+A predictor learned in calm traffic (`pbs`) uses 9% of the budget in calm traffic, 1,149% in the sale and 1,489% in the freeze.
+
+## The test
+
+The fault simulation has at most 30,000 keys and lasts seconds, so its estimator rarely has the 6,000 reads per class that
+it needs. The traffic scenarios use 1 or 11.8 million keys and run for up to two simulated minutes. A cold key of the large
+catalog is written once in hours, so no warm-up could build its history. Each row's last 24 writes are instead drawn from
+its own Poisson process on first use. The estimator never sees the true rate.
+
+A model that had not written the estimator wrote the scenarios, to break it. Development used seeds below 1,000, and the
+evaluation seeds from 5,000. One bug was found in the evaluation (below); `adaptive` was then evaluated again from seed 20,000.
+
+## What the first version did
+
+No scenario broke the stale bound beyond the light-speed exception (168 runs; five scenarios were not yet running). But
+**`adaptive` gained nothing**: in all 42 headline runs it held the whole shard, and write p50 was 49 ms as under `always`.
+It releases the shard when under 0.3% of reads would be refused, and three things kept the share above that.
+
+1. **The exposure cap refused cold keys by chance.** It allowed one estimate per 5.6 s. Reads are Poisson, so a key read
+   once a minute was refused 9% of the time. The cap is now a token bucket of size 2, at the cost of one bit. The early read
+   also requests the key's hold, which is in place before the third.
+2. **Rare classes never got evidence.** A class needs 6,000 reads in 30 s; the warmer rate classes have hundreds. They now
+   take the other classes' bound as a prior. The class's own reads are left out of that prior, or they would count twice.
+3. **Held keys polluted the calibration.** With 1 and 2 fixed, the sparse catalog worked and the dense one relapsed after
+   45 s. Counting refusals by reason and class showed one class, 0.016 to 0.031 writes/s. It mixed cold keys that happened to
+   be written twice with warm, held keys that sampling added. Held keys are now neither estimated nor counted.
+
+Each change undone alone (dense catalog, two seeds from 7,000):
+
+| Undone | `adaptive`, calm: write p50 (ms) | slow (%) | `off`: share of the ideal gate, calm (%) | sale (%) |
+| --- | --- | --- | --- | --- |
+| nothing | 16.0, 16.0 | 0.18, 0.20 | 92, 91 | 86, 85 |
+| the early estimate | 48.9, 49.8 | 0 | 85, 85 | 77, 77 |
+| the prior | 48.9, 49.8 | 0 | 91, 90 | 85, 85 |
+| held keys left out | 46.8, 49.8 | 0.19, 0 | same | same |
+| idle holds end after 20 to 40 s (was 90 to 180) | 16.1, 16.1 | 0.12, 0.14 | same | same |
+| a surge requests the whole shard | 16.0, 16.0 | 0.18, 0.19 | same | same |
+
+The shorter idle time is a trade: more of the ideal gate's reads stay unheld (70% against 62%), and more are slow.
+
+## Bugs
+
+- **One stale read was charged once per write that it missed.** At 5,000 writes/s that is about 100 times. A floor on the
+  debt hid this. When the floor was lowered, one read at the start of a sale stopped all estimates for the rest of the run
+  (0.2% of the ideal gate; 86% after the fix).
+- **Reads that waited for a shorter gap were not counted as refused.** With 3 followers a second the calibrated risk sits just
+  over the limit, so cold reads waited and were then estimated. `adaptive` saw no refusals, and 10.4% and 8.6% of reads were
+  slow (seeds 16,081 and 16,082). After the fix: 0.33% and 0.59%. The true count has a price on the dense catalog: the
+  shard is released after about 40 s instead of 25 (the test's warm-up went from 25 to 45 s), and overseas it now stays
+  mostly held, where 0.37% of reads had been slow. The table above predates this fix.
+
+## Wrong guesses, and changes that rest on argument
+
+- I expected pulses of followers to break the bound, since the audit forgave all debt beyond 5 reads. They reached 23 to 30%
+  with or without forgiveness: discarding the calibration already stops estimates for long enough. The debt now goes to a
+  window's budget anyway, so that the bound does not depend on that side effect.
+- I expected a burst of refusals when a surge ends, since the usual gap is then 0. The request for the whole shard that
+  covers this changed nothing in `sale` (0.10% slow either way).
+- Feeding audited reads into the calibration gains little: in `followers_rare` and `followers_pulsed`, the 0.9999 bucket
+  was stale 89 times per million without it and 77 with it, against 58 stated. Sudden followers dominate both.
+- Above p = 0.9999 the audit's minimum credit of 2 could exceed a window's budget, so nothing is estimated there now. Above
+  p = 0.999 the 8 ms margin of the maximum gap shrinks with the budget: under `always`, 10,000 followers a second at a stall
+  gave up to 12 stale reads, and the budget at 0.9999 is 10. Neither case was seen to fail.
+- Without a gap, sampling 1 slot in 64 gave `always` too little evidence to estimate at 20,000 reads/s, so its scenarios
+  tested nothing. It is 1 in 16 now. The CPU cost of that was not measured.
+
+## What remains
+
+- `adaptive` needs a round trip to get a hold. Each change of traffic makes about 0.45% of a 10-second window slow at
+  12/70/62 ms, and 1.1% overseas. It also needs write histories, which a restart or an eviction loses: without them it holds
+  the whole shard. It cannot be the default.
+- One shard is simulated. Across a cluster the window is shared, and stale reads of simultaneous attacks add up.
+- Fault seeds are too short for `adaptive` to release the shard, so per-key holds meet freezes, stalls and slow links in the
+  traffic scenarios but are hardly tested with crashes. The planted bug `held-horizon-for-unheld-keys` survives 20,000 fault
+  seeds, and is caught by the calm traffic scenario.
