@@ -26,6 +26,11 @@ public abstract class PendingReply {
   /** Starts the work, which must end in {@link #completeReply}. Not called if it is refused. */
   protected abstract void startRequest();
 
+  /** Returns whether the request may wait at the read gate. */
+  protected boolean isRead() {
+    return false;
+  }
+
   protected abstract void writeReply(RespWriter writer);
 
   /** Returns true to start only after all earlier untagged commands have completed. */

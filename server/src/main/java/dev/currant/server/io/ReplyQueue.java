@@ -3,6 +3,8 @@ package dev.currant.server.io;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.RespWriter;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
  * The pending replies of one connection. Untagged replies leave in command order, tagged ones as
@@ -12,12 +14,23 @@ public final class ReplyQueue {
   private static final int REPLY_OVERHEAD_BYTES = 96;
   private static final long MAX_UNTAGGED_BYTES_UNDER_PRESSURE = 32 << 10;
 
+  /**
+   * A connection pauses while it has this much of tagged reads waiting, the oldest for too long.
+   * More reads would only take the CPU from the streams that they wait for. See
+   * journal/overload.md.
+   */
+  private static final long MAX_STALLED_READ_BYTES = 1 << 20;
+
+  private static final long READ_STALL_NANOS = 100_000_000;
+
   private final RespWriter writer;
   private final MemoryBudget budget;
   private final Runnable flushRequester;
   private final ArrayDeque<PendingReply> untaggedReplies = new ArrayDeque<>(1);
   private final ArrayDeque<PendingReply> completedTaggedReplies = new ArrayDeque<>(1);
   private final PipelineWindow window = new PipelineWindow();
+  private final SequencedSet<PendingReply> taggedReads = new LinkedHashSet<>();
+  private long taggedReadBytes;
   private long untaggedBytes;
   private long taggedBytes;
 
@@ -50,9 +63,12 @@ public final class ReplyQueue {
     }
     reply.prefix = writer.removeBytes(start);
     reply.started = tagged || !reply.isBarrier() || untaggedReplies.isEmpty();
+    reply.queuedNanos = System.nanoTime();
     if (!tagged) {
-      reply.queuedNanos = System.nanoTime();
       untaggedReplies.add(reply);
+    } else if (reply.isRead()) {
+      taggedReads.add(reply);
+      taggedReadBytes += reply.chargedBytes;
     }
     if (reply.started) {
       reply.startRequest();
@@ -65,6 +81,10 @@ public final class ReplyQueue {
 
   /** Returns true if the connection must not read further commands for now. */
   boolean isFull() {
+    if (taggedReadBytes > MAX_STALLED_READ_BYTES
+        && System.nanoTime() - taggedReads.getFirst().queuedNanos > READ_STALL_NANOS) {
+      return true;
+    }
     return untaggedBytes > MAX_UNTAGGED_BYTES_UNDER_PRESSURE
         && (untaggedBytes > window.getSizeBytes() || budget.isUnderPressure());
   }
@@ -91,6 +111,7 @@ public final class ReplyQueue {
     writer.writeRaw(reply.prefix);
     reply.writeReply(writer);
     chargeBytes(reply, -reply.chargedBytes);
+    taggedReads.remove(reply);
     return true;
   }
 
@@ -116,6 +137,7 @@ public final class ReplyQueue {
     budget.chargeBytes(byteCount);
     if (reply.tagged) {
       taggedBytes += byteCount;
+      taggedReadBytes += reply.isRead() && taggedReads.contains(reply) ? byteCount : 0;
     } else {
       untaggedBytes += byteCount;
     }

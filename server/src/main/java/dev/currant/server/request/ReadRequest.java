@@ -44,6 +44,11 @@ public final class ReadRequest extends KeyRequest {
   }
 
   @Override
+  protected boolean isRead() {
+    return true;
+  }
+
+  @Override
   boolean isPlainSet() {
     return false;
   }
