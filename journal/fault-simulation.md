@@ -92,6 +92,11 @@ clock stopped for the same time within the clock error, while every other peer i
   1.3 s after both had ended, and the availability check called the node healthy after 1 s. A request
   is now eligible only once that delay is over. One throttle is at most 1 s, so nothing changes
   without an overlap. No independent review has confirmed this one yet.
+- **A count that included noise.** `slowDiskRefusesWritesThatWouldMissTheirDeadline` allowed 69 timeouts,
+  and an unrelated change gave 73. Over eight seeds, 44 to 58 were writes sent before the first slow
+  flush ended, and 12 to 23 were outside the slow period or on other nodes, where 1% of requests
+  have a short deadline. The test now allows none at the slow node after that flush. This awaits an
+  independent review too.
 
 A model that had not written the first three checked them. None changed a check or a limit.
 

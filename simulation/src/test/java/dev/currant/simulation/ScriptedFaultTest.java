@@ -193,7 +193,14 @@ class ScriptedFaultTest {
 
     runAndCheck(scenario);
 
-    assertThat(trace.stream().filter(line -> line.contains("UNKNOWN")).count()).isLessThan(70);
+    List<Double> timedOutSendMillis =
+        trace.stream()
+            .filter(line -> line.contains("to node 0") && line.contains("UNKNOWN"))
+            .map(line -> Double.valueOf(line.replaceFirst(".*sent at ([0-9.]+) ms.*", "$1")))
+            .toList();
+    assertThat(timedOutSendMillis)
+        .isNotEmpty()
+        .noneMatch(millis -> millis > 2710 && millis < 12_000);
   }
 
   /**
