@@ -1,0 +1,69 @@
+# Catching up on 50 million writes
+
+## Problem
+
+[catch-up.md](catch-up.md) timed the storage module alone. `scenarios/catch-up.yaml` had never run, and its first rehearsal
+(3 million writes) did not even reach the restart: the catalog loaded at 11,000 writes/s, and the standard mix then
+collapsed ([overload.md](overload.md)).
+
+Hardware: 32 vCPUs of AMD EPYC, shared with other work at a load average of 50 to 145, some of it at real-time priority.
+One shard, round trips of 12, 70 and 62 ms. Each figure is one run, and the load differed between runs, so only large ratios count.
+
+## Bulk writes
+
+The guess was per-datagram system calls, to be cured by UDP GSO. The profile disagreed: at 35,000 writes/s the replica thread was
+38% busy, and `sendmmsg` plus `recvmmsg` took a quarter of that. GSO was not built.
+
+| change | evidence | before | after |
+| --- | --- | --- | --- |
+| `bench` adapts its window instead of sleeping 100 µs per refused write | A burst of `BUSY` left the driver sleeping and the stream idle. | catalog: 29,000 and 35,000/s | 75,000 and 62,000/s |
+| Timeouts enter the timer heap only if still needed after 250 ms, and excess waiting reads stay on their I/O threads (measured together) | Draining the heap took 15% of the replica thread. | bulk under the standard mix: 47,000/s, replica thread 85% busy | 30,000/s at twice the machine load, 33% busy |
+| The pacer lowers its rate only after 100 ms of standing delay | 47,000/s is exactly two streams at the 6 MB/s floor. A descheduled thread looked like a full link. | 30,000/s (load 100, `nice -12`) | 86,000/s (load 57, normal priority) |
+
+What remains is about 12 µs of the replica thread per write, spread over the entry table, the cache and the stream.
+In the full-size run that thread also waited for a CPU 41 to 70% of the time, and the rate was 8,000 to 80,000 writes/s.
+
+A bulk load at full speed still opens the gap: beside it, read p99 was 190 to 200 ms, and 2% of the standard writes got `BUSY`. Admission
+allows 512 KiB of unsent stream, about 40 ms, and does not tell bulk writes from others. `bench` now reports that period in rows of
+its own, so that it neither hides nor dominates the catch-up's latency.
+
+## The full-size run
+
+**`scenarios/catch-up.yaml` has not run to its end.** At the rate above, its load would have taken over 20 minutes of a shared machine.
+With `c0` dead, 20.7 million distinct keys were written through the client (9.4 million beside the standard mix, of whose requests 11% failed
+while the nodes had almost no CPU). Another 29.5 million rows of the same sizes were ingested into the stopped donors' databases as
+sorted files. A snapshot reads all rows however they arrived, but the donors' trees were flatter than after real writes.
+The donors then held 12.6 GB each. Nodes had a 2 GiB heap and `cache_size_mb=4096`.
+
+### Time to serve
+
+`c0` started on a copy of its disk from the start of the outage, so it needed both peers. `bench --topology` ran the standard mix (100,000 reads/s,
+3,000 writes/s, seed 3) on another million keys, with `c0` as a `declared` fault. The time runs from `cluster start-node` to the first `PONG`.
+
+| run | serving after | read p99 in `a` and `b`, by 10 s window | failed requests | promises |
+| --- | --- | --- | --- | --- |
+| Normal priority, load average 90 | 40.7 s | 93 ms to failed | up to 20% of a window, also after the catch-up | kept |
+| `nice -18` | 30.1 s | 4.8 and 5.1 ms before the start; 4.6 to 6.0 ms during the catch-up | none | kept |
+
+Region `c` read from `b` meanwhile, at a p99 of 69 ms (limit 72). Peak resident memory was 6.7 GB on a donor and 6.4 GB on the receiver, which is
+the heap plus the full cache; the receiver stayed under 2.9 GB until it served. The heap held at most 640 MB after a collection. After the second run `DIGEST` agreed on all three nodes: 54,041,145 rows, 35 s each.
+In between, `c0` was killed for using too much disk space, and restarted.
+
+**Not met: region `c` right after the catch-up.** Its p50 was under 1 ms at once, but its p99 was 66, 32 and 61 ms in the next three windows. The cache starts
+without the hot rows, the warmer fills it in key order, and RocksDB compacts the imported files meanwhile. Those are suspects; no profile was taken. Misses now run on 16 threads instead of
+4, whose gain was not measured. The donor could send its hot rows before the node serves.
+
+### Resuming
+
+At normal priority and without traffic:
+
+| event | result |
+| --- | --- |
+| `kill -9` of the receiver at 32% | After its restart it continued at 18%. It lost the files since its last import, about 4 s of work. |
+| `kill -9` of the donor at 60% | 0.3 s later it continued from the other peer, with the 40% of the slots that it lacked. |
+| End | Serving 102 s after the first start. `DIGEST` agreed on all three nodes: 52,041,145 rows. |
+
+`INFO`, the log and `cluster status` all showed the percentage and the seconds left. The transfer moved 1.9 million rows/s over the
+62 ms link while it had the CPU, and 0.1 million when it did not. The estimate divides by the phase's average rate, so it lags such a change.
+
+The three data directories peaked at 43 to 45 GB, during the receiver's compaction after the import.
