@@ -116,50 +116,108 @@ The first generator left four bugs alive after 1,000 seeds:
 | `empty-node-answers-quorum-reads`, `superseded-votes-count` | They need two or three particular partitions in a row, with a wipe between. | The pattern of shifting partitions. |
 | `hold-forgotten-across-restart` | It needs a restart that is shorter than the hold, while the coordinator holds nothing for the reader. | The pattern of quick restarts beside degraded links, and hold margins of 200 ms. |
 
-`simulation/run-planted-bugs` tries seeds from 0, so a bug needed one more seed than the number shown.
+Bugs 9 and 13 came from reading the code, after 102,000 seeds had missed them. So the generator got
+targeted patterns, on top of its independent faults. Their first 36,000 seeds found bugs 14 and 15.
 
-| Bug | First failing seed | Check |
+`simulation/run-planted-bugs` at commit eb548d4 catches all 42 bugs: 31 by seeds, counted from seed 0,
+one by a traffic scenario and 10 by tests.
+
+| Bug | Seeds needed | Check |
 | --- | --- | --- |
 | `vote-before-flush` | 2 | `DISK_COPIES` |
-| `visible-before-saved` | 0 | `DISK_COPIES` |
-| `clock-read-before-the-request` | 1 | `STALE_BOUND` |
-| `value-read-before-the-watermark` | 99 | `STALE_BOUND` |
-| `watermark-counts-by-arrival-time` | 1 | `STALE_BOUND` |
-| `watermark-overtakes-its-entries` | 6 | `STALE_BOUND` |
-| `pending-entries-do-not-gate` | 0 | `STALE_BOUND` |
-| `gate-opens-before-the-row-is-installed` | 196 | `STALE_BOUND` |
-| `reads-wait-for-later-entries` | 224 | `AVAILABILITY` |
-| `one-stream-too-few` | 22 | `STALE_BOUND` |
-| `peer-vote-matures-at-once` | 5 | `STALE_BOUND` |
-| `coordinator-vote-matures-at-once` | 12 | `CERTAIN_READS` |
-| `hold-forgotten-across-restart` | none of 3,000; the script `holdOutlivesAQuickRestartOfItsVoter` catches it | `STALE_BOUND` |
-| `superseded-votes-count` | 810 | `DISK_COPIES` |
-| `new-stream-trusted-without-its-rows` | 1 | `STALE_BOUND` |
-| `new-stream-omits-pending-entries` | 21 | `CERTAIN_READS` |
-| `empty-node-answers` | 20 | `SESSIONS` |
-| `empty-node-answers-quorum-reads` | 503 | `CERTAIN_READS` |
-| `old-disk-trusted` | 2 | `DISK_COPIES` |
-| `empty-peer-counts-as-a-donor` | 2 | `DISK_COPIES` |
-| `pending-entries-dropped-at-restart` | 2 | `DISK_COPIES` |
-| `session-token-ignored` | 0 | `SESSIONS` |
-| `session-ignores-pending-entries` | 0 | `SESSIONS` |
-| `quorum-read-ignores-pending-entries` | 1015 | `SESSIONS` |
-| `quorum-read-shared-after-it-started` | 8 | `CERTAIN_READS` |
-| `client-clock-ignored` | 494 | `STALE_BOUND` |
-| `fetch-served-by-a-later-incarnation` | 14257, as bug 5; a later search was cut short | `DISK_COPIES` |
-| `symmetric-links-assumed` | 129 | `DURABILITY` |
-| `version-below-an-acknowledged-write` | 15 | `DURABILITY` |
-| `deletes-not-caught-up` | 2 | `DISK_COPIES` |
-| `estimator-accepts-everything` | 674 | `STALE_BOUND` |
-| `held-horizon-for-unheld-keys` | 427, before the fixes of bugs 5 and 6; a later search was cut short | `STALE_BOUND` |
-| `adaptive-hold-not-applied` | 15 | `STALE_BOUND` |
+| `visible-before-saved` | 1 | `DISK_COPIES` |
+| `clock-read-before-the-request` | 2 | `STALE_BOUND` |
+| `value-read-before-the-watermark` | 998 | `STALE_BOUND` |
+| `watermark-counts-by-arrival-time` | 2 | `STALE_BOUND` |
+| `watermark-overtakes-its-entries` | 2 | `STALE_BOUND` |
+| `pending-entries-do-not-gate` | 1 | `STALE_BOUND` |
+| `gate-opens-before-the-row-is-installed` | 78 | `CERTAIN_READS` |
+| `reads-wait-for-later-entries` | 225 | `AVAILABILITY` |
+| `one-stream-too-few` | 12 | `STALE_BOUND` |
+| `peer-vote-matures-at-once` | 4 | `STALE_BOUND` |
+| `coordinator-vote-matures-at-once` | 13 | `STALE_BOUND` |
+| `new-stream-trusted-without-its-rows` | 40 | `SESSIONS` |
+| `new-stream-omits-pending-entries` | 15 | `CERTAIN_READS` |
+| `empty-node-answers` | 121 | `SESSIONS` |
+| `empty-node-answers-quorum-reads` | 40 | `SESSIONS` |
+| `old-disk-trusted` | 3 | `DISK_COPIES` |
+| `empty-peer-counts-as-a-donor` | 3 | `DISK_COPIES` |
+| `pending-entries-dropped-at-restart` | 3 | `DISK_COPIES` |
+| `session-token-ignored` | 1 | `SESSIONS` |
+| `session-ignores-pending-entries` | 1 | `SESSIONS` |
+| `quorum-read-ignores-pending-entries` | 19 | `SESSIONS` |
+| `quorum-read-shared-after-it-started` | 64 | `SESSIONS` |
+| `client-clock-ignored` | 566 | `STALE_BOUND` |
+| `fetch-served-by-a-later-incarnation` | 1,856 | `DISK_COPIES` |
+| `watermark-from-before-a-stop-converted` | 6,250 | `CERTAIN_READS` |
+| `symmetric-links-assumed` | 64 | `STALE_BOUND` |
+| `version-below-an-acknowledged-write` | 427 | `DURABILITY` |
+| `deletes-not-caught-up` | 1 | `DISK_COPIES` |
+| `estimator-accepts-everything` | 243 | `STALE_BOUND` |
+| `held-horizon-for-unheld-keys` | over 20,000; the traffic scenario catches it | `CERTAIN_READS` |
+| `adaptive-hold-not-applied` | 16 | `STALE_BOUND` |
 
-Random seeds rarely catch `hold-forgotten-across-restart`. The likely reason: a quick restart moves
-shard time ahead by its reservation, which delays the coordinator's own votes for 500 ms, so only
-writes stamped during the outage are exposed.
+For the others the script runs a test and says so. Their seed counts are from single searches at
+earlier commits. "Over" means that the search ended there without a failure.
+
+| Bug | Test | Seeds needed |
+| --- | --- | --- |
+| `hold-forgotten-across-restart` | `ScriptedFaultTest` | 14,830 before the targeted patterns; over 5,000 with them |
+| `superseded-votes-count` | `VoteCountingTest` | 1,480 |
+| `donor-forgets-a-wipe` | `VoteCountingTest` | 272 |
+| `lower-incarnation-after-a-wipe` | `VoteCountingTest` | 10,332 |
+| `votes-lost-with-their-stream` | `VoteCountingTest` | over 5,000 |
+| `new-connection-trusted` | `StoppedClockTest` | 3,214 |
+| `any-round-trip-confirms-the-clock` | `StoppedClockTest` | over 5,000 |
+| `stale-offset-kept-after-a-new-measurement` | `ClockConfirmationTest` | over 5,000 |
+| `clock-promise-lost-with-a-disk` | `ScriptedFaultTest` | over 12,000 |
+| `wall-offset-from-after-a-stop` | `PeerClockTest` | over 20,000 |
+
+The pattern of restarts of a reader's only voter was meant for `hold-forgotten-across-restart`, and did
+not help. The likely reason: a quick restart moves shard time ahead by its reservation, which delays
+the coordinator's own votes for 500 ms, so only writes stamped during the outage are exposed. Three
+of the new scripts passed at first with their bug planted. One got a longer partition, one was
+dropped, and one bug got a unit test.
+
+| Trap in the design | Planted bugs |
+| --- | --- |
+| The clock after the request, the watermark before the value | `clock-read-before-the-request`, `value-read-before-the-watermark` |
+| A watermark counts by its send time | `watermark-counts-by-arrival-time` |
+| Only once its entries are visible or waited for | `watermark-overtakes-its-entries`, `pending-entries-do-not-gate`, `gate-opens-before-the-row-is-installed` |
+| Wait only for entries pending at that watermark | `reads-wait-for-later-entries` |
+| Every vote matures, across restarts too | `peer-vote-matures-at-once`, `coordinator-vote-matures-at-once`, `hold-forgotten-across-restart` |
+| A superseded incarnation's votes are void | `superseded-votes-count`, `donor-forgets-a-wipe`, `lower-incarnation-after-a-wipe` |
+| A new stream needs the sender's whole state | `new-stream-trusted-without-its-rows`, `new-stream-omits-pending-entries` |
+| A vote before fsync, an empty node that answers, an ignored token | `vote-before-flush`, `empty-node-answers`, `session-token-ignored` |
 
 ## Runs
 
-With bugs 1 to 6 fixed, `./currant simulate --count 40000 --threads 12` finished between 25,000 and 30,000
-seeds in 420 s on a 32-core machine with a load average of 80 to 120, and was stopped there. Two
-seeds failed: bugs 7 and 8.
+The first run was on a busy 32-core machine, the others on virtual machines of 8 cores, whose speeds
+differed by a factor of two.
+
+| Source | Seeds | Failures |
+| --- | --- | --- |
+| Bugs 1 to 6 fixed | 25,000 to 30,000 | Bugs 7 and 8 |
+| fbdfb9d | 102,000 | Bugs 10 and 11, and the throttle |
+| Bugs 9 and 10 fixed | 102,000 | Two of bug 12 |
+| Bugs 12 and 13 fixed | 102,000 | None |
+| With targeted patterns | 36,000 | Two of bug 14, and bug 15 |
+| Bugs 14 and 15 fixed | 68,000 | None |
+| d476acc | 75,000 | None |
+| 3a09379 | 180,000 | None |
+| eb548d4 | 100,000 | None |
+
+The last run covered `./currant simulate --seed 1000000 --count 100000`, seeds that had never run, with
+`CURRANT_JAVA_OPTIONS=-XX:+UseParallelGC`. It was split into eight ranges on five machines, and took
+1,187 s of 8 threads in sum. A sixth machine was lost with the first 25,000 seeds before its result was
+read, so those ran again.
+
+| Measure | Value |
+| --- | --- |
+| Seeds within the timing assumption | 76,169 |
+| Seeds with a whole window and all three paths | 1,659 |
+| Simulated seconds; faults drawn | 597,946; 1,082,201 |
+| Acknowledged writes | 40,734,175 |
+| Reads by watermark, estimate and quorum | 498,226,919; 54,237,241; 93,913,440 |
+| Worst window | 8% of its stale budget |
+| Requests to a healthy quorum | 266,054,735, of which 4 failed |
