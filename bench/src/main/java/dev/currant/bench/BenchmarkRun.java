@@ -28,7 +28,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +117,7 @@ public final class BenchmarkRun {
     List<CompletableFuture<Void>> events =
         new ArrayList<>(faults.startFaults(timeline, random.split(), tasks));
     for (Traffic traffic : listTraffic(Traffic.Kind.BULK)) {
-      events.add(tasks.startTask(() -> runBulkTraffic(bulk, traffic, statistics, bulkTrafficEnd)));
+      events.add(tasks.startTask(() -> runBulkTraffic(bulk, traffic, bulkTrafficEnd)));
     }
     timeline.sleepUntil(0);
     CpuMeter serverCpu = new CpuMeter(deployment.listNodePids());
@@ -173,16 +172,15 @@ public final class BenchmarkRun {
             now.plus(delay).truncatedTo(ChronoUnit.MILLIS)));
   }
 
-  private void runBulkTraffic(
-      BulkOperations bulk, Traffic traffic, RequestStatistics statistics, CountDownLatch end)
+  private void runBulkTraffic(BulkOperations bulk, Traffic traffic, CountDownLatch end)
       throws InterruptedException {
     timeline.sleepUntil(traffic.timing().startSeconds());
-    AtomicLong endNanos = statistics.startBulkPeriod();
+
     writeKeys(bulk, traffic.firstKeyIndex(), traffic.keyCount(), traffic.writeRegions());
     bulkPhases.add(
         new TrafficPhase(
             traffic.name(), traffic.timing().startSeconds(), timeline.getElapsedSeconds()));
-    endNanos.set(System.nanoTime());
+
     end.countDown();
   }
 

@@ -9,8 +9,6 @@ public enum Condition {
   OTHER_KEYS("other keys"),
   /** A link or several nodes were faulty, but the client could reach W connected replicas. */
   DEGRADED("link or several faults"),
-  /** A fault left a quorum, and {@code bulk} traffic saturated it. */
-  BULK_LOAD("fault and bulk load"),
   /** The client could not reach W connected replicas, or the fault is unspecified. */
   NO_QUORUM("no quorum or unspecified");
 

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -24,9 +23,6 @@ public final class RequestStatistics {
           .thenComparingInt(RequestGroup::regionIndex)
           .thenComparingInt(RequestGroup::windowIndex);
 
-  private record BulkPeriod(long startNanos, AtomicLong endNanos) {}
-
-  private final List<BulkPeriod> bulkPeriods = new CopyOnWriteArrayList<>();
   private final Scenario scenario;
   private final Timeline timeline;
   private final List<FaultPeriod> faultPeriods;
@@ -64,15 +60,6 @@ public final class RequestStatistics {
 
   public IntervalStatistics getIntervals() {
     return intervals;
-  }
-
-  /**
-   * Starts a period of bulk traffic, and returns where to store its end. Any thread may call it.
-   */
-  public AtomicLong startBulkPeriod() {
-    BulkPeriod period = new BulkPeriod(System.nanoTime(), new AtomicLong(Long.MAX_VALUE));
-    bulkPeriods.add(period);
-    return period.endNanos();
   }
 
   public List<RequestRow> buildRows() {
@@ -116,11 +103,6 @@ public final class RequestStatistics {
     }
     Condition condition =
         classifier.classifyRequest(sample.regionIndex(), sample.shardMask(), overlappingPeriods);
-    if (condition != Condition.NO_FAULT
-        && condition != Condition.NO_QUORUM
-        && overlapsBulkPeriod(sample)) {
-      condition = Condition.BULK_LOAD;
-    }
     String name = scenario.traffic().get(sample.trafficIndex()).name();
     int windowIndex =
         (int) (timeline.convertToSeconds(sample.scheduledNanos()) / RequestGroup.WINDOW_SECONDS);
@@ -129,16 +111,6 @@ public final class RequestStatistics {
       counters.computeIfAbsent(group, _ -> new RequestCounter()).addSample(sample);
     }
     sendDelayMicros.recordValue((sample.sentNanos() - sample.scheduledNanos()) / 1000);
-  }
-
-  private boolean overlapsBulkPeriod(RequestSample sample) {
-    for (BulkPeriod period : bulkPeriods) {
-      if (sample.receivedNanos() >= period.startNanos()
-          && sample.scheduledNanos() < period.endNanos().get()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean isLocalReplyAfterUndo(RequestSample sample, FaultPeriod period) {

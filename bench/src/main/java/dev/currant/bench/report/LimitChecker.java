@@ -99,11 +99,7 @@ public final class LimitChecker {
               .toList();
       case MIN_FAULT_SUCCESS_PERCENT ->
           computeErrorPercent(
-                  Set.of(
-                      Condition.FAULTY_NODE_KEYS,
-                      Condition.OTHER_KEYS,
-                      Condition.DEGRADED,
-                      Condition.BULK_LOAD))
+                  Set.of(Condition.FAULTY_NODE_KEYS, Condition.OTHER_KEYS, Condition.DEGRADED))
               .stream()
               .mapToObj(
                   percent -> new Observation("during faults that leave a quorum", 100 - percent))
