@@ -74,3 +74,18 @@ About 150 commands and 19 command lines with bad input were tried. Every refusal
 | After a pause `PING` says `LOADING`, but the node does not forward, and refuses writes for 100 ms | documented |
 | `import` and `export` did not exist at 8edb281 | open |
 | `follow_cold_keys` found 0 of 600 stale under every policy, so it does not reproduce the estimator's limit. Probably the steady followers keep the estimator cautious. | open |
+
+## All five scenarios at fb6eef5
+`TMPDIR=/dev/shm promise-check/run`, seed 1, with the test suite running beside it at low priority: 6.0 million reads. Every check of
+the five promises, of deadlines, scans, reply shapes and convergence passed in all five scenarios. **The run still failed**, on
+availability, in all but `off`:
+
+| scenario | phases below 99% |
+| --- | --- |
+| `always` | The first, without a fault: 97.96% of writes |
+| `small-buffers` | The first: 64.8% of writes. `erase_all_copies_but_one`: 90.1% of writes |
+| `adaptive` | The first: 16.1% of writes, 79.1% of reads. `freeze_nodes`: 97.65% of writes |
+| `five` | The first: 2.0% of writes, 23.6% of reads. `cut_one_link`: 87.7% of reads. Eight violations in all |
+
+The first phase begins when all five clusters have just started and their JVMs compile at once, so CPU starvation is the likely
+cause there. That is not shown, and does not explain `five` with a cut link. Next: run each scenario alone.

@@ -1,0 +1,34 @@
+# Journal
+
+One file per design decision, with the options, the figures and the wrong guesses.
+
+- [The acknowledgement hold](acknowledgement-hold.md)
+- [The baseline](baseline.md)
+- [Catching up on 50 million writes](catch-up-at-scale.md)
+- [Bulk catch-up and drift repair](catch-up.md)
+- [Client failover and hedging](client-failover.md)
+- [Client flow control](client-flow-control.md)
+- [The client's I/O design](client-io.md)
+- [Clocks and version order](clocks-and-versions.md)
+- [The estimator](estimator.md)
+- [The fault simulation, and the bugs that it found](fault-simulation.md)
+- [Failover of forwarded requests](forwarding.md)
+- [Checking a history while it is recorded](history-checker.md)
+- [The HTML report](html-report.md)
+- [JVM options](jvm-options.md)
+- [The link emulator](link-emulator.md)
+- [The load generator and the demo's load](load-generator.md)
+- [Overload](overload.md)
+- [Peer security](peer-security.md)
+- [An independent check of the promises](promise-check.md)
+- [Read fan-out](read-fan-out.md)
+- [What a replica must fetch, and when it may vote](recovery-protocol.md)
+- [The request path](request-path.md)
+- [The row cache](row-cache.md)
+- [Writing rows to RocksDB](row-store.md)
+- [Faults and the flash sale on separate machines](separate-machines.md)
+- [Hour-long soaks](soak.md)
+- [Review of changed fault tests](test-change-review.md)
+- [The transport of the live stream](transport.md)
+- [Warm-up before the first PONG](warm-up.md)
+- [The write-ahead log and the proof that a disk is complete](write-ahead-log.md)
