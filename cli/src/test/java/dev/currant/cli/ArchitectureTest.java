@@ -44,7 +44,15 @@ class ArchitectureTest {
           "simulation", Set.of("protocol", "core", "history"),
           "bench", Set.of("protocol", "server", "client", "history", "cluster"),
           "cli",
-              Set.of("protocol", "server", "client", "history", "cluster", "simulation", "bench"));
+              Set.of(
+                  "core",
+                  "protocol",
+                  "server",
+                  "client",
+                  "history",
+                  "cluster",
+                  "simulation",
+                  "bench"));
 
   /** Members, as {@code class.member}, whose result or effect the simulation cannot control. */
   private static final Pattern NONDETERMINISTIC_MEMBERS =
