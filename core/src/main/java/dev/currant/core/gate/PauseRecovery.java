@@ -41,7 +41,7 @@ public final class PauseRecovery {
     }
     lastPollNanos = nowNanos;
     if (nowNanos < resumingUntilNanos) {
-      long roundTripNanos = -peers.getQuorumValue(peer -> -peer.getRoundTripNanos(), 0);
+      long roundTripNanos = peers.getQuorumRoundTripNanos();
       if (gate.getCausalHorizonNanos() > nowNanos - roundTripNanos - MAX_STREAM_LAG_NANOS) {
         resumingUntilNanos = Times.DISTANT_PAST;
       }

@@ -130,7 +130,7 @@ public final class QuorumReads {
       sentById.remove(read.id);
       return;
     }
-    long roundTripNanos = -peers.getQuorumValue(peer -> -peer.getRoundTripNanos(), 0);
+    long roundTripNanos = peers.getQuorumRoundTripNanos();
     long retryNanos = (roundTripNanos + 3 * MILLISECOND) << Math.min(3, read.attemptCount++ / 2);
     local.timers.scheduleAction(nowNanos + retryNanos, () -> attemptRead(read, false));
     if (!budgeted && !trySpendRequest(nowNanos)) {

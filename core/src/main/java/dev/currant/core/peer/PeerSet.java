@@ -169,6 +169,11 @@ public final class PeerSet implements Iterable<Peer> {
         Times.DISTANT_FUTURE);
   }
 
+  /** Returns the round trip to the nearest N-W peers, reachable or not. */
+  public long getQuorumRoundTripNanos() {
+    return -getQuorumValue(peer -> -peer.getRoundTripNanos(), 0);
+  }
+
   private int getListIndex(int replicaIndex) {
     return replicaIndex < local.config.replicaIndex() ? replicaIndex : replicaIndex - 1;
   }
