@@ -3,6 +3,7 @@ package dev.currant.cluster;
 import dev.currant.cluster.link.DirectedLink;
 import dev.currant.cluster.link.LinkSettings;
 import dev.currant.protocol.Limits;
+import dev.currant.protocol.Slots;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,12 @@ public record ClusterSpec(
 
   public ClusterSpec {
     links = List.copyOf(links);
-    PortLayout.validateLayout(basePort, shardCount, computeRegionCount(links.size()));
+    var _ = computeRegionCount(links.size());
+    PortLayout.validateBasePort(basePort);
+    if (shardCount < 1 || shardCount > Slots.SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "shards is %d; it must be from 1 to %d".formatted(shardCount, Slots.SLOT_COUNT));
+    }
     settings = SharedSettings.normalizeSettings(settings);
   }
 

@@ -47,6 +47,7 @@ public final class LocalCluster {
 
   private static LocalCluster startCluster(Path root, ClusterSpec spec, long ownerPid)
       throws IOException {
+    PortLayout.validateShardCount(spec);
     LocalCluster cluster = new LocalCluster(Files.createDirectories(root));
     ClusterStarter starter = new ClusterStarter(cluster.directory, spec);
     try {

@@ -24,13 +24,19 @@ final class PortLayout {
 
   private PortLayout() {}
 
-  static void validateLayout(int basePort, int shardCount, int regionCount) {
+  static void validateBasePort(int basePort) {
     if (basePort < 1 || basePort > MAX_BASE_PORT) {
       throw new IllegalArgumentException(
           "base-port is %d; it must be from 1 to %d".formatted(basePort, MAX_BASE_PORT));
     }
+  }
+
+  /** Throws unless the cluster's nodes fit in its ports. One on separate machines need not. */
+  static void validateShardCount(ClusterSpec spec) {
+    int shardCount = spec.shardCount();
+    int regionCount = spec.listRegions().size();
     int maxShardCount = (CONTROL_PORT_OFFSET - PEER_PORT_OFFSET) / (regionCount * regionCount);
-    if (shardCount < 1 || shardCount > maxShardCount) {
+    if (shardCount > maxShardCount) {
       throw new IllegalArgumentException(
           "shards is %d; with %d regions it must be from 1 to %d to fit in 1,000 ports"
               .formatted(shardCount, regionCount, maxShardCount));

@@ -30,6 +30,8 @@ class ClusterSpecTest {
         .hasSize(55 * 18 + 1)
         .doesNotHaveDuplicates()
         .allMatch(port -> port >= 7400 && port <= 8399);
-    assertThatThrownBy(() -> spec.withShardCount(56)).hasMessageContaining("from 1 to 55");
+    ClusterSpec largerSpec = spec.withShardCount(56);
+    assertThatThrownBy(() -> PortLayout.validateShardCount(largerSpec))
+        .hasMessageContaining("from 1 to 55");
   }
 }

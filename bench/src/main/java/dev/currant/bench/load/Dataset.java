@@ -5,6 +5,7 @@ import dev.currant.history.ReadRecord;
 import dev.currant.protocol.Slots;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,9 +60,13 @@ public final class Dataset {
     return key;
   }
 
-  /** Returns a mask with the bit of the key's shard. */
-  long computeShardMask(byte[] key) {
-    return 1L << shardBySlot[Slots.computeSlot(key)];
+  /** Returns the indexes of the keys' shards. */
+  BitSet findShards(byte[]... keys) {
+    BitSet shards = new BitSet();
+    for (byte[] key : keys) {
+      shards.set(shardBySlot[Slots.computeSlot(key)]);
+    }
+    return shards;
   }
 
   int allocateWriteId() {

@@ -16,6 +16,7 @@ import dev.currant.history.Operation;
 import dev.currant.history.ReadRecord;
 import dev.currant.history.WriteRecord;
 import dev.currant.protocol.ReadPath;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -69,12 +70,10 @@ final class RecordingClient implements AutoCloseable {
   CompletableFuture<@Nullable ReadResult[]> sendRead(
       Call call, int[] keyIndexes, ReadRecord.Mode mode) {
     byte[][] keys = new byte[keyIndexes.length][];
-    long mask = 0;
     for (int index = 0; index < keys.length; index++) {
       keys[index] = dataset.createKey(keyIndexes[index]);
-      mask |= dataset.computeShardMask(keys[index]);
     }
-    long shardMask = mask;
+    BitSet shards = dataset.findShards(keys);
     long sentNanos = recorder.startRequest();
     CompletableFuture<@Nullable ReadResult[]> results =
         keys.length == 1
@@ -83,7 +82,7 @@ final class RecordingClient implements AutoCloseable {
                 .getBatchAsync(keys, call.options())
                 .handle((batch, failure) -> unpackBatch(batch, failure, keys.length));
     return results.whenComplete(
-        (items, _) -> recordRead(call, keyIndexes, mode, shardMask, sentNanos, items));
+        (items, _) -> recordRead(call, keyIndexes, mode, shards, sentNanos, items));
   }
 
   /** Writes or deletes one key. The future holds the version, or {@link #FAILED}. */
@@ -119,7 +118,7 @@ final class RecordingClient implements AutoCloseable {
                   call.scheduledNanos(),
                   sentNanos,
                   receivedNanos,
-                  dataset.computeShardMask(key),
+                  dataset.findShards(key),
                   1,
                   result == null ? 1 : 0,
                   0,
@@ -148,7 +147,7 @@ final class RecordingClient implements AutoCloseable {
       Call call,
       int[] keyIndexes,
       ReadRecord.Mode mode,
-      long shardMask,
+      BitSet shards,
       long sentNanos,
       @Nullable ReadResult[] items) {
     long receivedNanos = System.nanoTime();
@@ -185,7 +184,7 @@ final class RecordingClient implements AutoCloseable {
             call.scheduledNanos(),
             sentNanos,
             receivedNanos,
-            shardMask,
+            shards,
             items.length,
             failedCount,
             estimateCount,

@@ -1,24 +1,28 @@
 package dev.currant.bench.measure;
 
 import dev.currant.bench.scenario.Fault;
+import java.util.BitSet;
 import java.util.List;
 
 /** Decides which {@link Condition} a request ran under. */
 record ConditionClassifier(int regionCount, int writeQuorum) {
   /** Classifies a request by the fault periods that overlap it. */
-  Condition classifyRequest(int regionIndex, long shardMask, List<FaultPeriod> periods) {
+  Condition classifyRequest(int regionIndex, BitSet shards, List<FaultPeriod> periods) {
     if (periods.isEmpty()) {
       return Condition.NO_FAULT;
     }
     if (periods.size() == 1
         && periods.getFirst().fault instanceof Fault.OfNode
         && writeQuorum < regionCount) {
-      return periods.getFirst().isFaultOfNode(regionIndex, shardMask)
+      return periods.getFirst().isFaultOfNode(regionIndex, shards)
           ? Condition.FAULTY_NODE_KEYS
           : Condition.OTHER_KEYS;
     }
-    for (long remaining = shardMask; remaining != 0; remaining &= remaining - 1) {
-      if (!canReachQuorum(regionIndex, Long.lowestOneBit(remaining), periods)) {
+    BitSet shard = new BitSet();
+    for (int index = shards.nextSetBit(0); index >= 0; index = shards.nextSetBit(index + 1)) {
+      shard.clear();
+      shard.set(index);
+      if (!canReachQuorum(regionIndex, shard, periods)) {
         return Condition.NO_QUORUM;
       }
     }
@@ -26,17 +30,17 @@ record ConditionClassifier(int regionCount, int writeQuorum) {
   }
 
   /** Returns whether the client reaches W serving replicas, one of which reaches the others. */
-  private boolean canReachQuorum(int clientRegion, long shardBit, List<FaultPeriod> periods) {
+  private boolean canReachQuorum(int clientRegion, BitSet shard, List<FaultPeriod> periods) {
     for (int coordinator = 0; coordinator < regionCount; coordinator++) {
       int replicaCount = 0;
       for (int replica = 0; replica < regionCount; replica++) {
-        if (canReachReplica(clientRegion, replica, shardBit, periods)
-            && canReachReplica(coordinator, replica, shardBit, periods)) {
+        if (canReachReplica(clientRegion, replica, shard, periods)
+            && canReachReplica(coordinator, replica, shard, periods)) {
           replicaCount++;
         }
       }
       if (replicaCount >= writeQuorum
-          && canReachReplica(clientRegion, coordinator, shardBit, periods)) {
+          && canReachReplica(clientRegion, coordinator, shard, periods)) {
         return true;
       }
     }
@@ -44,10 +48,10 @@ record ConditionClassifier(int regionCount, int writeQuorum) {
   }
 
   private static boolean canReachReplica(
-      int sourceRegion, int replicaRegion, long shardBit, List<FaultPeriod> periods) {
+      int sourceRegion, int replicaRegion, BitSet shard, List<FaultPeriod> periods) {
     for (FaultPeriod period : periods) {
       if (period.fault instanceof Fault.Declared
-          || period.isFaultOfNode(replicaRegion, shardBit)
+          || period.isFaultOfNode(replicaRegion, shard)
           || period.isCutBetween(sourceRegion, replicaRegion)) {
         return false;
       }

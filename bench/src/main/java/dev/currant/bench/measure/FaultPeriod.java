@@ -2,6 +2,7 @@ package dev.currant.bench.measure;
 
 import dev.currant.bench.Timeline;
 import dev.currant.bench.scenario.Fault;
+import java.util.BitSet;
 
 /**
  * One fault, from just before its injection until the cluster has recovered. The injecting thread
@@ -65,10 +66,10 @@ public final class FaultPeriod {
     return sample.receivedNanos() >= startNanos && sample.scheduledNanos() < endNanos;
   }
 
-  boolean isFaultOfNode(int regionIndex, long shardMask) {
+  boolean isFaultOfNode(int regionIndex, BitSet shards) {
     return fault instanceof Fault.OfNode node
         && node.regionIndex() == regionIndex
-        && (shardMask >> node.shardIndex() & 1) != 0;
+        && shards.get(node.shardIndex());
   }
 
   boolean isCutBetween(int firstRegionIndex, int secondRegionIndex) {

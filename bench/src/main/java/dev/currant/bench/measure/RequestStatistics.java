@@ -100,7 +100,9 @@ public final class RequestStatistics {
     long cutoffNanos = System.nanoTime() - Duration.ofMinutes(2).toNanos();
     List<FaultPeriod> recentPeriods =
         faultPeriods.stream().filter(period -> period.endNanos > cutoffNanos).toList();
-    for (int offset = 0; offset < words.size(); offset += RequestSample.PACKED_WORD_COUNT) {
+    for (int offset = 0;
+        offset < words.size();
+        offset += RequestSample.countPackedWords(words, offset)) {
       RequestSample sample = RequestSample.unpackSample(words, offset);
       completedItemCount.addAndGet(sample.itemCount());
       failedItemCount.addAndGet(sample.failedItemCount());
@@ -123,7 +125,7 @@ public final class RequestStatistics {
       }
     }
     Condition condition =
-        classifier.classifyRequest(sample.regionIndex(), sample.shardMask(), overlappingPeriods);
+        classifier.classifyRequest(sample.regionIndex(), sample.shards(), overlappingPeriods);
     String name = scenario.traffic().get(sample.trafficIndex()).name();
     int windowIndex =
         (int) (timeline.convertToSeconds(sample.scheduledNanos()) / RequestGroup.WINDOW_SECONDS);
@@ -139,6 +141,6 @@ public final class RequestStatistics {
         && !sample.isWrite()
         && sample.failedItemCount() == 0
         && sample.computeLatencyNanos() < nearestRttNanos[sample.regionIndex()]
-        && period.isFaultOfNode(sample.regionIndex(), sample.shardMask());
+        && period.isFaultOfNode(sample.regionIndex(), sample.shards());
   }
 }

@@ -3,6 +3,7 @@ package dev.currant.bench.scenario;
 import dev.currant.cluster.ClusterSpec;
 import dev.currant.cluster.link.LinkSettings;
 import dev.currant.protocol.Limits;
+import dev.currant.protocol.Slots;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -125,7 +126,7 @@ public final class ScenarioParser {
                 fields.getNumbers(
                     "rtt_ms", spec.links().stream().map(LinkSettings::rttMs).toList(), 0, 10_000))
             .withLinks(link -> parseImpairments(fields, link))
-            .withShardCount(fields.getInteger("shards", 2, 1, Long.SIZE))
+            .withShardCount(fields.getInteger("shards", 2, 1, Slots.SLOT_COUNT))
             .withBasePort(fields.getInteger("base_port", Scenario.DEFAULT_BASE_PORT, 1, 65_535))
             .withSettings(settings.getAllTexts());
     fields.rejectUnknownFields();

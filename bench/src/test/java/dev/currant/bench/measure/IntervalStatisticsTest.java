@@ -7,6 +7,7 @@ import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.ScenarioParser;
 import dev.currant.bench.series.RequestSeries;
 import dev.currant.bench.series.TrafficPhase;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,16 @@ class IntervalStatisticsTest {
     long receivedNanos = sentNanos + 1000 * latencyMicros;
     statistics.addSample(
         new RequestSample(
-            trafficIndex, 2, false, sentNanos, sentNanos, receivedNanos, 1, 10, 0, 2, 1));
+            trafficIndex,
+            2,
+            false,
+            sentNanos,
+            sentNanos,
+            receivedNanos,
+            new BitSet(),
+            10,
+            0,
+            2,
+            1));
   }
 }
