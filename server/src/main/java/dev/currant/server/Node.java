@@ -49,14 +49,13 @@ public final class Node implements AutoCloseable {
   private final Membership membership;
   private final @Nullable PeerTls tls;
   private final ReplicaSupervisor supervisor;
+  private final List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
   private volatile boolean draining;
-  private volatile boolean warmingUp;
+
+  private volatile boolean listening;
   private volatile boolean leaving;
 
-  /**
-   * Listens on the node's ports. It forwards requests until {@link #startReplica} has been called
-   * and the replica has caught up.
-   */
+  /** Binds the peer and monitoring ports. */
   public Node(NodeConfig config) throws IOException {
     this(config, Credentials.readCredentials(config));
   }
@@ -87,7 +86,7 @@ public final class Node implements AutoCloseable {
       supervisor = new ReplicaSupervisor(config, replicaLoop, ioThreads, secret, tls);
       membership.addListener(supervisor::updateMembers);
       closeSteps.push(supervisor::close);
-      openListener(config, workers, credentials);
+      createServices(config, workers, credentials);
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
@@ -106,9 +105,18 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** While set, {@code PING} replies {@code LOADING}; the replica still votes and answers. */
-  void setWarmingUp(boolean warmingUp) {
-    this.warmingUp = warmingUp;
+  /**
+   * Listens on the client port, unless the node is closed. Requests are forwarded until the replica
+   * has been started and has caught up.
+   */
+  public synchronized void startListener() throws IOException {
+    if (!closeSteps.isEmpty()) {
+      InetSocketAddress address = membership.getConfig().getClientListenAddress();
+      ClientListener listener = new ClientListener(address, listenerWorkers);
+      closeSteps.push(this::drainConnections);
+      closeSteps.push(listener::close);
+      listening = true;
+    }
   }
 
   /** Completes if the data directory is not this node's, or if the node was replaced. */
@@ -173,7 +181,7 @@ public final class Node implements AutoCloseable {
     return workers;
   }
 
-  private void openListener(NodeConfig config, ExecutorService workers, Credentials credentials)
+  private void createServices(NodeConfig config, ExecutorService workers, Credentials credentials)
       throws IOException {
     Forwarder forwarder =
         new Forwarder(config, ioThreads.stream().map(IoThread::getEventLoop).toList(), tls);
@@ -189,7 +197,7 @@ public final class Node implements AutoCloseable {
             workers,
             () -> draining,
             () -> leaving,
-            () -> warmingUp);
+            () -> !listening);
     ListenerTls listenerTls =
         tls == null
             ? null
@@ -197,14 +205,11 @@ public final class Node implements AutoCloseable {
                 tls,
                 credentials.clientTls(),
                 openWorkers("currant-client-tls", resources.maxConnectionCount));
-    List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
     for (IoThread thread : ioThreads) {
       CommandExecutor executor = new CommandExecutor(services, thread);
       listenerWorkers.add(new ClientListener.Worker(thread, executor::createHandler, listenerTls));
     }
-    ClientListener listener = new ClientListener(config.getClientListenAddress(), listenerWorkers);
-    closeSteps.push(this::drainConnections);
-    closeSteps.push(listener::close);
+
     InetSocketAddress metricsAddress = config.findMetricsAddress();
     if (metricsAddress != null) {
       // Closed last, so that a draining node reports that it is not ready.

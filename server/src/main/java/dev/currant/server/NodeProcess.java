@@ -6,6 +6,7 @@ import dev.currant.server.membership.Membership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,23 +26,22 @@ public final class NodeProcess {
    */
   public static void runNode(Path settingsFile) throws IOException, InterruptedException {
     NodeConfig config = Membership.recoverConfig(NodeConfig.readConfig(settingsFile));
-    boolean warmUp = config.getSettings().getBoolean(Setting.WARM_UP);
-    if (warmUp) {
-      TlsWarmUp.runWarmUp();
-    }
+
     try (Node node = new Node(config)) {
       Duration drainDelay = Duration.ofNanos(config.getSettings().getNanos(Setting.DRAIN_DELAY_MS));
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> stopNode(node, drainDelay), "currant-shutdown"));
-      LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());
-
-      node.setWarmingUp(warmUp);
       node.startReplica();
       node.startTopologySync();
-      if (warmUp) {
+      // The replica catches up meanwhile. A refused connection sends a client to another node,
+      // which is faster than an answer from interpreted code.
+      if (config.getSettings().getBoolean(Setting.WARM_UP)) {
+        CompletableFuture<Long> tlsWarmUp = CompletableFuture.supplyAsync(TlsWarmUp::runWarmUp);
         WarmUp.runWarmUp(config);
-        node.setWarmingUp(false);
+        tlsWarmUp.get();
       }
+      node.startListener();
+      LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());
       throw node.getRefusal().get();
     } catch (ExecutionException exception) {
       throw new IOException(exception);

@@ -7,9 +7,9 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.Objects;
 
 /**
- * Runs one forwarding connection in memory, before the node listens. A starting node forwards every
- * request, and TLS that is neither loaded nor compiled stalls its I/O thread. The JDK uses the
- * CPU's AES instructions only in fully compiled code. See journal/promise-check.md.
+ * Runs one forwarding connection in memory, before the node listens. A recovering node forwards
+ * every request, and TLS that is neither loaded nor compiled stalls its I/O thread. The JDK uses
+ * the CPU's AES instructions only in fully compiled code. See journal/promise-check.md.
  */
 final class TlsWarmUp {
   private static final String NODE_ID = "warm-up";

@@ -64,6 +64,7 @@ final class WarmUp {
       for (Topology.Node entry : topology.nodes()) {
         NodeConfig nodeConfig = new NodeConfig(createSettings(config, entry, directory), topology);
         nodes.add(new Node(nodeConfig, credentials));
+        nodes.getLast().startListener();
         nodes.getLast().startReplica();
       }
       return new WarmUpTraffic(topology).sendTraffic();

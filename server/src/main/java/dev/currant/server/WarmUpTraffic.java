@@ -27,6 +27,11 @@ final class WarmUpTraffic {
   private static final long POLL_NANOS = 10_000_000;
   private static final int READ_TIMEOUT_MILLIS = 5_000;
   private static final int KEY_COUNT = 512;
+  private static final int MAX_VALUE_BYTES = 300;
+
+  /** Takes many datagrams. */
+  private static final int MAX_LARGE_VALUE_BYTES = 64 << 10;
+
   private static final int PAGE_KEY_COUNT = 20;
   private static final int MAX_COMMANDS_PER_ROUND = 16;
 
@@ -113,8 +118,7 @@ final class WarmUpTraffic {
     }
     int choice = random.nextInt(tagged ? 10 : 500);
     if (choice == 0) {
-      command.addAll(
-          List.of(tagged ? "CSET" : "SET", createKey(), "v".repeat(random.nextInt(300))));
+      command.addAll(List.of(tagged ? "CSET" : "SET", createKey(), createValue()));
     } else if (choice % 8 == 1) {
       command.addAll(tagged ? List.of("CMGET", "" + PAGE_KEY_COUNT) : List.of("MGET"));
       for (int index = 0; index < PAGE_KEY_COUNT; index++) {
@@ -133,8 +137,15 @@ final class WarmUpTraffic {
     return command;
   }
 
+  private String createValue() {
+    return "v"
+        .repeat(random.nextInt(random.nextInt(100) == 0 ? MAX_LARGE_VALUE_BYTES : MAX_VALUE_BYTES));
+  }
+
+  /** Includes one hot key, whose writes overlap, and keys that miss the row cache. */
   private String createKey() {
-    int index = random.nextInt(KEY_COUNT);
+    int choice = random.nextInt(100);
+    int index = choice < 10 ? 0 : random.nextInt(choice < 98 ? KEY_COUNT : Integer.MAX_VALUE);
     // Hashing takes whole words and the remaining bytes through different code.
     return "warm-up-key:".repeat(index % 3) + index;
   }

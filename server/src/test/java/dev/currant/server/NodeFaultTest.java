@@ -120,6 +120,30 @@ final class NodeFaultTest {
   }
 
   @Test
+  void restartedNodeFillsItsCacheBeforeItIsReady() throws Exception {
+    int rowCount = 30_000;
+    try (TestCluster cluster =
+        new TestCluster(directory, List.of("a"), 1, Map.of()).startAllNodes()) {
+      try (TestClient client = cluster.connectTo("a0")) {
+        for (int index = 0; index < rowCount; index++) {
+          client.sendCommand("SET", "key" + index, "value");
+          if (index % 1_000 == 999) {
+            assertThat(client.readReplies(1_000)).containsOnly("OK");
+          }
+        }
+      }
+      cluster.stopNode("a0");
+      cluster.startNode("a0");
+      try (TestClient client = cluster.connectTo("a0")) {
+        waitUntil("a0 is ready", () -> client.getText("PING").equals("PONG"));
+        Map<String, String> info = client.getInfo();
+        assertThat(info).containsEntry("cache_disk_reads", "0");
+        assertThat(Integer.parseInt(info.get("cache_rows"))).isGreaterThanOrEqualTo(rowCount);
+      }
+    }
+  }
+
+  @Test
   void warmUpRunsTrafficAndLeavesNoFiles() throws Exception {
     try (TestCluster layout = new TestCluster(directory, REGIONS, 1, Map.of())) {
       assertThat(WarmUp.runWarmUp(layout.createConfig("a0"))).isPositive();

@@ -95,6 +95,7 @@ public final class TestCluster implements AutoCloseable {
     SecretFiles.createSecretFile(Files.createDirectories(directory).resolve("secret"));
     Node node = new Node(createConfig(nodeId));
     nodes.put(nodeId, node);
+    node.startListener();
     node.startReplica();
     return node;
   }

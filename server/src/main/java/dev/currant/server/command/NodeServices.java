@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param workers runs blocking tasks, with a bounded queue
  * @param draining true once the node refuses writes and closes its connections
  * @param leaving true from the start of a shutdown
- * @param warmingUp true while the node serves but should not yet be sent traffic
+ * @param warmingUp true until the node listens for clients
  */
 public record NodeServices(
     Membership membership,

@@ -145,19 +145,15 @@ public enum Setting {
       "1500",
       createInteger(0, 60_000),
       "After SIGTERM, how long the node keeps serving while it reports that it is not ready."),
-  /**
-   * Gains a restart without overload: cache misses can saturate a small node. Off because reads
-   * cross regions meanwhile, and a shard whose nodes all restart is down for that much longer. Turn
-   * it on if a node's load needs its cache. See journal/scale.md.
-   */
+  /** With a cold cache, the misses of a region's whole load can saturate a small node. */
   MAX_CACHE_FILL_WAIT_MS(
-      "0",
+      "30000",
       createInteger(0, 3_600_000),
       "After a start or a snapshot, how long `PING` may reply `LOADING` while the row cache fills. Also lengthens the restart of a whole shard."),
   WARM_UP(
       "true",
       createBoolean(),
-      "Whether to compile the request paths on synthetic traffic before the first `PONG`.");
+      "Whether to compile the request paths on synthetic traffic before the client port opens.");
 
   private final @Nullable String defaultValue;
 

@@ -29,7 +29,7 @@ final class CacheWarmer {
   void startPass() {
     int pass = latestPass.incrementAndGet();
     passStartNanos = System.nanoTime();
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     runningThreadCount.addAndGet(threadCount);
     for (int index = 0; index < threadCount; index++) {
       long startPosition = RowCodec.END_POSITION * index / threadCount;

@@ -4,7 +4,6 @@ import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksObject;
@@ -18,7 +17,6 @@ final class RocksSettings implements AutoCloseable {
   /** Snapshot files land in level 0 by the hundred, but do not overlap each other. */
   private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 400;
 
-  private final LRUCache blockCache = new LRUCache(32 * MEBIBYTE);
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final WriteOptions writeOptions =
       new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
@@ -51,7 +49,8 @@ final class RocksSettings implements AutoCloseable {
         .setKeepLogFileNum(3)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
-                .setBlockCache(blockCache)
+                // The row cache holds what is read again. See journal/warm-up.md.
+                .setNoBlockCache(true)
                 .setFilterPolicy(bloomFilter)
                 .setBlockSize(8 << 10));
     options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
@@ -67,7 +66,6 @@ final class RocksSettings implements AutoCloseable {
 
   @Override
   public void close() {
-    List.<RocksObject>of(options, writeOptions, bloomFilter, blockCache)
-        .forEach(RocksObject::close);
+    List.<RocksObject>of(options, writeOptions, bloomFilter).forEach(RocksObject::close);
   }
 }

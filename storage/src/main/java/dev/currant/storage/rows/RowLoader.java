@@ -45,6 +45,8 @@ final class RowLoader implements AutoCloseable {
             new LinkedBlockingQueue<>(MAX_QUEUED_LOADS),
             Thread.ofPlatform().daemon().name("currant-loader-", 0).factory());
     executor.allowCoreThreadTimeOut(true);
+    // A cold cache needs them all at once, and an I/O thread would otherwise create them.
+    executor.prestartAllCoreThreads();
   }
 
   void loadRow(byte[] key, Consumer<@Nullable Row> callback) {
