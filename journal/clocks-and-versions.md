@@ -33,3 +33,24 @@ from merging them. Waiting for the clock to pass the token would block a healthy
 Instead, a token that is ahead makes the write do one round trip to N-W peers first, which by causality lifts the clock over
 everything saved. The token is only ever compared, so it needs no signature. The same round trip serves a node with no
 offsets, and a client whose clock says that the node lost time.
+
+## NTP slews the monotonic clock
+An audit against `clock_gettime(2)` found the assumption of 100 ppm false on an ordinary host. `System.nanoTime` is `CLOCK_MONOTONIC`,
+whose rate NTP changes. Debian's chrony steps only in its first three updates, and afterwards slews by up to 83,333 ppm. Wall clocks
+that agree cover that, since both clocks slew together. But the runbook's own case, repairing a skew, does not: at some thousand ppm no
+measurement is stable, so the old one stays, and the tolerated rise of 8 ms went uncharged.
+
+The simulation got a slew fault. With round trips of 12/70/62 ms, confidence 1, no `CLOCK` option and a cut of 25 ms every 130 ms,
+12 of 576 runs (2,000 to 83,333 ppm, each node, both signs, `always` and `off`, 8 seeds) had stale reads, 2 of them under `always`.
+In a smaller set with `CLOCK`, none did.
+
+| option | verdict |
+| --- | --- |
+| Void the offset at 2 ms again | Brings back the quorum reads that the 8 ms removed. Not built. |
+| `CLOCK_MONOTONIC_RAW` | An undisciplined oscillator can be off by over 100 ppm for good, against clients' clocks and the wall clock too. Not built. |
+| Tell operators to set `maxslewrate` | Leaves the default unsafe. |
+| **Add the highest rise since the adoption, less half of `clock_error`, to the offset's upper bound** | 0 of the same 576 runs. It also covers a stop of under 8 ms from the first packet on. |
+
+A link that really became faster by r costs at most r - 1 ms of waiting until the next measurement, and nothing for the packets that are
+themselves faster. That cost was not measured on separate machines. What the clock slews between a peer's last packet and the end of
+its promise is still covered only by `clock_error`: at 83,333 ppm that is 4 ms in 45, during the 100 ms before the offset is voided. No seed has shown it.

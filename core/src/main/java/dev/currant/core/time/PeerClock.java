@@ -19,7 +19,8 @@ public final class PeerClock {
 
   /**
    * How much faster a link may become without a new measurement. A stop of that length passes too,
-   * but {@link #recordEcho} then confirms nothing until the next measurement is adopted.
+   * but {@link #getHighestOffset} charges it, and {@link #recordEcho} confirms nothing until the
+   * next measurement is adopted.
    */
   private static final long MAX_SPEEDUP_NANOS = 6 * Times.MILLISECOND;
 
@@ -34,6 +35,7 @@ public final class PeerClock {
 
   private long adoptedSample;
   private long adoptedReport;
+  private long highestSampleSinceAdoption;
   private long adoptedNanos = Times.DISTANT_PAST;
   private long adoptedWallClockOffset;
   private long wallClockOffset;
@@ -60,6 +62,7 @@ public final class PeerClock {
     if (!hasOffset(nowNanos)) {
       return 0;
     }
+    highestSampleSinceAdoption = Math.max(highestSampleSinceAdoption, sample);
     long maxRiseNanos =
         getMaxShiftNanos(nowNanos) + Math.min(MAX_SPEEDUP_NANOS, getRoundTripNanos() / 2);
     if (sample > adoptedSample + maxRiseNanos) {
@@ -100,6 +103,7 @@ public final class PeerClock {
       }
       adoptedWallClockOffset = wallClockOffset;
       adoptedSample = sample;
+      highestSampleSinceAdoption = sample;
       adoptedReport = report;
       adoptedNanos = nowNanos;
     }
@@ -172,9 +176,14 @@ public final class PeerClock {
     return getLowestOffset(nowNanos) - (lateNanos > getMaxShiftNanos(nowNanos) ? lateNanos : 0);
   }
 
+  /**
+   * A rise that voids nothing is still charged: it may be a short stop of the local clock, or NTP
+   * slewing either clock far beyond the assumed drift. See journal/clocks-and-versions.md.
+   */
   public long getHighestOffset(long nowNanos) {
     long estimate = combineEstimates(Math::max, nowNanos);
-    return Math.min(-adoptedReport, estimate + clockErrorNanos) + getDrift(nowNanos);
+    long riseNanos = Math.max(0, highestSampleSinceAdoption - adoptedSample - toleranceNanos);
+    return Math.min(-adoptedReport, estimate + clockErrorNanos) + riseNanos + getDrift(nowNanos);
   }
 
   private boolean matchesAdoptedReport(long report, long nowNanos) {

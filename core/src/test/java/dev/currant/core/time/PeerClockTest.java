@@ -64,12 +64,23 @@ class PeerClockTest {
     assertBoundsContainTrueOffset(5 * MILLISECOND);
   }
 
+  /** The 4 ms cannot be told from a stop, so the bounds widen until the next measurement. */
   @Test
   void keepsOffsetWhenTheLinkBecomesSlightlyFaster() {
     exchangeHeartbeats(SECOND, 39 * MILLISECOND, 39 * MILLISECOND, 0);
     exchangeHeartbeats(HEARTBEAT, 35 * MILLISECOND, 35 * MILLISECOND, 0);
-    assertThat(clock.hasOffset(nowNanos)).isTrue();
+    assertBoundsContainTrueOffset(8 * MILLISECOND);
+    exchangeHeartbeats(SECOND / 2, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    assertThat(lostNanos).isZero();
     assertBoundsContainTrueOffset(5 * MILLISECOND);
+  }
+
+  @Test
+  void boundsCoverAShortStopFromTheFirstPacket() {
+    exchangeHeartbeats(SECOND, 39 * MILLISECOND, 39 * MILLISECOND, 10 * SECOND);
+    trueOffset += 7 * MILLISECOND;
+    exchangeHeartbeats(HEARTBEAT, 39 * MILLISECOND, 39 * MILLISECOND, 10 * SECOND);
+    assertBoundsContainTrueOffset(11 * MILLISECOND);
   }
 
   @Test

@@ -123,6 +123,7 @@ public final class FaultInjector {
       case THROTTLED_DISK -> node.getDiskConditions().throttleNanos += change;
       case OVERLOADED_ROW_STORE -> node.getDiskConditions().overloadCount += sign;
       case WALL_CLOCK_STEP -> node.getClock().stepWallClock(change);
+      case CLOCK_SLEW -> node.getClock().changeSlew(change);
       case ONE_WAY_CUT -> outgoing.cutCount += sign;
       case LINK_CUT -> {
         outgoing.cutCount += sign;

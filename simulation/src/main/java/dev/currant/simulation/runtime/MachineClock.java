@@ -4,7 +4,8 @@ import dev.currant.core.spi.Clock;
 
 /**
  * The clocks of one machine. The monotonic clock has its own origin, drifts, and can stop. The wall
- * clock is true time plus a skew that can step.
+ * clock is true time plus a skew that can step. A slew changes the rate of both, as NTP does on
+ * Linux.
  */
 public final class MachineClock implements Clock {
   /** The Unix time at which every run starts. */
@@ -21,6 +22,9 @@ public final class MachineClock implements Clock {
   private long stopStartNanos;
   private long stopEndNanos;
   private boolean stopsWallClock;
+  private long slewPpm;
+  private long slewStartNanos;
+  private long earlierSlewedNanos;
 
   public MachineClock(SimulationContext context, long wallSkewNanos) {
     this.context = context;
@@ -37,8 +41,8 @@ public final class MachineClock implements Clock {
 
   @Override
   public long getMonotonicNanos() {
-    long runningNanos = context.getNowNanos() - earlierStoppedNanos - getStoppedNanos();
-    return monotonicOriginNanos + runningNanos + (long) (runningNanos * drift);
+    long runningNanos = getRunningNanos();
+    return monotonicOriginNanos + runningNanos + (long) (runningNanos * drift) + getSlewedNanos();
   }
 
   @Override
@@ -46,17 +50,25 @@ public final class MachineClock implements Clock {
     return EPOCH_NANOS
         + context.getNowNanos()
         + wallSkewNanos
+        + getSlewedNanos()
         - (stopsWallClock ? getStoppedNanos() : 0);
   }
 
   /** Returns a true time at which the monotonic clock has reached {@code monotonicNanos}. */
   public long convertToTrueNanos(long monotonicNanos) {
     long remainingNanos = Math.clamp(monotonicNanos - getMonotonicNanos(), 0, MAX_ORIGIN_NANOS);
-    return context.getNowNanos() + (long) (remainingNanos / (1 + drift)) + 2;
+    return context.getNowNanos() + (long) (remainingNanos / (1 + drift + slewPpm / 1e6)) + 2;
   }
 
   public void stepWallClock(long stepNanos) {
     wallSkewNanos += stepNanos;
+  }
+
+  /** Makes both clocks run {@code changePpm} faster than before. */
+  public void changeSlew(long changePpm) {
+    earlierSlewedNanos = getSlewedNanos();
+    slewStartNanos = getRunningNanos();
+    slewPpm += changePpm;
   }
 
   /** Stops the monotonic clock, and optionally the wall clock, from now until {@code endNanos}. */
@@ -70,6 +82,14 @@ public final class MachineClock implements Clock {
 
   public long getStopEndNanos() {
     return stopEndNanos;
+  }
+
+  private long getRunningNanos() {
+    return context.getNowNanos() - earlierStoppedNanos - getStoppedNanos();
+  }
+
+  private long getSlewedNanos() {
+    return earlierSlewedNanos + (getRunningNanos() - slewStartNanos) * slewPpm / 1_000_000;
   }
 
   private long getStoppedNanos() {

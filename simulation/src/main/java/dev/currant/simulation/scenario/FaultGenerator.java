@@ -16,6 +16,10 @@ final class FaultGenerator {
   private static final long EARLIEST_START_NANOS = 100 * MILLISECOND;
   private static final long LATEST_INDEPENDENT_START_NANOS = 3 * SECOND;
   private static final int MAX_FAULT_COUNT = 14;
+
+  /** The default limit of chrony. */
+  private static final long MAX_SLEW_PPM = 83_333;
+
   private static final double PATTERN_PROBABILITY = 0.4;
 
   /** A targeted pattern comes on top of the independent faults, and replaces none. */
@@ -112,7 +116,7 @@ final class FaultGenerator {
   private boolean isAllowed(FaultKind kind) {
     boolean hasPeers = scenario.replicaCount > 1;
     return switch (kind) {
-      case WALL_CLOCK_STEP -> scenario.timingModel.allowsWallClockSkew();
+      case WALL_CLOCK_STEP, CLOCK_SLEW -> scenario.timingModel.allowsWallClockSkew();
       case ONE_WAY_SLOW_LINK -> hasPeers && scenario.timingModel.allowsAsymmetricLinks();
       case EMPTY_DISK, OLD_DISK, ONE_WAY_CUT, LINK_CUT, PARTITION, HEAVY_LOSS, SLOW_LINK ->
           hasPeers;
@@ -153,6 +157,7 @@ final class FaultGenerator {
       case OLD_DISK -> choices.drawLogUniform(5 * MILLISECOND, 2 * SECOND);
       case THROTTLED_DISK -> choices.drawLogUniform(10 * MILLISECOND, SECOND);
       case WALL_CLOCK_STEP -> choices.drawSigned(MILLISECOND, 100 * SECOND);
+      case CLOCK_SLEW -> choices.drawSigned(100, MAX_SLEW_PPM);
       case PARTITION -> choices.drawInt(1, (1 << scenario.replicaCount) - 2);
       case HEAVY_LOSS -> choices.drawInt(100, 900);
       case SLOW_LINK, ONE_WAY_SLOW_LINK -> choices.drawLogUniform(MILLISECOND, 500 * MILLISECOND);

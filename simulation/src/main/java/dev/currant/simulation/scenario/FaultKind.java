@@ -39,5 +39,7 @@ public enum FaultKind {
   /** Both links between the node and the peer take {@code magnitude} nanoseconds longer. */
   SLOW_LINK,
   /** Only the link from the node to the peer takes {@code magnitude} nanoseconds longer. */
-  ONE_WAY_SLOW_LINK
+  ONE_WAY_SLOW_LINK,
+  /** Both clocks run {@code magnitude} ppm faster, as while NTP corrects a skew without a step. */
+  CLOCK_SLEW
 }
