@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 
 class DataDirectoryTest extends SingleNodeFixture {
@@ -24,6 +25,14 @@ class DataDirectoryTest extends SingleNodeFixture {
     node.openStorage();
     assertThat(node.storage.getRecoveredState().diskComplete()).isTrue();
     assertThat(node.readRow(0).valueLength).isEqualTo(10);
+  }
+
+  @Test
+  void otherUsersCannotReadANewDirectory() throws IOException {
+    node.openStorage();
+
+    assertThat(Files.getPosixFilePermissions(node.dataDirectory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -43,9 +45,19 @@ public final class DurableFiles {
     syncParentDirectory(target);
   }
 
+  /** Creates {@code directory} with mode 0700, and its missing parents with the default mode. */
   public static void createDirectory(Path directory) throws IOException {
+    createWithParents(
+        directory.toAbsolutePath(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  private static void createWithParents(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
     if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
+      createWithParents(Objects.requireNonNull(directory.getParent()));
+      // Unlike createDirectory, this tolerates another node that creates the same parent.
+      Files.createDirectories(directory, attributes);
       syncParentDirectory(directory);
     }
   }

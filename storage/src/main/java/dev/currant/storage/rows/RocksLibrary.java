@@ -1,8 +1,8 @@
 package dev.currant.storage.rows;
 
 import dev.currant.storage.io.DurableFiles;
+import dev.currant.storage.io.TemporaryDirectories;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -16,10 +16,16 @@ final class RocksLibrary {
    * RocksDB deletes it only at a normal exit, so every killed node would leave a copy behind.
    */
   static void loadLibrary() throws IOException {
-    Path directory = Files.createTempDirectory("currant-rocksdb");
+    Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+    Path directory = TemporaryDirectories.createDirectory(parent, "currant-rocksdb");
     try {
       NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
       RocksDB.loadLibrary();
+    } catch (UnsatisfiedLinkError error) {
+      throw new IOException(
+          "cannot load RocksDB's library from %s; if that is mounted noexec, set -Djava.io.tmpdir in CURRANT_NODE_JAVA_OPTIONS: %s"
+              .formatted(parent, error.getMessage()),
+          error);
     } finally {
       DurableFiles.deleteDirectory(directory);
     }

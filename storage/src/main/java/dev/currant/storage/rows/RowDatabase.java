@@ -100,7 +100,10 @@ public final class RowDatabase implements AutoCloseable {
     }
   }
 
-  /** Visits one consistent view of the rows from {@code startPosition} to before the end. */
+  /**
+   * Visits the rows from {@code startPosition} to before the end. With unordered writes, a batch
+   * that is being written may show in part.
+   */
   public void visitRows(long startPosition, long endPosition, RowVisitor visitor)
       throws IOException {
     runOperation(
