@@ -9,8 +9,8 @@ import dev.currant.core.wire.Watermark;
 import java.util.Arrays;
 
 /**
- * Sends each peer a heartbeat with the stream's new segments: every heartbeat interval, or after
- * half of it when much data waits. Owned by the replica thread.
+ * Sends each peer a heartbeat with the stream's new segments: every heartbeat interval, after half
+ * of it when much data waits, and less often while the shard is idle. Owned by the replica thread.
  */
 final class PacketSender {
   /** Heartbeats to a silent peer only need to find it again. */
@@ -21,22 +21,35 @@ final class PacketSender {
 
   private final ReplicaParts parts;
   private final LocalReplica local;
+  private final IdleDetector idleDetector;
   private final long[] lastHeartbeatNanos;
+
+  /** By peer: the time beyond the usual interval that the last heartbeat's hold covers. */
+  private final long[] promisedExtensionNanos;
 
   PacketSender(ReplicaParts parts) {
     this.parts = parts;
     this.local = parts.local;
     this.lastHeartbeatNanos = new long[local.config.replicaCount()];
+    this.idleDetector = parts.idleDetector;
+    this.promisedExtensionNanos = new long[lastHeartbeatNanos.length];
     Arrays.fill(lastHeartbeatNanos, Times.DISTANT_PAST);
   }
 
   /** Sends what is due, and returns when the next heartbeat is. */
   long sendDuePackets(long nowNanos) {
-    long nextNanos = nowNanos + UNREACHABLE_INTERVAL_NANOS;
+    idleDetector.updateState(nowNanos);
+    long extensionNanos = idleDetector.isShardIdle() ? local.config.getIdleExtensionNanos() : 0;
+    long nextNanos = nowNanos + UNREACHABLE_INTERVAL_NANOS + extensionNanos;
     for (Peer peer : parts.peers) {
+      promisedExtensionNanos[peer.index] =
+          Math.min(promisedExtensionNanos[peer.index], extensionNanos);
       // Sending slightly early lets one wake-up serve all peers.
-      if (nowNanos >= computeDueNanos(peer, nowNanos) - local.config.heartbeatNanos() / 8) {
+      if (nowNanos
+          >= computeDueNanos(peer, nowNanos)
+              - (local.config.heartbeatNanos() + extensionNanos) / 8) {
         lastHeartbeatNanos[peer.index] = nowNanos;
+        promisedExtensionNanos[peer.index] = extensionNanos;
         writeHeartbeat(peer, nowNanos);
       }
       peer.writer.flushPacket();
@@ -47,7 +60,7 @@ final class PacketSender {
 
   private long computeDueNanos(Peer peer, long nowNanos) {
     StreamSender sender = peer.getOutgoing();
-    long intervalNanos = local.config.heartbeatNanos();
+    long intervalNanos = local.config.heartbeatNanos() + promisedExtensionNanos[peer.index];
     if (!peer.isReachable(nowNanos)) {
       intervalNanos = Math.max(intervalNanos, UNREACHABLE_INTERVAL_NANOS);
     } else if (sender != null && sender.getUnsentBytes() > MAX_BURST_BYTES) {
@@ -57,7 +70,8 @@ final class PacketSender {
   }
 
   private void writeHeartbeat(Peer peer, long nowNanos) {
-    HoldPromise promise = parts.hold.announcePromise(peer, nowNanos);
+    HoldPromise promise =
+        parts.hold.announcePromise(peer, promisedExtensionNanos[peer.index], nowNanos);
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
       sender.sealSegment();
@@ -72,7 +86,8 @@ final class PacketSender {
               parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos))
           .writeTo(peer.writer);
     }
-    peer.createStatus(parts.replicator.getAckDelayNanos()).writeTo(peer.writer);
+    peer.createStatus(idleDetector.isLocalIdle(), parts.replicator.getAckDelayNanos())
+        .writeTo(peer.writer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);
   }
 }

@@ -40,6 +40,7 @@ final class ReplicaParts {
   final WriteCoordinator writes;
   final WaitingReads waitingReads;
   final ReaderFactory readers;
+  final IdleDetector idleDetector;
 
   ReplicaParts(ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
     local = new LocalReplica(config, environment, recovered);
@@ -62,5 +63,6 @@ final class ReplicaParts {
     readers = new ReaderFactory(local, table, gate, waitingReads, estimator);
     writes =
         new WriteCoordinator(local, peers, table, commit, replicator, readers::getTotalAnswerCount);
+    idleDetector = new IdleDetector(local, peers, readers, waitingReads);
   }
 }

@@ -30,6 +30,7 @@ final class StatusReport {
     status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
     status.put("pending_entries", Integer.toString(parts.table.getPendingCount()));
     status.put("gap_ms", Times.formatMillis(nowNanos - parts.gate.getHorizonNanos()));
+    status.put("shard_idle", parts.idleDetector.isShardIdle() ? "1" : "0");
     status.put("held_key_buckets", Integer.toString(parts.heldKeys.getHeldBucketCount()));
     status.put(
         "whole_shard_held",

@@ -3,6 +3,7 @@ package dev.currant.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.peer.Peer;
@@ -78,6 +79,7 @@ class CatchUpBoundTest {
             ReadFanOut.LAZY,
             ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS,
             ReplicaConfig.DEFAULT_HEARTBEAT_NANOS,
+            IdlePolicy.DEFAULT,
             ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS,
             ReplicaConfig.DEFAULT_MAX_HOLD_NANOS,
             ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,

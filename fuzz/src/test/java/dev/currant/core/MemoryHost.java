@@ -3,6 +3,7 @@ package dev.currant.core;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.Replica;
@@ -53,6 +54,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
             ReadFanOut.LAZY,
             ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS,
             ReplicaConfig.DEFAULT_HEARTBEAT_NANOS,
+            IdlePolicy.DEFAULT,
             ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS,
             ReplicaConfig.DEFAULT_MAX_HOLD_NANOS,
             ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,

@@ -1,6 +1,7 @@
 package dev.currant.microbenchmark;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.estimator.Estimator;
@@ -111,6 +112,7 @@ public class EstimatorBenchmark {
         ReadFanOut.LAZY,
         ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS,
         ReplicaConfig.DEFAULT_HEARTBEAT_NANOS,
+        IdlePolicy.DEFAULT,
         ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS,
         ReplicaConfig.DEFAULT_MAX_HOLD_NANOS,
         ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,

@@ -13,6 +13,7 @@ import dev.currant.protocol.Limits;
  *     fingerprint are dropped
  * @param clockErrorNanos the bound of the timing assumption
  * @param heartbeatNanos the interval between watermarks
+ * @param idlePolicy how that interval grows without requests
  * @param holdMarginNanos added to the usual propagation delay to give the hold
  * @param maxHoldNanos the upper limit of the hold
  * @param maxEstimateGapNanos no read is estimated behind a longer gap; 0 disables the estimator
@@ -28,6 +29,7 @@ public record ReplicaConfig(
     ReadFanOut readFanOut,
     long clockErrorNanos,
     long heartbeatNanos,
+    IdlePolicy idlePolicy,
     long holdMarginNanos,
     long maxHoldNanos,
     long maxEstimateGapNanos,
@@ -51,6 +53,11 @@ public record ReplicaConfig(
           "write_quorum is %d; with replica_count %d it must be from %d to %d"
               .formatted(writeQuorum, replicaCount, replicaCount / 2 + 1, replicaCount));
     }
+  }
+
+  /** Returns by how much an idle shard's heartbeat interval exceeds the usual one. */
+  public long getIdleExtensionNanos() {
+    return Math.max(0, idlePolicy.heartbeatNanos() - heartbeatNanos);
   }
 
   /** Returns N-W: how many peers, together with this replica, intersect every write quorum. */

@@ -2,6 +2,7 @@ package dev.currant.core.hold;
 
 import static dev.currant.core.time.Times.MILLISECOND;
 
+import dev.currant.core.api.AckHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -54,8 +55,12 @@ public final class VoteHold {
         local.getNowNanos() + Math.max(local.config.maxHoldNanos(), ORDER_HORIZON_NANOS);
   }
 
-  /** Makes and records the promises of a heartbeat to {@code peer}. */
-  public HoldPromise announcePromise(Peer peer, long nowNanos) {
+  /**
+   * Makes and records the promises of a heartbeat to {@code peer}.
+   *
+   * @param extensionNanos how much later than usual the next heartbeat may be sent
+   */
+  public HoldPromise announcePromise(Peer peer, long extensionNanos, long nowNanos) {
     HoldPromise last = promises[peer.index];
     if (!local.isVoting()) {
       return last;
@@ -65,11 +70,15 @@ public final class VoteHold {
     // A new stream starts a new set, so the promise for the old one is extended to all keys.
     long promisedNanos =
         keys.equals(promisedKeys[peer.index]) ? last.safeUntilNanos() : last.heldSafeUntilNanos();
-    long safeUntilNanos = Math.max(promisedNanos, nowNanos + computeHoldNanos(peer, nowNanos));
+    long safeUntilNanos =
+        Math.max(
+            promisedNanos, nowNanos + extendHold(computeHoldNanos(peer, nowNanos), extensionNanos));
     long heldSafeUntilNanos =
         keys.getSequence() == 0
             ? safeUntilNanos
-            : Math.max(last.heldSafeUntilNanos(), nowNanos + computeFullHoldNanos(peer, nowNanos));
+            : Math.max(
+                last.heldSafeUntilNanos(),
+                nowNanos + extendHold(computeFullHoldNanos(peer, nowNanos), extensionNanos));
     promisedKeys[peer.index] = keys;
     promises[peer.index] =
         new HoldPromise(
@@ -112,6 +121,12 @@ public final class VoteHold {
       }
     }
     return Math.max(maturityNanos, inheritedSafeUntil);
+  }
+
+  private long extendHold(long holdNanos, long extensionNanos) {
+    return local.config.ackHold() == AckHold.OFF || local.config.getRequiredPeerCount() == 0
+        ? holdNanos
+        : Math.min(local.config.maxHoldNanos(), holdNanos + extensionNanos);
   }
 
   private long computeFullHoldNanos(Peer peer, long nowNanos) {

@@ -137,9 +137,10 @@ public final class Peer {
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
   }
 
-  public PeerStatus createStatus(long ackDelayNanos) {
+  public PeerStatus createStatus(boolean idle, long ackDelayNanos) {
     return new PeerStatus(
         local.isVoting(),
+        idle,
         local.clock.getShardOffsetNanos(),
         local.clock.getWallOffsetNanos(),
         newestSendNanos,
@@ -152,6 +153,10 @@ public final class Peer {
 
   public @Nullable PeerStatus getStatus() {
     return status;
+  }
+
+  public boolean isIdle() {
+    return status != null && status.idle();
   }
 
   public long getHighestPacketClock() {
@@ -214,6 +219,11 @@ public final class Peer {
     Watermark previous = incoming.getWatermark();
     if (previous != null && clock.hasOffset(nowNanos)) {
       long ageNanos = nowNanos - convertToEarliest(previous.sendNanos(), nowNanos);
+      if (isIdle()) {
+        // The peer has extended its hold by the extra interval already.
+        long lateNanos = reached.sendNanos() - previous.sendNanos() - local.config.heartbeatNanos();
+        ageNanos -= Math.clamp(lateNanos, 0, local.config.getIdleExtensionNanos());
+      }
       long maxAgeNanos =
           clock.getShortestPacketAge(nowNanos) + local.config.heartbeatNanos() + MAX_QUEUEING_NANOS;
       watermarkAge.addSample(Math.min(ageNanos, maxAgeNanos));

@@ -52,7 +52,10 @@ final class BulkPacer {
     for (Peer peer : peers) {
       StreamSender sender = peer.getOutgoing();
       long echoDelayNanos = nowNanos - peer.pacer.getEchoNanos();
-      if (sender != null && peer.isReachableVoter(nowNanos) && echoDelayNanos < 10 * SECOND) {
+      if (sender != null
+          && peer.isReachableVoter(nowNanos)
+          && !peer.isIdle()
+          && echoDelayNanos < 10 * SECOND) {
         double unsentSeconds = sender.getUnsentBytes() / peer.pacer.getBytesPerSecond();
         delaysByPeer[peer.index][sampleCountByPeer[peer.index]++ % MAX_SAMPLE_COUNT] =
             echoDelayNanos + (long) (unsentSeconds * SECOND);

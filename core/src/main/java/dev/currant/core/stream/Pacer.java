@@ -128,7 +128,8 @@ public final class Pacer {
       intervalEchoedBytes += byteCount;
     }
     intervalShortestEchoNanos = Math.min(intervalShortestEchoNanos, nowNanos - echoNanos);
-    if (nowNanos - echoNanos <= roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
+    // An idle peer's echo is late by its longer heartbeat interval, and not by a queue.
+    if (status.idle() || nowNanos - echoNanos <= roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
       lastUndelayedNanos = nowNanos;
     }
     long packetCount = status.highestPacketNumber() - intervalStartPacketNumber;

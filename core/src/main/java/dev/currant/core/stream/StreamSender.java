@@ -74,6 +74,11 @@ public final class StreamSender {
     return unsentBytes;
   }
 
+  /** Returns whether the peer has applied every appended record. */
+  public boolean isDrained() {
+    return bufferedBytes == 0 && openSegment.position() == 0;
+  }
+
   public long getSentCount() {
     return sentCount;
   }

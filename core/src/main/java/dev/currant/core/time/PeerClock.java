@@ -150,7 +150,11 @@ public final class PeerClock {
 
   /** Returns whether the methods below may be called. */
   public boolean hasOffset(long nowNanos) {
-    return nowNanos - adoptedNanos <= MAX_MEASUREMENT_AGE_NANOS;
+    return getOffsetAgeNanos(nowNanos) <= MAX_MEASUREMENT_AGE_NANOS;
+  }
+
+  public long getOffsetAgeNanos(long nowNanos) {
+    return nowNanos - adoptedNanos;
   }
 
   public long getRoundTripNanos() {

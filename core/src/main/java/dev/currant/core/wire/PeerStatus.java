@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
  * The part of a heartbeat that is independent of the stream.
  *
  * @param voting whether the sender has caught up; only then is {@code shardOffsetNanos} a promise
+ * @param idle whether the sender votes and has had no recent request
  * @param shardOffsetNanos the sender's shard time minus its monotonic time
  * @param wallOffsetNanos the sender's wall time minus its monotonic time
  * @param echoNanos the latest send time that the sender has received from the receiver
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
  */
 public record PeerStatus(
     boolean voting,
+    boolean idle,
     long shardOffsetNanos,
     long wallOffsetNanos,
     long echoNanos,
@@ -26,10 +28,13 @@ public record PeerStatus(
     long requestedHoldNanos,
     long ackDelayNanos) {
 
+  /** Releases without the idle state take any value but 0 for "voting", and never send this one. */
+  private static final byte IDLE_STATE = 2;
+
   public void writeTo(PacketWriter writer) {
     writer
         .beginSection(Section.STATUS, 1 + 8 * Long.BYTES)
-        .put((byte) (voting ? 1 : 0))
+        .put((byte) (voting ? (idle ? IDLE_STATE : 1) : 0))
         .putLong(shardOffsetNanos)
         .putLong(wallOffsetNanos)
         .putLong(echoNanos)
@@ -41,8 +46,10 @@ public record PeerStatus(
   }
 
   public static PeerStatus decodeFrom(ByteBuffer buffer) {
+    byte state = buffer.get();
     return new PeerStatus(
-        buffer.get() != 0,
+        state != 0,
+        state == IDLE_STATE,
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.Row;
@@ -29,6 +30,7 @@ class EstimatorTest {
               ReadFanOut.LAZY,
               2 * MILLISECOND,
               0,
+              IdlePolicy.DEFAULT,
               0,
               0,
               128 * MILLISECOND,

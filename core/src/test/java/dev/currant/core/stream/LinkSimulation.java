@@ -131,6 +131,7 @@ final class LinkSimulation {
     PeerStatus status =
         new PeerStatus(
             true,
+            false,
             0,
             0,
             receivedHeader.sendNanos,

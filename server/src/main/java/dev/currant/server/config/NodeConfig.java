@@ -1,6 +1,7 @@
 package dev.currant.server.config;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.storage.NodeIdentity;
@@ -122,6 +123,8 @@ public final class NodeConfig {
         ReadFanOut.valueOf(settings.getText(Setting.READ_FAN_OUT).toUpperCase(Locale.ROOT)),
         settings.getNanos(Setting.CLOCK_ERROR_MS),
         settings.getNanos(Setting.HEARTBEAT_MS),
+        new IdlePolicy(
+            IdlePolicy.DEFAULT.delayNanos(), settings.getNanos(Setting.IDLE_HEARTBEAT_MS)),
         settings.getNanos(Setting.HOLD_MARGIN_MS),
         settings.getNanos(Setting.MAX_HOLD_MS),
         settings.getNanos(Setting.MAX_ESTIMATE_GAP_MS),

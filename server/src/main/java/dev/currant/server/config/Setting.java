@@ -9,6 +9,7 @@ import static dev.currant.server.config.ValueType.createInteger;
 import static dev.currant.server.config.ValueType.createText;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.protocol.Limits;
@@ -92,6 +93,11 @@ public enum Setting {
       formatMillis(ReplicaConfig.DEFAULT_HEARTBEAT_NANOS),
       createDecimal("0.1", "100"),
       "The interval between watermarks."),
+  IDLE_HEARTBEAT_MS(
+      formatMillis(IdlePolicy.DEFAULT.heartbeatNanos()),
+      createDecimal("0", "40"),
+      "The interval between watermarks after a second without a request in the shard. The next"
+          + " write is held for up to this much longer. 0 keeps `heartbeat_ms`."),
   HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),

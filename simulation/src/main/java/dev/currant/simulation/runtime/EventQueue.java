@@ -64,7 +64,7 @@ public final class EventQueue {
    * Runs all events up to {@code endNanos} and advances the time to it. An event may call this
    * method, which suspends that event while the rest of the system runs.
    */
-  void runUntil(long endNanos) {
+  public void runUntil(long endNanos) {
     long outerHorizonNanos = horizonNanos;
     horizonNanos = endNanos;
     while (!stopped && eventCount > 0 && eventTimes[0] <= endNanos) {

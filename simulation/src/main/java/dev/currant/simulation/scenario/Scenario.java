@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.MICROSECOND;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.simulation.network.NetworkProfile;
@@ -32,6 +33,7 @@ public final class Scenario {
   public ReadFanOut readFanOut = ReadFanOut.LAZY;
   public long clockErrorNanos = ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS;
   public long heartbeatNanos = ReplicaConfig.DEFAULT_HEARTBEAT_NANOS;
+  public IdlePolicy idlePolicy = IdlePolicy.DEFAULT;
   public long holdMarginNanos = ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS;
   public long maxHoldNanos = ReplicaConfig.DEFAULT_MAX_HOLD_NANOS;
   public long maxEstimateGapNanos = ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS;
@@ -114,6 +116,7 @@ public final class Scenario {
         readFanOut,
         clockErrorNanos,
         heartbeatNanos,
+        idlePolicy,
         holdMarginNanos,
         maxHoldNanos,
         maxEstimateGapNanos,

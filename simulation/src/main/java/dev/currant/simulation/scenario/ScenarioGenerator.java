@@ -5,6 +5,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.storage.StorageProfile;
@@ -46,6 +47,7 @@ public final class ScenarioGenerator {
     generator.drawClients();
     new FaultGenerator(generator.choices, generator.scenario).addFaults();
     generator.drawTraffic();
+    generator.drawIdlePolicy();
     return generator.scenario;
   }
 
@@ -59,6 +61,16 @@ public final class ScenarioGenerator {
     scenario.maxEstimateGapNanos = (long) (choices.drawOneOf(0, 32, 128, 128, 128) * MILLISECOND);
     if (choices.drawBoolean(0.4)) {
       scenario.streamBufferBytes = (int) choices.drawLogUniform(64 << 10, 1 << 20);
+    }
+  }
+
+  /** With a delay of a millisecond, a shard is idle between most requests of a light load. */
+  private void drawIdlePolicy() {
+    if (choices.drawBoolean(0.4)) {
+      scenario.idlePolicy =
+          new IdlePolicy(
+              choices.drawLogUniform(100 * MICROSECOND, 20 * MILLISECOND),
+              (long) (choices.drawOneOf(25, 40) * MILLISECOND));
     }
   }
 
