@@ -77,6 +77,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public void setFlushesSparse(boolean sparse) {
+    parts.commit.setSparse(sparse);
+  }
+
+  @Override
   public void stopReplica() {
     local.setState(ReplicaState.STOPPED);
     parts.catchUp.cancelFetch();

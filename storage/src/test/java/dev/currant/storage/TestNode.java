@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -42,6 +43,9 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
 
   /** While set, batches do not advance {@code visibleThrough}, as during a catch-up. */
   volatile boolean lagging;
+
+  volatile boolean saturated;
+  final AtomicInteger saturationCheckCount = new AtomicInteger();
 
   /** When false, the node is left as if it had crashed just before the end of its fetch. */
   volatile boolean appliesFetchResult = true;
@@ -227,6 +231,12 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   @Override
   public boolean isServing() {
     return !lagging;
+  }
+
+  @Override
+  public boolean isSaturated() {
+    saturationCheckCount.incrementAndGet();
+    return saturated;
   }
 
   @Override

@@ -21,6 +21,9 @@ public interface Replica {
    */
   long poll();
 
+  /** While set, flushes are further apart, which saves CPU time and delays votes. */
+  void setFlushesSparse(boolean sparse);
+
   /** Fails all requests in progress and moves to {@link ReplicaState#STOPPED}. */
   void stopReplica();
 

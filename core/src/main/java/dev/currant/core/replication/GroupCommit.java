@@ -19,6 +19,9 @@ public final class GroupCommit {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final long MAX_DEFERRED_BYTES = 64 << 10;
 
+  /** Slightly below 8 ms, so that the fourth poll of the default heartbeat meets it. */
+  private static final long SPARSE_INTERVAL_NANOS = 7 * Times.MILLISECOND;
+
   /** Learns that an entry is on the local disk. */
   interface FlushListener {
     /** {@code votes} and {@code saved} are as decided when the batch was submitted. */
@@ -41,6 +44,7 @@ public final class GroupCommit {
   private long durableClock;
   private long lastSubmitNanos = Times.DISTANT_PAST;
   private long lastFlushDurationNanos;
+  private boolean sparse;
 
   public GroupCommit(LocalReplica local, PeerSet peers) {
     this.local = local;
@@ -88,6 +92,11 @@ public final class GroupCommit {
         : Times.DISTANT_FUTURE;
   }
 
+  /** See {@code Replica.setFlushesSparse}. */
+  public void setSparse(boolean sparse) {
+    this.sparse = sparse;
+  }
+
   /** Submits the next batch even if it is empty. */
   void requestBatch() {
     batchRequested = true;
@@ -112,7 +121,9 @@ public final class GroupCommit {
 
   void submitBatchIfDue(FlushListener listener, long nowNanos) {
     // Votes leave with the heartbeats, so flushing much more often than that only costs CPU.
-    boolean spaced = nowNanos - lastSubmitNanos >= local.config.heartbeatNanos() / 2;
+    long intervalNanos =
+        Math.max(local.config.heartbeatNanos() / 2, sparse ? SPARSE_INTERVAL_NANOS : 0);
+    boolean spaced = nowNanos - lastSubmitNanos >= intervalNanos;
     // A clock that jumped ahead, as at the first start, needs a new reservation at once.
     boolean due =
         (batchRequested && spaced)

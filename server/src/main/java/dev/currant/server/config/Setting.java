@@ -122,6 +122,10 @@ public enum Setting {
       "true",
       createBoolean(),
       "Whether to batch socket calls through io_uring where Linux permits it."),
+  YIELD_WHEN_SATURATED(
+      "true",
+      createBoolean(),
+      "Whether replication and drift repair [do less work](performance.md#a-saturated-node) while no I/O thread has idle time."),
   CACHE_SIZE_MB(
       AUTO,
       createInteger(1, 128 << 10).allowAuto(),

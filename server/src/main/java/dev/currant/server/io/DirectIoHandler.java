@@ -11,12 +11,17 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 
-/** Offers {@link DirectIo} each epoll event that only says that a socket is readable. */
+/**
+ * Offers {@link DirectIo} each epoll event that only says that a socket is readable, and times the
+ * waits for events.
+ */
 final class DirectIoHandler extends DelegatingIoHandler {
   private final DirectIo directIo;
+  private final SaturationDetector saturationDetector;
 
-  DirectIoHandler(IoHandler delegate, DirectIo directIo) {
+  DirectIoHandler(IoHandler delegate, DirectIo directIo, SaturationDetector saturationDetector) {
     super(delegate);
+    this.saturationDetector = saturationDetector;
     this.directIo = directIo;
   }
 
@@ -24,7 +29,7 @@ final class DirectIoHandler extends DelegatingIoHandler {
   public IoRegistration register(IoHandle handle) throws Exception {
     return super.register(
         handle instanceof EpollIoHandle epollHandle && epollHandle.fd() instanceof Socket socket
-            ? new SocketHandle(epollHandle, socket, directIo)
+            ? new SocketHandle(epollHandle, socket, this)
             : handle);
   }
 
@@ -36,7 +41,9 @@ final class DirectIoHandler extends DelegatingIoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
+    saturationDetector.beginWait(System.nanoTime());
     int eventCount = super.run(context);
+    endWait();
     directIo.executeInput();
     return eventCount;
   }
@@ -47,12 +54,19 @@ final class DirectIoHandler extends DelegatingIoHandler {
     super.destroy();
   }
 
-  private record SocketHandle(EpollIoHandle delegate, Socket socket, DirectIo directIo)
+  private void endWait() {
+    if (saturationDetector.isWaiting()) {
+      saturationDetector.endWait(System.nanoTime());
+    }
+  }
+
+  private record SocketHandle(EpollIoHandle delegate, Socket socket, DirectIoHandler owner)
       implements EpollIoHandle {
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
+      owner.endWait();
       if (((EpollIoEvent) event).ops().value() != EpollIoOps.EPOLLIN.value()
-          || !directIo.queueReceive(socket)) {
+          || !owner.directIo.queueReceive(socket)) {
         delegate.handle(registration, event);
       }
     }

@@ -27,6 +27,7 @@ public final class IoThread {
   private final CommandBatch batch = new CommandBatch();
   private final RespWriter writer = new RespWriter(RETAINED_OUTPUT_BYTES);
   private final StallDetector stallDetector;
+  private final SaturationDetector saturationDetector = new SaturationDetector();
   private long lastTickNanos = System.nanoTime();
   private volatile boolean lagging;
 
@@ -34,7 +35,8 @@ public final class IoThread {
   public IoThread(String threadName, ClientResources resources, boolean ioUringEnabled) {
     this.directIo = new DirectIo(ioUringEnabled);
     this.eventLoop =
-        Transport.createEventLoop(threadName, handler -> new DirectIoHandler(handler, directIo));
+        Transport.createEventLoop(
+            threadName, handler -> new DirectIoHandler(handler, directIo, saturationDetector));
     this.resources = resources;
     this.stallDetector = new StallDetector(System.nanoTime(), resources.stallCount::increment);
     var _ =
@@ -65,6 +67,11 @@ public final class IoThread {
     return lagging;
   }
 
+  /** Returns true while the thread hardly ever waits for input. Thread-safe. */
+  public boolean isSaturated() {
+    return saturationDetector.isSaturated();
+  }
+
   /** Closes each connection once it has no pending reply. Thread-safe. */
   public void drainConnections() {
     eventLoop.execute(() -> List.copyOf(connections).forEach(Connection::closeWhenIdle));
@@ -73,6 +80,7 @@ public final class IoThread {
   private void runTick() {
     long nowNanos = System.nanoTime();
     stallDetector.observeTick(nowNanos);
+    saturationDetector.observeTick(nowNanos - lastTickNanos);
     lagging = nowNanos - lastTickNanos > StallDetector.TICK_NANOS + MAX_TICK_DELAY_NANOS;
     // Netty reports a closed channel in a later task, so the set does not change here.
     for (Connection connection : connections) {

@@ -89,11 +89,14 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     }
   }
 
-  void flushPackets() {
-    if (flushNeeded) {
-      flushNeeded = false;
-      channel.flush();
+  /** Returns whether there were packets. */
+  boolean flushPackets() {
+    if (!flushNeeded) {
+      return false;
     }
+    flushNeeded = false;
+    channel.flush();
+    return true;
   }
 
   @Override

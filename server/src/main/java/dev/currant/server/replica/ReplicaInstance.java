@@ -14,9 +14,14 @@ import java.util.function.BooleanSupplier;
  *
  * @param executor runs tasks on the replica thread
  * @param overloadSignal true while client requests wait for an I/O thread
+ * @param saturationSignal true while no I/O thread has idle time
  */
 public record ReplicaInstance(
-    Replica replica, NodeStorage storage, Executor executor, BooleanSupplier overloadSignal)
+    Replica replica,
+    NodeStorage storage,
+    Executor executor,
+    BooleanSupplier overloadSignal,
+    BooleanSupplier saturationSignal)
     implements ReplicaAccess {
 
   @Override
@@ -32,6 +37,11 @@ public record ReplicaInstance(
   @Override
   public boolean isReadLatencyHigh() {
     return overloadSignal.getAsBoolean();
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return saturationSignal.getAsBoolean();
   }
 
   @Override

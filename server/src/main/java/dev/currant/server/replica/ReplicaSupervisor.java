@@ -8,6 +8,7 @@ import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.security.ClusterSecret;
@@ -54,6 +55,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   private final EventLoop eventLoop;
   private final List<IoThread> ioThreads;
+  private final boolean yieldsWhenSaturated;
   private final PeerSocket socket;
   private final @Nullable PacketProtection protection;
   private final PeerSockets bulkSockets;
@@ -91,6 +93,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.latestConfig = config;
     this.eventLoop = eventLoop;
     this.ioThreads = ioThreads;
+    this.yieldsWhenSaturated = config.getSettings().getBoolean(Setting.YIELD_WHEN_SATURATED);
     this.peerIds =
         new CopyOnWriteArrayList<>(
             Collections.nCopies(config.getReplicaConfig().replicaCount(), ""));
@@ -210,7 +213,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private void runReplica() throws IOException {
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     ReplicaLoop loop =
-        new ReplicaLoop(eventLoop, socket, clock, cause -> failure.compareAndSet(null, cause));
+        new ReplicaLoop(
+            eventLoop,
+            socket,
+            clock,
+            new PollBatching(config.getReplicaConfig().heartbeatNanos(), this::isSaturated),
+            cause -> failure.compareAndSet(null, cause));
     try (NodeStorage storage =
         NodeStorage.open(
             config.getStorageOptions(),
@@ -255,11 +263,27 @@ public final class ReplicaSupervisor implements AutoCloseable {
             .join();
     ReplicaInstance started =
         new ReplicaInstance(
-            replica, storage, loop, () -> ioThreads.stream().anyMatch(IoThread::isLagging));
+            replica,
+            storage,
+            loop,
+            () -> ioThreads.stream().anyMatch(IoThread::isLagging),
+            this::isSaturated);
     storage.startPeerServices(network, started);
     outageReason = CATCHING_UP;
     instance = started;
     return replica;
+  }
+
+  private boolean isSaturated() {
+    if (!yieldsWhenSaturated) {
+      return false;
+    }
+    for (IoThread thread : ioThreads) {
+      if (!thread.isSaturated()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void watchReplica(Replica replica, AtomicReference<@Nullable Throwable> failure)

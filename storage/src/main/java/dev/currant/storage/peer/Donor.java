@@ -34,6 +34,7 @@ final class Donor {
   private final WriteAheadLog log;
   private final ImportProgress importProgress;
   private final ReplicaAccess replica;
+  private final RepairThrottle repairThrottle;
 
   /** Identifies this incarnation's log, in which a peer may resume an interrupted replay. */
   private final long resumeId = new SecureRandom().nextLong();
@@ -42,7 +43,9 @@ final class Donor {
       CachedRowStore rowStore,
       WriteAheadLog log,
       ImportProgress importProgress,
-      ReplicaAccess replica) {
+      ReplicaAccess replica,
+      RepairThrottle repairThrottle) {
+    this.repairThrottle = repairThrottle;
     this.rowStore = rowStore;
     this.log = log;
     this.importProgress = importProgress;
@@ -126,6 +129,7 @@ final class Donor {
 
   private void sendDigest(DigestRange range, ByteBuffer request, FrameConnection connection)
       throws IOException {
+    repairThrottle.waitWhileSaturated();
     LongSet excludedKeys = new LongOpenHashSet();
     while (request.hasRemaining()) {
       excludedKeys.add(request.getLong());

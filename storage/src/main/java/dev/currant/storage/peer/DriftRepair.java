@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,10 @@ final class DriftRepair implements AutoCloseable {
 
   private static final long RETRY_DELAY_NANOS = 1_000_000_000L;
   private static final long PASS_DELAY_NANOS = 5_000_000_000L;
+
+  /** A TLS handshake costs as much as a range. A replaced peer is left within this time. */
+  private static final long MAX_CONNECTION_AGE_NANOS = 10_000_000_000L;
+
   private static final int MAX_RANGE_ROW_COUNT = 16_384;
   private static final int MAX_RANGE_BYTES = 8 << 20;
 
@@ -82,6 +87,8 @@ final class DriftRepair implements AutoCloseable {
   }
 
   private void runRepairLoop(int peerIndex, int rowsPerSecond) throws IOException {
+    RepairThrottle throttle = new RepairThrottle(replica, threads);
+    PeerLink link = new PeerLink(peerIndex);
     long position = 0;
     long delayNanos = RETRY_DELAY_NANOS;
     while (threads.sleepUnlessStopping(delayNanos)) {
@@ -90,8 +97,9 @@ final class DriftRepair implements AutoCloseable {
         continue;
       }
       try {
+        throttle.waitWhileSaturated();
         LocalRange local = new LocalRange(position, Math.min(rowsPerSecond, MAX_RANGE_ROW_COUNT));
-        repairRange(peerIndex, local);
+        repairRange(link.getConnection(), peerIndex, local);
         delayNanos = local.getPacedRowCount() * 1_000_000_000L / rowsPerSecond;
         position = local.range.endPosition() % RowCodec.END_POSITION;
         if (position == 0) {
@@ -99,22 +107,19 @@ final class DriftRepair implements AutoCloseable {
           delayNanos += PASS_DELAY_NANOS;
         }
       } catch (IOException | RuntimeException error) {
+        link.closeConnection();
         LOG.debug("The comparison with replica {} failed and is repeated", peerIndex, error);
       }
     }
   }
 
-  private void repairRange(int peerIndex, LocalRange local) throws IOException {
-    FrameConnection connection = connections.connectToPeer(peerIndex);
-    try {
-      if (!matchesPeer(connection, local)) {
-        mismatchCount.increment();
-        pullNewerRows(connection, peerIndex, local);
-      }
-      comparedRowCount.add(local.versions.size());
-    } finally {
-      connections.closeConnection(connection);
+  private void repairRange(FrameConnection connection, int peerIndex, LocalRange local)
+      throws IOException {
+    if (!matchesPeer(connection, local)) {
+      mismatchCount.increment();
+      pullNewerRows(connection, peerIndex, local);
     }
+    comparedRowCount.add(local.versions.size());
   }
 
   /** Both sides leave out each key that is unsettled on either, so live writes never differ. */
@@ -162,6 +167,33 @@ final class DriftRepair implements AutoCloseable {
           repairedRowCount.add(rowCount);
           replica.repairRows(delivery.entries(), delivery.donorClock(), onAccepted);
         });
+  }
+
+  /** The connection of one repair thread, which serves several ranges. */
+  private final class PeerLink {
+    private final int peerIndex;
+    private @Nullable FrameConnection connection;
+    private long connectedNanos;
+
+    PeerLink(int peerIndex) {
+      this.peerIndex = peerIndex;
+    }
+
+    FrameConnection getConnection() throws IOException {
+      if (connection == null || System.nanoTime() - connectedNanos > MAX_CONNECTION_AGE_NANOS) {
+        closeConnection();
+        connection = connections.connectToPeer(peerIndex);
+        connectedNanos = System.nanoTime();
+      }
+      return connection;
+    }
+
+    void closeConnection() {
+      if (connection != null) {
+        connections.closeConnection(connection);
+        connection = null;
+      }
+    }
   }
 
   /** The versions of the local rows in one range, by key hash. */

@@ -51,7 +51,13 @@ public final class PeerServices implements AutoCloseable {
     if (donorServer != null || threads.isStopping()) {
       throw new IllegalStateException("the peer services were already started or closed");
     }
-    Donor donor = new Donor(target.rowStore(), log, target.importProgress(), replica);
+    Donor donor =
+        new Donor(
+            target.rowStore(),
+            log,
+            target.importProgress(),
+            replica,
+            new RepairThrottle(replica, threads));
     DonorServer server = new DonorServer(network, donor, threads);
     donorServer = server;
     server.startServer();
