@@ -118,11 +118,18 @@ final class CompareCommand implements Callable<Integer> {
             .startCluster(basePort);
     switch (suite) {
       case VALKEY -> {
-        ValkeyServer valkey =
-            workspace.addStore(
-                new ValkeyServer(workspace, peerOptions.getValkeyProgram(), basePort + 80));
+        String program = peerOptions.getValkeyProgram();
+        RespStore valkey =
+            workspace
+                .addStore(new ValkeyServer(workspace, "Valkey", program, basePort + 80))
+                .startAlone();
+        RespStore replicatedValkey =
+            workspace
+                .addStore(new ValkeyServer(workspace, "replicated Valkey", program, basePort + 81))
+                .startReplicated();
         workspace.prepareDatasets();
-        new ValkeySuite(workspace, schedule, report, writesPerSecond).runSuite(currant, valkey);
+        new ValkeySuite(workspace, schedule, report, writesPerSecond)
+            .runSuite(currant, List.of(valkey, replicatedValkey));
       }
       case LETTUCE -> {
         workspace.prepareDatasets();

@@ -1,41 +1,69 @@
 package dev.currant.comparison.server;
 
+import dev.currant.cluster.FileTrees;
 import dev.currant.comparison.mix.LettuceStoreClient;
 import dev.currant.comparison.mix.StoreClient;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
-/** One Valkey process with one I/O thread, no persistence and no replica. */
+/**
+ * Valkey with one I/O thread: either alone and without persistence, or as a primary that, like a
+ * Currant node, flushes every write and sends it to two replicas.
+ */
 public final class ValkeyServer implements RespStore {
-  private static final String NAME = "Valkey";
+  private static final int REPLICA_COUNT = 2;
 
   private final Workspace workspace;
+  private final String name;
+  private final String program;
   private final int port;
-  private final Process process;
 
-  public ValkeyServer(Workspace workspace, String program, int port) throws IOException {
+  /** The primary is last. */
+  private final List<Process> processes = new ArrayList<>();
+
+  /** Uses {@code port}, and with replicas the two after it. */
+  public ValkeyServer(Workspace workspace, String name, String program, int port) {
     this.workspace = workspace;
+    this.name = name;
+    this.program = program;
     this.port = port;
-    List<String> command =
-        List.of(
-            program,
-            "--bind",
-            "127.0.0.1",
-            "--port",
-            Integer.toString(port),
-            "--save",
-            "",
-            "--appendonly",
-            "no",
-            "--dir",
-            workspace.directory.toString());
-    process = workspace.startProcess(NAME, workspace.cores.nodes().getFirst(), command);
-    workspace.waitUntilLogged(NAME, process, "Ready to accept connections");
+  }
+
+  public ValkeyServer startAlone() throws IOException {
+    startProcess(0, "Ready to accept connections", "--appendonly no");
+    return this;
+  }
+
+  public ValkeyServer startReplicated() throws IOException {
+    startProcess(
+        0,
+        "Ready to accept connections",
+        "--appendonly yes --appendfsync always --auto-aof-rewrite-percentage 0 --repl-diskless-sync-delay 0");
+    for (int index = 1; index <= REPLICA_COUNT; index++) {
+      startProcess(index, "Finished with success", "--replicaof 127.0.0.1 " + port);
+    }
+    return this;
+  }
+
+  private void startProcess(int index, String readyText, String options) throws IOException {
+    Path directory = workspace.directory.resolve("valkey-" + (port + index));
+    FileTrees.deleteTree(directory);
+    List<String> command = new ArrayList<>(List.of(program, "--bind", "127.0.0.1", "--save", ""));
+    command.addAll(List.of("--port", Integer.toString(port + index)));
+    command.addAll(List.of("--dir", Files.createDirectories(directory).toString()));
+    command.addAll(List.of(options.split(" ")));
+    String logName = directory.getFileName().toString();
+    processes.addFirst(
+        workspace.startProcess(logName, workspace.cores.nodes().get(index), command));
+    workspace.waitUntilLogged(logName, processes.getFirst(), readyText);
   }
 
   @Override
   public String getName() {
-    return NAME;
+    return name;
   }
 
   @Override
@@ -45,7 +73,7 @@ public final class ValkeyServer implements RespStore {
 
   @Override
   public List<ProcessHandle> getNodes() {
-    return List.of(process.toHandle());
+    return processes.stream().map(Process::toHandle).toList();
   }
 
   @Override
@@ -66,6 +94,6 @@ public final class ValkeyServer implements RespStore {
 
   @Override
   public void close() {
-    process.destroy();
+    processes.forEach(Process::destroy);
   }
 }

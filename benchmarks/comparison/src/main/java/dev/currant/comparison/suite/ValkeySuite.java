@@ -39,39 +39,35 @@ public record ValkeySuite(
     }
   }
 
-  public void runSuite(RespStore currant, RespStore valkey)
+  public void runSuite(RespStore currant, List<RespStore> valkeys)
       throws IOException, InterruptedException, ExecutionException {
-    try (ClientGroup currantWriters = ClientGroup.connectClients(currant, 0);
-        ClientGroup valkeyWriters = ClientGroup.connectClients(valkey, 0)) {
+    try (ClientGroup writers = ClientGroup.connectClients(currant, 0)) {
       // The JIT compiler is still free to use the other cores.
+      Duration duration = schedule.getWarmUp(Schedule.CURRANT).dividedBy(2L * CASES.size());
       for (Case warmed : CASES) {
-        Duration duration = schedule.getWarmUp(Schedule.CURRANT).dividedBy(2L * CASES.size());
-        runWorkload(currant, currantWriters, warmed.plain, KeyDistribution.ZIPF, duration);
-        runWorkload(currant, currantWriters, warmed.tagged, KeyDistribution.ZIPF, duration);
+        runWorkload(currant, writers, warmed.plain, KeyDistribution.ZIPF, duration);
+        runWorkload(currant, writers, warmed.tagged, KeyDistribution.ZIPF, duration);
       }
-      for (int round = 0; round < schedule.roundCount(); round++) {
-        for (KeyDistribution distribution : schedule.distributions()) {
-          for (Case measured : CASES) {
-            String measure = measured.describeMeasure(distribution);
-            measureCost(
-                measure, valkey.getName(), valkey, valkeyWriters, measured.plain, distribution);
-            measureCost(
-                measure, currant.getName(), currant, currantWriters, measured.plain, distribution);
-            measureCost(
-                measure,
-                measured.tagged.command().name(),
-                currant,
-                currantWriters,
-                measured.tagged,
-                distribution);
+    }
+    for (int round = 0; round < schedule.roundCount(); round++) {
+      for (KeyDistribution distribution : schedule.distributions()) {
+        for (Case measured : CASES) {
+          String measure = measured.describeMeasure(distribution);
+          for (RespStore valkey : valkeys) {
+            measureCost(measure, valkey.getName(), valkey, measured.plain, distribution);
           }
+          measureCost(measure, currant.getName(), currant, measured.plain, distribution);
+          measureCost(
+              measure, measured.tagged.command().name(), currant, measured.tagged, distribution);
         }
       }
     }
     for (KeyDistribution distribution : schedule.distributions()) {
       for (Case measured : CASES) {
         String measure = measured.describeMeasure(distribution);
-        report.addRow(measure, currant.getName(), valkey.getName(), measured.target);
+        for (RespStore valkey : valkeys) {
+          report.addRow(measure, currant.getName(), valkey.getName(), measured.target);
+        }
         report.addRow(measure, measured.tagged.command().name(), currant.getName(), "0.8");
       }
     }
@@ -81,15 +77,16 @@ public record ValkeySuite(
       String measure,
       String subject,
       RespStore store,
-      ClientGroup writers,
       RespWorkload workload,
       KeyDistribution distribution)
       throws IOException, InterruptedException, ExecutionException {
     workspace.activateStore(store);
-    runWorkload(store, writers, workload, distribution, CASE_WARM_UP);
-    Measurement result =
-        runWorkload(store, writers, workload, distribution, schedule.runDuration());
-    report.addFigure(measure, subject, result.getItemsPerCpuSecond(), result);
+    try (ClientGroup writers = ClientGroup.connectClients(store, 0)) {
+      runWorkload(store, writers, workload, distribution, CASE_WARM_UP);
+      Measurement result =
+          runWorkload(store, writers, workload, distribution, schedule.runDuration());
+      report.addFigure(measure, subject, result.getItemsPerCpuSecond(), result);
+    }
   }
 
   private Measurement runWorkload(
