@@ -4,12 +4,14 @@ import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.MonotonicClock.NEVER;
 
 /**
- * Keeps a busy connection's sends two round trips apart, and at most 2 ms. Where the network costs
- * the hosts more per packet than a node spends per read, its round trip is long too. It does no I/O
+ * Limits a busy connection to one send per interval of 2 to 4 round trips, and at most 2.1 ms.
+ * Where the network costs the hosts more per packet than a node spends per read, its round trip is
+ * long too. Intervals are powers of two and aligned, so all connections send in one burst: that
+ * costs the host less, and a batch waits once rather than for its latest connection. It does no I/O
  * and is handed the time. Owned by one I/O thread. See journal/scale.md.
  */
 final class SendBatcher {
-  static final long MAX_INTERVAL_NANOS = 2 * NANOS_PER_MILLI;
+  static final long MAX_INTERVAL_NANOS = 1 << 21;
 
   /** A longer round trip is distance rather than cost per packet, and a hold only adds to it. */
   static final long MAX_ROUND_TRIP_NANOS = 4 * NANOS_PER_MILLI;
@@ -36,7 +38,10 @@ final class SendBatcher {
 
   void recordSend(long nowNanos) {
     if (shortestRoundTripNanos < MAX_ROUND_TRIP_NANOS) {
-      nextSendNanos = nowNanos + Math.min(MAX_INTERVAL_NANOS, 2 * shortestRoundTripNanos);
+      long intervalNanos =
+          Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1));
+      // An interval's last nanosecond, since a timer fires at the end of the tick that holds it.
+      nextSendNanos = (nowNanos + 1) | (intervalNanos - 1);
     }
   }
 
