@@ -35,6 +35,19 @@ record ClockEstimate(long offsetNanos, long errorNanos, long localNanos) {
     return new ClockEstimate(-offsetNanos, errorNanos, localNanos + offsetNanos);
   }
 
+  /**
+   * Returns the offsets that both estimates allow, at the time of {@code later}, which must not
+   * contradict this one. The fastest request and the fastest reply thus count even if they belong
+   * to different round trips.
+   */
+  ClockEstimate intersectEstimate(ClockEstimate later) {
+    long agedErrorNanos = computeErrorNanos(later.localNanos);
+    long minNanos = Math.max(offsetNanos - agedErrorNanos, later.offsetNanos - later.errorNanos);
+    long maxNanos = Math.min(offsetNanos + agedErrorNanos, later.offsetNanos + later.errorNanos);
+    long halfWidthNanos = Math.ceilDiv(maxNanos - minNanos, 2);
+    return new ClockEstimate(minNanos + halfWidthNanos, halfWidthNanos, later.localNanos);
+  }
+
   /** Returns whether both bounds cannot hold, because a clock has stopped or drifted too fast. */
   boolean contradictsEstimate(ClockEstimate later) {
     return Math.abs(later.offsetNanos - offsetNanos)

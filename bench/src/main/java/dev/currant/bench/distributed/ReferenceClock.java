@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Calibrates this process's monotonic clock against the hub's for the whole run, and keeps the
- * estimate with the smallest error bound. One thread calibrates; any thread may read.
+ * intersection of all samples' bounds. One thread calibrates; any thread may read.
  */
 final class ReferenceClock {
   private static final double SAMPLE_INTERVAL_SECONDS = 0.02;
@@ -58,11 +58,11 @@ final class ReferenceClock {
     long errorNanos = current.computeErrorNanos(sample.localNanos());
     if (current.contradictsEstimate(sample)) {
       errorNanos = Math.abs(sample.offsetNanos() - current.offsetNanos()) + sample.errorNanos();
+      estimate = sample;
+    } else {
+      estimate = current.intersectEstimate(sample);
     }
     maxErrorNanos.accumulateAndGet(errorNanos, Math::max);
-    if (sample.errorNanos() < errorNanos) {
-      estimate = sample;
-    }
   }
 
   private static ClockEstimate measureOffset(Channel channel) throws IOException {
