@@ -8,6 +8,7 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.membership.Membership;
+import dev.currant.server.membership.TopologyExchange;
 import dev.currant.server.replica.ReplicaSupervisor;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -123,6 +124,21 @@ final class NodeReplacementTest {
     assertThat(membership.getRetirement()).isDone();
     assertThatThrownBy(() -> Membership.recoverConfig(config))
         .hasMessageContaining("replaced by c0.v8");
+  }
+
+  @Test
+  void digestIsConfirmedOnlyWhileTheReplacementsAreEqual() throws Exception {
+    cluster.startAllNodes();
+    String oldDigest = TopologyExchange.computeDigest(cluster.createConfig("a0").getTopology());
+    Topology topology = cluster.replaceNode("c0", "c0.v8");
+    String newDigest = TopologyExchange.computeDigest(topology);
+    try (TestClient client = cluster.connectTo("a0")) {
+      assertThat(client.getText("MERGETOPOLOGY", oldDigest)).endsWith("OK");
+      assertThat(client.getText("MERGETOPOLOGY", newDigest)).startsWith("-");
+      sendTopology("a0", topology);
+      assertThat(client.getText("MERGETOPOLOGY", oldDigest)).startsWith("-");
+      assertThat(client.getText("MERGETOPOLOGY", newDigest)).endsWith("OK");
+    }
   }
 
   private void sendTopology(String nodeId, Topology topology) throws IOException {

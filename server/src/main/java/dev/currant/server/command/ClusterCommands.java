@@ -75,6 +75,8 @@ final class ClusterCommands {
     writer.writeBulk(viewerRegion);
     writer.writeArrayHeader(topology.regions().size());
     topology.regions().forEach(writer::writeBulk);
+    List<List<Node>> nodesByRegion =
+        topology.regions().stream().map(topology::getRegionNodes).toList();
     writer.writeArrayHeader(regionNodes.size());
     for (Node regionNode : regionNodes) {
       writer.writeArrayHeader(2);
@@ -84,7 +86,8 @@ final class ClusterCommands {
         writeRange(range);
       }
       writer.writeArrayHeader(topology.regions().size());
-      for (Node replica : topology.getReplicas(regionNode.shard())) {
+      for (List<Node> nodes : nodesByRegion) {
+        Node replica = nodes.get(regionNode.shard());
         writer.writeArrayHeader(4);
         writer.writeBulk(replica.id());
         writer.writeBulk(replica.region());

@@ -6,6 +6,7 @@ import dev.currant.server.config.Setting;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.membership.TopologyExchange;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.GlobPattern;
@@ -86,6 +87,10 @@ final class NodeCommands {
     }
     if (type == CommandType.MERGETOPOLOGY) {
       String text = new String(arguments.copyBytes(1), StandardCharsets.UTF_8);
+      if (text.equals(
+          TopologyExchange.computeDigest(services.membership().getConfig().getTopology()))) {
+        return new TaskReply<>(replies, blockingTasks, () -> "OK", RespWriter::writeStatus);
+      }
       return new TaskReply<String>(
           replies,
           blockingTasks,

@@ -12,6 +12,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The calling side of {@code MERGETOPOLOGY}, after which both sides know all replacements. */
@@ -19,6 +21,28 @@ public final class TopologyExchange {
   private static final int MAX_LINE_BYTES = 4 << 10;
 
   private TopologyExchange() {}
+
+  /** Returns a text that is equal for topologies with the same replacements. */
+  public static String computeDigest(Topology topology) {
+    String replacements =
+        topology.nodes().stream()
+            .filter(node -> node.joinedVersion() > 0)
+            .map(
+                node ->
+                    node.id() + " " + node.joinedVersion() + " " + node.getAddress(node.region()))
+            .sorted()
+            .collect(Collectors.joining(" "));
+    return UUID.nameUUIDFromBytes(replacements.getBytes(UTF_8)).toString();
+  }
+
+  /**
+   * Returns whether the node knows the replacements of {@code topology} and no others. Unlike the
+   * exchange, this costs little at any cluster size. Any other node replies with an error.
+   */
+  static boolean hasSameReplacements(Socket socket, Topology topology) throws IOException {
+    sendCommand(socket, "MERGETOPOLOGY", computeDigest(topology));
+    return readLine(socket.getInputStream()).equals("+OK");
+  }
 
   /** Sends {@code topology} on a socket that has a read timeout, and returns the node's. */
   public static Topology exchangeTopology(

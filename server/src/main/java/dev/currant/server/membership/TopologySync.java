@@ -84,8 +84,10 @@ public final class TopologySync implements AutoCloseable {
     try (Socket socket = tls.createForwardingSocket(target.id())) {
       socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      membership.mergeTopology(
-          TopologyExchange.exchangeTopology(socket, null, config.getTopology()));
+      if (!TopologyExchange.hasSameReplacements(socket, config.getTopology())) {
+        membership.mergeTopology(
+            TopologyExchange.exchangeTopology(socket, null, config.getTopology()));
+      }
     } catch (IOException | RuntimeException exception) {
       LOG.debug("the topology exchange with {} failed", target.id(), exception);
     }
