@@ -10,6 +10,7 @@ import java.util.function.Consumer;
  */
 final class BulkBatcher {
   private static final int MAX_BATCH_ROWS = 256;
+  private static final int MIN_PARTIAL_BATCH_ROWS = 64;
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
   private final ShardRouter router;
@@ -35,15 +36,20 @@ final class BulkBatcher {
       due = inFlightCount == 0 || rows.size() == MAX_BATCH_ROWS || sizeBytes >= MAX_BATCH_BYTES;
     }
     if (due) {
-      sendRows();
+      sendRows(1);
     }
   }
 
+  /** With hundreds of shards, sending every few waiting rows would cost a packet for each. */
+  void sendPartialBatch() {
+    sendRows(MIN_PARTIAL_BATCH_ROWS);
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // Neither the future nor the action can fail.
-  void sendRows() {
+  private void sendRows(int minRowCount) {
     BulkRequest request;
     synchronized (this) {
-      if (rows.isEmpty()) {
+      if (rows.size() < minRowCount) {
         return;
       }
       request = new BulkRequest(router, session, rows, sizeBytes);
@@ -60,6 +66,6 @@ final class BulkBatcher {
       inFlightCount--;
     }
     completionListener.accept(request);
-    sendRows();
+    sendRows(1);
   }
 }

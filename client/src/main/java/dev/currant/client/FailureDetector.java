@@ -11,7 +11,9 @@ import java.util.Arrays;
  *
  * <p>A slow reply proves nothing, since a read may wait at the gate. So silence first causes a
  * probe, which a running node answers at once, and only a silent probe causes suspicion. Any
- * received byte ends the suspicion. See journal/client-failover.md.
+ * received byte ends the suspicion. Both waits grow with the usual delay of the connection's
+ * probes, since on a congested network needless probes and failovers add to the congestion. See
+ * journal/client-failover.md.
  */
 final class FailureDetector {
   static final long PROBE_DELAY_NANOS = 2 * NANOS_PER_MILLI;
@@ -26,15 +28,29 @@ final class FailureDetector {
   static final long OVERLOAD_MEMORY_NANOS = 1000 * NANOS_PER_MILLI;
   static final int SUSPICION_BURST_COUNT = 10;
   private static final long SUSPICION_REFILL_NANOS = 100 * NANOS_PER_MILLI;
-  private static final long IDLE_PROBE_INTERVAL_NANOS = 1000 * NANOS_PER_MILLI;
+  static final long IDLE_PROBE_INTERVAL_NANOS = 1000 * NANOS_PER_MILLI;
   private static final long SHORT_PROBE_INTERVAL_NANOS = 100 * NANOS_PER_MILLI;
   private static final int MAX_PROBE_DELAY_SHIFT = 3;
+  private static final int REFERENCE_RISE_DIVISOR = 20_000;
   private static final int SAMPLE_COUNT = 16;
   private static final int INITIAL_SAMPLE_COUNT = 3;
 
+  private static final int PROBE_DELAY_TO_MEAN_RATIO = 3;
+  private static final int PROBE_TIMEOUT_TO_MEAN_RATIO = 4;
+
+  /**
+   * A connection that sends often adds a probe to its requests this often, to measure its delay.
+   */
+  private static final long DELAY_SAMPLE_INTERVAL_NANOS = 50 * NANOS_PER_MILLI;
+
+  final DelayEstimator delay = new DelayEstimator();
+
   private final long[] roundTripSamples = new long[SAMPLE_COUNT];
+  private long idleProbeIntervalNanos = IDLE_PROBE_INTERVAL_NANOS;
   private long probeReplyCount;
+  private long lastProbeReplyNanos;
   private long roundTripNanos;
+  private long shortestRoundTripNanos = NEVER / 2;
   private boolean serving;
   private long lastReceiveNanos;
   private long silenceStartNanos = NEVER;
@@ -49,6 +65,15 @@ final class FailureDetector {
 
   FailureDetector() {
     Arrays.fill(roundTripSamples, NEVER);
+  }
+
+  void setIdleProbeIntervalNanos(long intervalNanos) {
+    idleProbeIntervalNanos = intervalNanos;
+  }
+
+  /** Returns whether a probe should share the packet of the requests that are about to be sent. */
+  boolean needsDelaySample(long nowNanos) {
+    return probeSentNanos == NEVER && nowNanos - lastProbeReplyNanos >= DELAY_SAMPLE_INTERVAL_NANOS;
   }
 
   /** Returns whether the node serves from its own copy and is not suspected. */
@@ -82,7 +107,11 @@ final class FailureDetector {
     if (silenceStartNanos == NEVER) {
       return periodicProbeNanos;
     }
-    long delayNanos = roundTripNanos + (PROBE_DELAY_NANOS << probeDelayShift);
+    long delayNanos =
+        roundTripNanos
+            + Math.max(
+                PROBE_DELAY_NANOS << probeDelayShift,
+                PROBE_DELAY_TO_MEAN_RATIO * delay.getMeanNanos());
     return Math.min(periodicProbeNanos, silenceStartNanos + delayNanos);
   }
 
@@ -94,6 +123,7 @@ final class FailureDetector {
     boolean damped =
         suspicionRefillNanos - startNanos > (SUSPICION_BURST_COUNT - 1) * SUSPICION_REFILL_NANOS;
     long timeoutNanos = damped ? DAMPED_PROBE_TIMEOUT_NANOS : PROBE_TIMEOUT_NANOS;
+    timeoutNanos = Math.max(timeoutNanos, PROBE_TIMEOUT_TO_MEAN_RATIO * delay.getMeanNanos());
     if (startNanos < overloadEndNanos) {
       timeoutNanos = OVERLOADED_PROBE_TIMEOUT_NANOS;
     }
@@ -126,10 +156,17 @@ final class FailureDetector {
     for (long sample : roundTripSamples) {
       roundTripNanos = Math.min(roundTripNanos, sample);
     }
+    // The reference rises slowly, so that it follows a longer route but not a queue.
+    shortestRoundTripNanos =
+        Math.min(
+            roundTripNanos,
+            shortestRoundTripNanos + (nowNanos - lastProbeReplyNanos) / REFERENCE_RISE_DIVISOR);
+    delay.recordDelay(Math.max(0, nowNanos - probeSentNanos) - shortestRoundTripNanos);
+    lastProbeReplyNanos = nowNanos;
     serving = nodeServing;
     probeSentNanos = NEVER;
     probeDelayShift = Math.min(MAX_PROBE_DELAY_SHIFT, probeDelayShift + 1);
-    long intervalNanos = serving ? IDLE_PROBE_INTERVAL_NANOS : SHORT_PROBE_INTERVAL_NANOS;
+    long intervalNanos = serving ? idleProbeIntervalNanos : SHORT_PROBE_INTERVAL_NANOS;
     periodicProbeNanos = nowNanos + (probeReplyCount < INITIAL_SAMPLE_COUNT ? 0 : intervalNanos);
   }
 

@@ -21,6 +21,9 @@ final class Node extends TimerWheel.Timer {
   /** After this much silence, a new connection recovers sooner than TCP's retransmission. */
   private static final long MAX_SILENCE_NANOS = 10_000 * NANOS_PER_MILLI;
 
+  /** Each other region gets one periodic probe per this interval. */
+  private static final long REMOTE_PROBE_SPACING_NANOS = 20 * NANOS_PER_MILLI;
+
   final int regionBit;
 
   private final int regionIndex;
@@ -131,6 +134,7 @@ final class Node extends TimerWheel.Timer {
     attemptReserved = false;
     try {
       connection = new Connection(this, getAddress().socketAddress(), loop);
+      connection.detector.setIdleProbeIntervalNanos(computeIdleProbeIntervalNanos());
       updateState(connection);
     } catch (IOException exception) {
       handleFailure(exception);
@@ -149,6 +153,15 @@ final class Node extends TimerWheel.Timer {
       context.openConnectionCount.decrement();
     }
     healthy = false;
+  }
+
+  /** Other regions' nodes are rarely used, so their probes need not grow with their number. */
+  private long computeIdleProbeIntervalNanos() {
+    Topology topology = context.topology;
+    boolean isLocal = topology.regions.get(regionIndex).equals(topology.localRegion);
+    long spreadNanos = isLocal ? 0 : topology.shards.size() * REMOTE_PROBE_SPACING_NANOS;
+    return Math.max(
+        FailureDetector.IDLE_PROBE_INTERVAL_NANOS, Math.min(MAX_SILENCE_NANOS, spreadNanos));
   }
 
   private interface Operation {
@@ -180,7 +193,7 @@ final class Node extends TimerWheel.Timer {
       context.suspicionCount.increment();
     }
     if (!healthy && detector.hasProbeReply()) {
-      context.refresher.requestRefresh();
+      context.refresher.requestRefresh(this);
       if (!current.address.equals(getAddress().socketAddress())) {
         throw new IOException("the node's address changed");
       }
@@ -213,6 +226,8 @@ final class Node extends TimerWheel.Timer {
       healthy = !healthy;
       if (!healthy) {
         current.sender.withdrawQueuedRequests();
+      } else {
+        context.refresher.withdrawRequest(this);
       }
       router.rerouteRequests();
     }
@@ -233,7 +248,7 @@ final class Node extends TimerWheel.Timer {
     long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
     backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
     loop.timers.scheduleTimer(this, context.clock.getNanos() + delayNanos);
-    context.refresher.requestRefresh();
+    context.refresher.requestRefresh(this);
     endFirstAttempt();
     if (failed != null) {
       for (Request request : failed.inFlight.listRequests()) {

@@ -9,6 +9,8 @@ import java.net.SocketTimeoutException;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class TopologyFetcher {
   /** A smaller share would be too short for a TLS handshake, however many seeds answer. */
   private static final int MAX_TIMEOUT_SHARE_COUNT = 4;
+
+  private static final int ORDERED_SEED_COUNT = 2;
 
   private final ClientConfig config;
   private final MonotonicClock clock;
@@ -27,16 +31,16 @@ final class TopologyFetcher {
   }
 
   /**
-   * Tries {@code addresses} in order, each for its share of the remaining connect timeout, and at
-   * least a quarter of it.
+   * Tries each seed for its share of the remaining connect timeout, and at least a quarter of it.
    *
    * @throws CurrantException if none returns a topology; the message gives each one's failure
    */
-  Topology fetchTopology(List<InetSocketAddress> addresses, @Nullable String region) {
+  Topology fetchTopology(List<InetSocketAddress> seeds, @Nullable String region) {
+    List<InetSocketAddress> addresses = orderSeeds(seeds, region);
     long deadlineNanos = clock.getNanos() + config.connectTimeout.toNanos();
     StringJoiner failures = new StringJoiner("; ", "no seed returned the topology: ", "");
     ErrorCode code = ErrorCode.UNAVAILABLE;
-    for (int index = 0; index < addresses.size(); index++) {
+    for (int index = 0; index < addresses.size() && clock.getNanos() < deadlineNanos; index++) {
       InetSocketAddress address = addresses.get(index);
       String prefix = address.getHostString() + ":" + address.getPort() + ": ";
       long nowNanos = clock.getNanos();
@@ -52,6 +56,19 @@ final class TopologyFetcher {
       }
     }
     throw CurrantException.createForCode(code, failures.toString());
+  }
+
+  /**
+   * The timeout covers only a dozen silent seeds, and those of a cut-off region or rack are usually
+   * listed together, so later seeds are shuffled. Without a region, the order decides it.
+   */
+  private static List<InetSocketAddress> orderSeeds(
+      List<InetSocketAddress> seeds, @Nullable String region) {
+    List<InetSocketAddress> ordered = new ArrayList<>(seeds);
+    if (region != null && ordered.size() > ORDERED_SEED_COUNT) {
+      Collections.shuffle(ordered.subList(ORDERED_SEED_COUNT, ordered.size()));
+    }
+    return ordered;
   }
 
   private Topology fetchFromNode(

@@ -5,9 +5,12 @@ import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -23,6 +26,7 @@ final class TopologyRefresher implements Runnable {
   private final TopologyFetcher fetcher;
   private final List<InetSocketAddress> seeds;
   private final BlockingQueue<Boolean> refreshSignal = new ArrayBlockingQueue<>(1);
+  private final Set<Node> requesters = ConcurrentHashMap.newKeySet();
   private volatile Topology topology;
   private long rejectedVersion = -1;
 
@@ -38,8 +42,14 @@ final class TopologyRefresher implements Runnable {
   }
 
   /** Thread-safe. Requests that arrive before a refresh starts share it. */
-  void requestRefresh() {
+  void requestRefresh(Node node) {
+    requesters.add(node);
     refreshSignal.offer(true);
+  }
+
+  /** Thread-safe. Among hundreds of nodes some are always suspected for a moment. */
+  void withdrawRequest(Node node) {
+    requesters.remove(node);
   }
 
   /** Runs until interrupted. */
@@ -48,10 +58,14 @@ final class TopologyRefresher implements Runnable {
     try {
       while (true) {
         refreshSignal.take();
+        Set<Node> earlierRequesters = new HashSet<>(requesters);
         // The random delay limits the rate, and spreads out clients that saw the same failure.
         Thread.sleep(ThreadLocalRandom.current().nextInt(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS));
-        refreshSignal.clear();
-        refreshTopology();
+        if (!Collections.disjoint(earlierRequesters, requesters)) {
+          refreshSignal.clear();
+          requesters.clear();
+          refreshTopology();
+        }
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();

@@ -145,7 +145,7 @@ final class WindowedBulkWriter implements BulkWriter {
     boolean canRetry = !refusedRows.isEmpty() && inFlightRowCount < windowRows;
     long timeoutNanos = canRetry ? resumeNanos - System.nanoTime() : Long.MAX_VALUE;
     if (timeoutNanos > 0 && completedRequests.isEmpty()) {
-      batchers.forEach(BulkBatcher::sendRows);
+      batchers.forEach(BulkBatcher::sendPartialBatch);
     }
     BulkRequest request = completedRequests.poll(timeoutNanos, TimeUnit.NANOSECONDS);
     if (request != null) {

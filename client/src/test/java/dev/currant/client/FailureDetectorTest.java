@@ -40,6 +40,28 @@ class FailureDetectorTest {
   }
 
   @Test
+  void waitsLongerOnlyWhileProbesAreUsuallyDelayed() {
+    FailureDetector detector = createServingDetector();
+    answerProbe(detector, 0, 5 * MILLI);
+    assertThat(detector.delay.getStandingNanos()).isZero();
+    for (int index = 1; index <= 30; index++) {
+      answerProbe(detector, index * 50 * MILLI, index % 4 == 0 ? 0 : 4 * MILLI);
+    }
+    detector.recordReceive(2000 * MILLI, false);
+    detector.recordRequestSent(2000 * MILLI);
+    assertThat(detector.getProbeDueNanos()).isBetween(2008 * MILLI, 2012 * MILLI);
+    detector.recordProbeSent(2010 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isBetween(2020 * MILLI, 2026 * MILLI);
+
+    detector.recordProbeReply(2010 * MILLI, true);
+    for (int index = 0; index < 12; index++) {
+      answerProbe(detector, 3000 * MILLI, 0);
+    }
+    detector.recordProbeSent(3000 * MILLI);
+    assertThat(detector.getSuspicionDueNanos()).isEqualTo(3003 * MILLI);
+  }
+
+  @Test
   void overloadedNodeGetsALongerProbeTimeoutForOneSecond() {
     FailureDetector detector = createServingDetector();
     detector.recordOverload(10 * MILLI);

@@ -5,6 +5,9 @@ import static dev.currant.client.FakeCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,6 +64,19 @@ class ManyShardsTest {
     assertThat(System.nanoTime() - startNanos)
         .isGreaterThan(pacedCount * ConnectPacer.FIRST_ATTEMPT_INTERVAL_NANOS);
     waitUntil(() -> client.getStatistics().openConnectionCount() == REGION_COUNT * SHARD_COUNT);
+  }
+
+  @Test
+  void connectsPastARunOfSilentSeeds() throws IOException, InterruptedException {
+    try (ServerSocket silent = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      ClientConfig.Builder config =
+          ClientConfig.createBuilder().setRegion("r0").setConnectTimeout(Duration.ofSeconds(4));
+      for (int index = 0; index < 10_000; index++) {
+        config.addSeed(
+            "127.0.0.1:" + (index < 100 ? silent.getLocalPort() : cluster.getNode(1).getPort()));
+      }
+      assertThat(cluster.connectClient(config).getRegion()).isEqualTo("r0");
+    }
   }
 
   @Test
