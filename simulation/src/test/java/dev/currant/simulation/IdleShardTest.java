@@ -5,6 +5,7 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.IdlePolicy;
+import dev.currant.protocol.ReadPath;
 import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.client.Clients;
@@ -14,7 +15,10 @@ import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.EventQueue;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.runtime.Trace;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.TimingModel;
 import dev.currant.simulation.scenario.TrafficPhase;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -62,6 +66,25 @@ class IdleShardTest {
     assertThat(listFieldValues(shard, "shard_idle")).containsOnly("0");
     events.runUntil(9 * SECOND);
     assertThat(listFieldValues(shard, "shard_idle")).containsOnly("1");
+  }
+
+  /** A peer's fast clock shortens its extended hold before its next heartbeat can show that. */
+  @ParameterizedTest
+  @CsvSource({"0, 83333", "0, -83333", "0, 5000", "2, -83333", "2, -20000", "2, -5000"})
+  void slewedClockGivesNoStaleReadAfterAnIdlePeriod(int nodeIndex, int slewPpm) {
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    scenario.idlePolicy = new IdlePolicy(MILLISECOND, IdlePolicy.DEFAULT.heartbeatNanos());
+    scenario.keyCount = 2;
+    scenario.confidences = List.of(1.0);
+    scenario.clientsSendClock = false;
+    scenario.trafficPhases.add(new TrafficPhase(0, 40 * SECOND, 1, 4, 0, 2, 0, 0, 1));
+    for (long startNanos = 2 * SECOND; startNanos < 40 * SECOND; startNanos += SECOND) {
+      scenario.faults.add(
+          new Fault(FaultKind.CLOCK_SLEW, startNanos, SECOND / 4, nodeIndex, nodeIndex, slewPpm));
+    }
+    SimulationResult result = Simulation.runScenario(scenario, null);
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.getDynamicReadCount(ReadPath.WATERMARK)).isGreaterThan(20);
   }
 
   private Shard startShard() {
