@@ -3,9 +3,9 @@ package dev.currant.bench;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.server.config.Topology;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -33,22 +33,23 @@ public final class ReplicaComparison {
       return null;
     }
     progress.printLine("comparing the replicas");
-    int differingShardCount = countDifferingShards(deployment);
+    int differingShardCount = countDifferingShards(deployment, progress);
     progress.printLine("shards whose replicas differ: %d", differingShardCount);
     return differingShardCount;
   }
 
-  private static int countDifferingShards(Deployment deployment) throws InterruptedException {
-    Topology topology = deployment.readTopology();
+  private static int countDifferingShards(Deployment deployment, ProgressLog progress)
+      throws InterruptedException {
+    List<Topology.Node> nodes = deployment.readTopology().nodes();
     long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
     while (true) {
       boolean isLastAttempt = System.nanoTime() - deadlineNanos > 0;
       Set<Map.Entry<Integer, String>> shardDigests =
-          topology.nodes().stream()
+          nodes.stream()
               .gather(
                   Gatherers.mapConcurrent(
-                      topology.nodes().size(),
-                      node -> Map.entry(node.shard(), requestDigest(deployment, node))))
+                      nodes.size(),
+                      node -> Map.entry(node.shard(), requestDigest(deployment, node, progress))))
               .collect(Collectors.toSet());
       Set<Integer> seenShards = new HashSet<>();
       Set<Integer> differingShards = new HashSet<>();
@@ -60,15 +61,20 @@ public final class ReplicaComparison {
       if (differingShards.isEmpty() || isLastAttempt) {
         return differingShards.size();
       }
+      nodes = nodes.stream().filter(node -> differingShards.contains(node.shard())).toList();
       Timeline.sleepSeconds(1);
     }
   }
 
-  private static String requestDigest(Deployment deployment, Topology.Node node) {
+  /** A node without a digest differs from its peers, which leaves the run its other results. */
+  private static String requestDigest(
+      Deployment deployment, Topology.Node node, ProgressLog progress) {
     try {
       return deployment.requestDigest(node);
     } catch (IOException exception) {
-      throw new UncheckedIOException("no digest from " + node.id() + ": " + exception, exception);
+      String failure = "no digest from " + node.id() + ": " + exception;
+      progress.printLine("%s", failure);
+      return failure;
     }
   }
 }

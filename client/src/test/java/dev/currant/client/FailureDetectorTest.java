@@ -45,7 +45,7 @@ class FailureDetectorTest {
     answerProbe(detector, 0, 5 * MILLI);
     assertThat(detector.delay.getStandingNanos()).isZero();
     for (int index = 1; index <= 30; index++) {
-      answerProbe(detector, index * 50 * MILLI, index % 4 == 0 ? 0 : 4 * MILLI);
+      answerProbe(detector, index * 50L * MILLI, index % 4 == 0 ? 0 : 4 * MILLI);
     }
     detector.recordReceive(2000 * MILLI, false);
     detector.recordRequestSent(2000 * MILLI);

@@ -26,7 +26,7 @@ final class Channel implements AutoCloseable {
 
   static final int MAX_MESSAGE_BYTES = 256 << 20;
 
-  private static final long PROTOCOL_ID = 0x63757272_68756201L;
+  private static final long PROTOCOL_ID = 0x63757272_68756202L;
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final double CONNECT_RETRY_SECONDS = 0.5;
 

@@ -111,9 +111,9 @@ public final class LoadProcess {
     Dataset dataset =
         new Dataset(salt, scenario.catalog(), deployment.readTopology().buildSlotTable(), writer);
     List<Integer> region = List.of(plan.getRegionIndex(writer.processIndex()));
-    try (ClientSet clients = deployment.connectClients(region, dataset, analyzer, false);
-        ClientSet bulkClients = deployment.connectClients(region, dataset, analyzer, true)) {
-      return runPhases(clients, new BulkOperations(bulkClients, tasks, MAX_BULK_KEYS_IN_FLIGHT));
+    // No bulk pass overlaps the traffic, and a second client would double the connections.
+    try (ClientSet clients = deployment.connectClients(region, dataset, analyzer, false)) {
+      return runPhases(clients, new BulkOperations(clients, tasks, MAX_BULK_KEYS_IN_FLIGHT));
     }
   }
 

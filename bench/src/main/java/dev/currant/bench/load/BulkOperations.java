@@ -3,6 +3,7 @@ package dev.currant.bench.load;
 import dev.currant.bench.TaskGroup;
 import dev.currant.client.RequestOptions;
 import dev.currant.history.ReadRecord;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,9 @@ public final class BulkOperations {
   private static final RequestOptions OPTIONS =
       RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(5)).withBulk(true);
   private static final int PAGE_SIZE = 50;
+
+  private static final int CATALOG_CHUNK_KEY_COUNT = 1 << 21;
+  private static final int MAX_CATALOG_ATTEMPT_COUNT = 5;
 
   private static final long RETRY_DELAY_NANOS = 100_000;
 
@@ -60,17 +64,26 @@ public final class BulkOperations {
         });
   }
 
-  /**
-   * Like {@link #writeKeys}, but leaves the writes out of the history. Nothing reads meanwhile, so
-   * the nodes need not pace them.
-   */
+  /** Like {@link #writeKeys} from the first region, but in batches and outside the history. */
   public void writeCatalogKeys(int firstKeyIndex, int keyCount) throws InterruptedException {
-    RequestOptions options = OPTIONS.withBulk(false);
-    List<Integer> regionIndexes = clients.listRegionIndexes();
-    saveKeys(
-        keyCount,
-        offset ->
-            selectClient(regionIndexes, offset).sendCatalogWrite(firstKeyIndex + offset, options));
+    RecordingClient client = selectClient(clients.listRegionIndexes(), 0);
+    for (int offset = 0; offset < keyCount; offset += CATALOG_CHUNK_KEY_COUNT) {
+      tasks.throwIfFailed();
+      int chunkStartIndex = firstKeyIndex + offset;
+      IntList failedKeyIndexes =
+          client.writeCatalogKeys(
+              Math.min(CATALOG_CHUNK_KEY_COUNT, keyCount - offset),
+              index -> chunkStartIndex + index);
+      for (int attemptCount = 1; !failedKeyIndexes.isEmpty(); attemptCount++) {
+        if (attemptCount == MAX_CATALOG_ATTEMPT_COUNT) {
+          throw new IllegalStateException(
+              "%d catalog keys are not saved after %d attempts"
+                  .formatted(failedKeyIndexes.size(), attemptCount));
+        }
+        failedKeyIndexes =
+            client.writeCatalogKeys(failedKeyIndexes.size(), failedKeyIndexes::getInt);
+      }
+    }
   }
 
   /**

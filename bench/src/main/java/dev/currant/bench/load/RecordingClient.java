@@ -5,6 +5,7 @@ import dev.currant.bench.measure.ErrorCounter;
 import dev.currant.bench.measure.Recorder;
 import dev.currant.bench.measure.RequestSample;
 import dev.currant.client.BatchResult;
+import dev.currant.client.BulkWriter;
 import dev.currant.client.Commands;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
@@ -16,9 +17,12 @@ import dev.currant.history.Operation;
 import dev.currant.history.ReadRecord;
 import dev.currant.history.WriteRecord;
 import dev.currant.protocol.ReadPath;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A client in one region that records all that it sends and receives. Thread-safe. */
@@ -127,15 +131,21 @@ final class RecordingClient implements AutoCloseable {
         });
   }
 
-  /** Writes a key's catalog value, outside the history. The future holds whether it is saved. */
-  CompletableFuture<Boolean> sendCatalogWrite(int keyIndex, RequestOptions options) {
-    return createSession()
-        .setAsync(dataset.createKey(keyIndex), dataset.createCatalogValue(keyIndex), options)
-        .handle(
-            (_, failure) -> {
-              countFailure(failure);
-              return failure == null;
+  /** Writes catalog values in batches, outside the history. Returns the keys that are not saved. */
+  IntList writeCatalogKeys(int keyCount, IntUnaryOperator keyIndexes) throws InterruptedException {
+    IntList failedKeyIndexes = new IntArrayList();
+    BulkWriter writer =
+        client.createBulkWriter(
+            (rowIndex, _, _, error) -> {
+              countFailure(error);
+              failedKeyIndexes.add(keyIndexes.applyAsInt((int) rowIndex));
             });
+    for (int index = 0; index < keyCount; index++) {
+      int keyIndex = keyIndexes.applyAsInt(index);
+      writer.writeRow(dataset.createKey(keyIndex), dataset.createCatalogValue(keyIndex));
+    }
+    writer.flushRows();
+    return failedKeyIndexes;
   }
 
   @Override

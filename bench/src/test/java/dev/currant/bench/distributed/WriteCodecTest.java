@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.history.Operation;
 import dev.currant.history.WriteRecord;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -53,6 +54,34 @@ class WriteCodecTest {
           decoder.advanceHorizon(
               encoder.advanceHorizon(sentNanos + 1, sender), receiver.invertEstimate());
     }
+  }
+
+  @Test
+  void decodesConcatenatedBatchesOfAnyValues() {
+    ClockEstimate exact = new ClockEstimate(0, 0, 0);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    List<WriteRecord> expected = new ArrayList<>();
+    for (int writeCount : new int[] {3, 0, 200}) {
+      List<WriteRecord> batch = new ArrayList<>();
+      while (batch.size() < writeCount) {
+        WriteRecord.Outcome outcome = List.of(WriteRecord.Outcome.values()).get(random.nextInt(3));
+        batch.add(
+            new WriteRecord(
+                -3000,
+                2000,
+                random.nextInt(Integer.MAX_VALUE),
+                Operation.OTHER_PROCESS,
+                random.nextInt(Integer.MAX_VALUE),
+                random.nextBoolean(),
+                outcome,
+                outcome == ACKNOWLEDGED ? random.nextLong(Long.MAX_VALUE) : -1));
+      }
+      bytes.writeBytes(new WriteCodec().encodeWrites(batch, exact));
+      expected.addAll(batch);
+    }
+    List<WriteRecord> decoded = new ArrayList<>();
+    new WriteCodec().decodeWrites(bytes.toByteArray(), exact, decoded::add);
+    assertThat(decoded).isEqualTo(expected);
   }
 
   @Test
