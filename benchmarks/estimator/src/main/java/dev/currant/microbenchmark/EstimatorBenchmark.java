@@ -1,5 +1,7 @@
 package dev.currant.microbenchmark;
 
+import dev.currant.core.estimator.RowScorer;
+
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
@@ -35,7 +37,8 @@ public class EstimatorBenchmark {
   private static final double CONFIDENCE = 0.999;
 
   private final Estimator estimator = new Estimator(createConfig());
-  private final ReadEvidence evidence = estimator.createEvidence();
+  private final ReadEvidence evidence = estimator.createEvidence(() -> this.nowNanos / 5_000);
+ private final RowScorer scorer = new RowScorer();
   private final Row[] rows = new Row[ROW_COUNT];
   private RiskModel model;
   private long nowNanos;
@@ -52,33 +55,31 @@ public class EstimatorBenchmark {
       long previousVersion = random.nextBoolean() ? row.version - intervalNanos : 0;
       row.writeHistory = estimator.updateHistory(previousVersion, 0, 0, row.version);
       long markClock = CLOCK - (1L << random.nextInt(20, 40));
-      row.readMark = model.recordCandidate(row, markClock, GAP_NANOS, CONFIDENCE, false, evidence);
+      row.readMark = scorer.prepareReads(model, markClock, GAP_NANOS, GAP_NANOS, CONFIDENCE).recordCandidate(row, false, evidence);
       rows[index] = row;
     }
     for (int rebuildCount = 0; rebuildCount < 200; rebuildCount++) {
       model = rebuildModel();
     }
+    prepareReads();
     if (model.getMaxGapNanos() < GAP_NANOS) {
       throw new IllegalStateException("the model refuses every read without scoring it");
     }
   }
 
-  /** Runs for every read. */
-  @Benchmark
-  public void countRead() {
-    evidence.countRead();
-  }
+/** Runs at most once per batch of reads, and again for each read that has waited. */
+@Benchmark public RowScorer prepareReads() { return scorer.prepareReads(model, CLOCK, GAP_NANOS, GAP_NANOS, CONFIDENCE); }
 
   /** Runs for every read behind a gap. */
   @Benchmark
   public double scoreRead() {
-    return model.scoreRead(getNextRow(), CLOCK, GAP_NANOS, GAP_NANOS, CONFIDENCE);
+    return scorer.scoreRead(getNextRow());
   }
 
   /** Runs for every estimated read, and for at most one in 16 of the others. */
   @Benchmark
   public int recordCandidate() {
-    return model.recordCandidate(getNextRow(), CLOCK, GAP_NANOS, CONFIDENCE, true, evidence);
+    return scorer.recordCandidate(getNextRow(), true, evidence);
   }
 
   /** Runs for every write. */
@@ -88,10 +89,9 @@ public class EstimatorBenchmark {
     return estimator.updateHistory(row.version, row.writeHistory, row.readMark, CLOCK + 1);
   }
 
-  /** Runs 50 times a second. */
+  /** Runs 50 times a second; every tenth call also computes the risk table. */
   @Benchmark
   public RiskModel rebuildModel() {
-    evidence.countRead();
     recordCandidate();
     nowNanos += REBUILD_INTERVAL_NANOS;
     return estimator.refreshModel(nowNanos, CLOCK, GAP_NANOS, 0);

@@ -10,6 +10,7 @@ import dev.currant.protocol.Versions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 
 /**
  * Learns from arriving writes and from the readers' evidence, and builds the {@link RiskModel}.
@@ -17,6 +18,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 public final class Estimator implements RowStore.HistoryUpdater {
   private static final long REBUILD_INTERVAL_NANOS = 20 * MILLISECOND;
+
+  /** The risk table costs a hundred times the rest of a model, so steady traffic gets fewer. */
+  private static final long STEADY_CALIBRATION_NANOS = 200 * MILLISECOND;
+
+  /** Up to this count, the lower confidence bound of the replays is not positive. */
+  private static final int INSIGNIFICANT_REPLAY_COUNT = 4;
+
   private static final double RATE_MEMORY_SECONDS = 1;
   private static final int GAP_WINDOW_SIZE = 128;
 
@@ -27,6 +35,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private final RecentQuantile usualGap = new RecentQuantile(GAP_WINDOW_SIZE, 0.5);
   private final long[] newCounts = new long[ReadEvidence.SIZE];
 
+  private final long[] newLevelCounts = new long[ReadEvidence.getLevelIndex(Audit.LEVEL_COUNT)];
   private RiskModel model;
   private long clock;
   private long ackDelayNanos;
@@ -36,6 +45,8 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private double readsPerSecond;
   private double writesPerSecond;
   private boolean creditOverdrawn;
+  private boolean staleReadFound;
+  private double replaysPerNano;
   private float[] riskTable = calibration.computeRiskTable();
 
   public Estimator(ReplicaConfig config) {
@@ -44,9 +55,9 @@ public final class Estimator implements RowStore.HistoryUpdater {
     this.model = new RiskModel(riskTable, 0, 0, 0, 0);
   }
 
-  /** Registers a reader thread. Thread-safe. */
-  public ReadEvidence createEvidence() {
-    ReadEvidence evidence = new ReadEvidence();
+  /** Registers a reader thread, whose dynamic reads {@code readCounter} counts. Thread-safe. */
+  public ReadEvidence createEvidence(LongSupplier readCounter) {
+    ReadEvidence evidence = new ReadEvidence(readCounter);
     readerEvidence.add(evidence);
     return evidence;
   }
@@ -76,6 +87,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
     if (estimatedLevel != 0
         && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0
         && !isWrittenSinceMark(previousVersion, previousHistory, previousMark)) {
+      staleReadFound = true;
       creditOverdrawn |= audit.chargeStaleRead(estimatedLevel);
       newCounts[ReadEvidence.getAuditIndex(WriteHistory.getPreviousClass(history))]++;
     }
@@ -105,10 +117,18 @@ public final class Estimator implements RowStore.HistoryUpdater {
     lastRebuildNanos = nowNanos;
     usualGap.addSample(Math.clamp(gapNanos, 0, GapBuckets.MAX_NANOS));
 
-    readerEvidence.forEach(evidence -> evidence.collectInto(newCounts));
-    long newReadCount = newCounts[ReadEvidence.getReadIndex()];
-    if (newReadCount > 0 || creditOverdrawn) {
-      recalibrateRisk(nowNanos);
+    long newReadCount = 0;
+    long newReplayCount = 0;
+    for (ReadEvidence evidence : readerEvidence) {
+      newReadCount += evidence.takeReadCount();
+      newReplayCount += evidence.getNewReplayCount();
+      evidence.collectLevelsInto(newLevelCounts);
+    }
+    // Deferred credit would escape the limit on credit.
+    audit.earnCredit(newLevelCounts);
+    Arrays.fill(newLevelCounts, 0);
+    if (creditOverdrawn || (newReadCount > 0 && isCalibrationDue(newReplayCount, nowNanos))) {
+      recalibrateRisk(newReplayCount, nowNanos);
     }
     double weight = 1 - Math.exp(-elapsedSeconds / RATE_MEMORY_SECONDS);
     double recentWritesPerSecond = newWriteCount / elapsedSeconds;
@@ -125,10 +145,24 @@ public final class Estimator implements RowStore.HistoryUpdater {
     return model;
   }
 
-  private void recalibrateRisk(long nowNanos) {
-    calibration.addEvidence(newCounts, (double) (nowNanos - lastEvidenceNanos) / Times.SECOND);
+  /** Evidence of a rising risk does not wait: a stale read, or twice the recent rate of replays. */
+  private boolean isCalibrationDue(long replayCount, long nowNanos) {
+    long elapsedNanos = nowNanos - lastEvidenceNanos;
+    return elapsedNanos >= STEADY_CALIBRATION_NANOS
+        || staleReadFound
+        || replayCount > INSIGNIFICANT_REPLAY_COUNT + 2 * replaysPerNano * elapsedNanos;
+  }
+
+  private void recalibrateRisk(long replayCount, long nowNanos) {
+    staleReadFound = false;
+    // A rise counts as usual only gradually, so that each model follows it meanwhile.
+    double elapsedNanos = (double) Math.max(1, nowNanos - lastEvidenceNanos);
+    replaysPerNano +=
+        Math.min(1, elapsedNanos / Times.SECOND) * (replayCount / elapsedNanos - replaysPerNano);
+    readerEvidence.forEach(evidence -> evidence.collectInto(newCounts));
+    calibration.addEvidence(newCounts, elapsedNanos / Times.SECOND);
     lastEvidenceNanos = nowNanos;
-    audit.earnCredit(newCounts);
+
     Arrays.fill(newCounts, 0);
     if (creditOverdrawn) {
       creditOverdrawn = false;

@@ -1,31 +1,27 @@
 package dev.currant.core.estimator;
 
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 
 /**
  * Cumulative counts from one reader thread, which alone writes them. The replica thread reads them
  * without synchronization.
  */
 public final class ReadEvidence {
-  private static final int READ_INDEX = 0;
-  private static final int LEVEL_BASE = 1;
+  private static final int LEVEL_BASE = 0;
   private static final int CLASS_BASE = LEVEL_BASE + Audit.LEVEL_COUNT;
-  private static final int REPLAY_BASE = CLASS_BASE + WriteHistory.CLASS_COUNT;
+  private static final int REPLAY_TOTAL_INDEX = CLASS_BASE + WriteHistory.CLASS_COUNT;
+  private static final int REPLAY_BASE = REPLAY_TOTAL_INDEX + 1;
   private static final int AUDIT_BASE = REPLAY_BASE + WriteHistory.CLASS_COUNT * GapBuckets.COUNT;
   static final int SIZE = AUDIT_BASE + WriteHistory.CLASS_COUNT;
 
   private final AtomicLongArray counts = new AtomicLongArray(SIZE);
   private final long[] collectedCounts = new long[SIZE];
+  private final LongSupplier readCounter;
+  private long takenReadCount;
 
-  ReadEvidence() {}
-
-  /** Counts one dynamic read, on any path. */
-  public void countRead() {
-    incrementCount(READ_INDEX);
-  }
-
-  static int getReadIndex() {
-    return READ_INDEX;
+  ReadEvidence(LongSupplier readCounter) {
+    this.readCounter = readCounter;
   }
 
   /** Returns the index of the count of candidates at a budget level. */
@@ -48,19 +44,47 @@ public final class ReadEvidence {
     return AUDIT_BASE + riskClass;
   }
 
-  void incrementCount(int index) {
-    counts.setOpaque(index, counts.getPlain(index) + 1);
+  void countCandidate(int level, int riskClass) {
+    incrementCount(getLevelIndex(level));
+    incrementCount(getClassIndex(riskClass));
   }
 
-  /** Adds what was counted since the last call to {@code totals}. For the replica thread. */
+  void countReplay(int riskClass, int bucket) {
+    incrementCount(getReplayIndex(riskClass, bucket));
+    incrementCount(REPLAY_TOTAL_INDEX);
+  }
+
+  /** Returns the number of reads since the last call. For the replica thread. */
+  long takeReadCount() {
+    long previousCount = takenReadCount;
+    takenReadCount = Math.max(previousCount, readCounter.getAsLong());
+    return takenReadCount - previousCount;
+  }
+
+  /** Returns the number of replays since {@link #collectInto}. For the replica thread. */
+  long getNewReplayCount() {
+    return counts.getOpaque(REPLAY_TOTAL_INDEX) - collectedCounts[REPLAY_TOTAL_INDEX];
+  }
+
+  /** Adds the new candidates per level to {@code totals}. For the replica thread. */
+  void collectLevelsInto(long[] totals) {
+    collectRange(totals, LEVEL_BASE, CLASS_BASE);
+  }
+
+  /** Adds all else that was counted since the last call. For the replica thread. */
   void collectInto(long[] totals) {
-    if (counts.getOpaque(READ_INDEX) == collectedCounts[READ_INDEX]) {
-      return;
-    }
-    for (int index = 0; index < SIZE; index++) {
+    collectRange(totals, CLASS_BASE, SIZE);
+  }
+
+  private void collectRange(long[] totals, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
       long count = counts.getOpaque(index);
       totals[index] += count - collectedCounts[index];
       collectedCounts[index] = count;
     }
+  }
+
+  private void incrementCount(int index) {
+    counts.setOpaque(index, counts.getPlain(index) + 1);
   }
 }

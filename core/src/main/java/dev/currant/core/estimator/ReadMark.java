@@ -29,6 +29,11 @@ final class ReadMark {
     return (long) (difference >> FLAG_BITS) << TIME_SHIFT;
   }
 
+  /** Returns the absolute age, or {@link Long#MAX_VALUE} without a mark. */
+  static long getDistanceNanos(int mark, long clock) {
+    return mark == 0 ? Long.MAX_VALUE : Math.abs(getAgeNanos(mark, clock));
+  }
+
   static boolean isBurstUsed(int mark) {
     return (mark & BURST_USED) != 0;
   }

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 final class ReadCounters {
   private static final int FAILED_INDEX = ReadPath.values().length;
   private static final int REFUSED_INDEX = FAILED_INDEX + 1;
+  private static final int UNGATED_INDEX = REFUSED_INDEX + 1;
 
   /** Longer than needed, so that two readers' counters never share a cache line. */
   private final AtomicLongArray counts = new AtomicLongArray(16);
@@ -14,6 +15,20 @@ final class ReadCounters {
   @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
   void countAnswer(ReadPath path) {
     incrementCount(path.ordinal());
+  }
+
+  /** Marks the next answer as one without any confidence. */
+  void countUngatedAnswer() {
+    incrementCount(UNGATED_INDEX);
+  }
+
+  /** Returns the number of answers with a confidence above 0. Concurrent answers may lower it. */
+  long getDynamicReadCount() {
+    long count = 0;
+    for (int index = 0; index < FAILED_INDEX; index++) {
+      count += counts.getOpaque(index);
+    }
+    return count - counts.getOpaque(UNGATED_INDEX);
   }
 
   void countFailure() {

@@ -1,6 +1,7 @@
 package dev.currant.core.gate;
 
 import dev.currant.core.estimator.RiskModel;
+import dev.currant.core.estimator.RowScorer;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.Versions;
@@ -20,7 +21,11 @@ final class ReadExplanation {
     long scoredGapNanos = Math.clamp(gapNanos, 0, Times.SECOND);
     long exposureNanos = check.computeExposure(scoredGapNanos);
     long watermarkClock = check.getShardClock() - scoredGapNanos;
-    double risk = gapNanos <= 0 ? 0 : model.computeRisk(row, watermarkClock, exposureNanos);
+    RowScorer scorer =
+        new RowScorer()
+            .prepareReads(
+                model, check.getShardClock(), scoredGapNanos, exposureNanos, check.confidence);
+    double risk = gapNanos <= 0 ? 0 : scorer.computeRisk(row);
 
     SequencedMap<String, String> fields = new LinkedHashMap<>();
     fields.put("version", Versions.formatVersion(row.version));
@@ -34,11 +39,13 @@ final class ReadExplanation {
         check.mayAnswer()
             && (check.gapNanos <= 0
                 || check.confidence == 0
-                || ReadScorer.scoreRead(row, check, check.gapNanos) != RiskModel.REFUSED);
+                || scorer.scoreRead(row) != RiskModel.REFUSED);
     fields.put("decision", !answers ? "wait" : check.gapNanos <= 0 ? "watermark" : "estimate");
     fields.put(
         "reason",
-        answers ? explainAnswer(check) : explainWait(row, check, sessionCovered, quorumRequested));
+        answers
+            ? explainAnswer(check)
+            : explainWait(check, scorer.passesExposureCap(row), sessionCovered, quorumRequested));
     return fields;
   }
 
@@ -52,7 +59,7 @@ final class ReadExplanation {
   }
 
   private static String explainWait(
-      Row row, GateCheck check, boolean sessionCovered, boolean quorumRequested) {
+      GateCheck check, boolean passesExposureCap, boolean sessionCovered, boolean quorumRequested) {
     RiskModel model = check.snapshot.model();
     if (quorumRequested) {
       return "QUORUM was requested";
@@ -68,8 +75,7 @@ final class ReadExplanation {
       return "the gap is longer than history can speak for";
     } else if (model.isSuspended(check.confidence)) {
       return "the audit found too many stale estimates, or the confidence is above 0.9999";
-    } else if (!model.passesExposureCap(
-        row, check.getShardClock(), check.gapNanos, 1 - check.confidence)) {
+    } else if (!passesExposureCap) {
       return "the key is read too often for the exposure cap";
     }
     return "the risk exceeds the limit, by the key's write rate or for lack of calibration";

@@ -3,19 +3,18 @@ package dev.currant.core.gate;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.estimator.ReadEvidence;
 import dev.currant.core.estimator.RiskModel;
+import dev.currant.core.estimator.RowScorer;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ReadPath;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a row that was read its path and confidence, and feeds the estimator. Owned by one reader
  * thread.
  */
 final class ReadScorer {
-  /** Without a gap, calibration samples one slot in this many, in rotation. */
-  private static final int SAMPLING_MASK = 15;
-
   /** The sampled slots change about once a minute. */
   private static final int SAMPLING_PERIOD_SHIFT = 36;
 
@@ -23,6 +22,14 @@ final class ReadScorer {
   private final HeldKeys heldKeys;
   private final ReadEvidence evidence;
   private final ReadCounters counters;
+  private final RowScorer rowScorer = new RowScorer();
+
+  /** What {@link #rowScorer} is prepared for. */
+  private @Nullable GateSnapshot scoredSnapshot;
+
+  private long scoredNanos;
+  private long scoredGapNanos;
+  private double scoredConfidence;
 
   ReadScorer(RowStore rowStore, HeldKeys heldKeys, ReadEvidence evidence, ReadCounters counters) {
     this.rowStore = rowStore;
@@ -35,7 +42,9 @@ final class ReadScorer {
   boolean tryAccept(ReadResult result, GateCheck check) {
     if (check.gapNanos <= 0) {
       boolean sampled =
-          ((check.slot ^ (int) (check.nowNanos >> SAMPLING_PERIOD_SHIFT)) & SAMPLING_MASK) == 0;
+          ((check.slot ^ (int) (check.nowNanos >> SAMPLING_PERIOD_SHIFT))
+                  & check.snapshot.model().getSamplingMask())
+              == 0;
       if (sampled || check.unheldBucket != GateCheck.NO_BUCKET) {
         replayRead(result.row, check);
       }
@@ -43,15 +52,17 @@ final class ReadScorer {
       return true;
     }
     if (check.confidence == 0) {
+      counters.countUngatedAnswer();
       acceptRead(result, ReadPath.ESTIMATE, 0);
       return true;
     }
-    double score = scoreRead(result.row, check, check.gapNanos);
+    RowScorer scorer = prepareScorer(check, check.gapNanos);
+    double score = scorer.scoreRead(result.row);
     if (score == RiskModel.REFUSED) {
       return false;
     }
     requestHoldIfHot(result.row, check);
-    recordCandidate(result.row, check, check.gapNanos, true);
+    recordCandidate(result.row, scorer, true);
     acceptRead(result, ReadPath.ESTIMATE, score);
     return true;
   }
@@ -71,16 +82,25 @@ final class ReadScorer {
     acceptRead(result, path, 1);
   }
 
-  static double scoreRead(Row row, GateCheck check, long gapNanos) {
-    return check
-        .snapshot
-        .model()
-        .scoreRead(
-            row,
-            check.getShardClock(),
-            gapNanos,
-            check.computeExposure(gapNanos),
-            check.confidence);
+  /** Returns a scorer for this read, which keeps what the reads of one batch share. */
+  @SuppressWarnings("ReferenceEquality") // An equal snapshot only repeats the preparation.
+  private RowScorer prepareScorer(GateCheck check, long gapNanos) {
+    if (check.snapshot != scoredSnapshot
+        || check.nowNanos != scoredNanos
+        || gapNanos != scoredGapNanos
+        || check.confidence != scoredConfidence) {
+      scoredSnapshot = check.snapshot;
+      scoredNanos = check.nowNanos;
+      scoredGapNanos = gapNanos;
+      scoredConfidence = check.confidence;
+      rowScorer.prepareReads(
+          check.snapshot.model(),
+          check.getShardClock(),
+          gapNanos,
+          check.computeExposure(Math.max(0, gapNanos)),
+          check.confidence);
+    }
+    return rowScorer;
   }
 
   /** Treats a proven read as if it had to be estimated, for calibration and the adaptive hold. */
@@ -88,20 +108,16 @@ final class ReadScorer {
     if (check.keyHeld) {
       return;
     }
-    RiskModel model = check.snapshot.model();
     long gapNanos = check.getUnheldGapNanos();
+    RowScorer scorer = prepareScorer(check, gapNanos);
     if (check.unheldBucket != GateCheck.NO_BUCKET
         && gapNanos > 0
-        && scoreRead(row, check, gapNanos) == RiskModel.REFUSED) {
+        && scorer.scoreRead(row) == RiskModel.REFUSED) {
       counters.countRefusal();
     }
     requestHoldIfHot(row, check);
-    long cappedGapNanos = Math.min(gapNanos, model.getMaxGapNanos());
-    if (check.confidence > 0
-        && check.confidence < 1
-        && model.passesExposureCap(
-            row, check.getShardClock(), cappedGapNanos, 1 - check.confidence)) {
-      recordCandidate(row, check, gapNanos, false);
+    if (check.confidence > 0 && check.confidence < 1 && scorer.passesExposureCap(row)) {
+      recordCandidate(row, scorer, false);
     }
   }
 
@@ -115,22 +131,13 @@ final class ReadScorer {
     }
   }
 
-  private void recordCandidate(Row row, GateCheck check, long gapNanos, boolean estimated) {
-    rowStore.writeReadMark(
-        row,
-        check
-            .snapshot
-            .model()
-            .recordCandidate(
-                row, check.getShardClock(), gapNanos, check.confidence, estimated, evidence));
+  private void recordCandidate(Row row, RowScorer scorer, boolean estimated) {
+    rowStore.writeReadMark(row, scorer.recordCandidate(row, estimated, evidence));
   }
 
   private void acceptRead(ReadResult result, ReadPath path, double confidence) {
     result.path = path;
     result.confidence = confidence;
     counters.countAnswer(path);
-    if (confidence > 0) {
-      evidence.countRead();
-    }
   }
 }

@@ -38,7 +38,10 @@ public final class ReaderFactory {
     readerCounters.add(counters);
     ReadScorer scorer =
         new ReadScorer(
-            local.environment.rowStore(), gate.heldKeys, estimator.createEvidence(), counters);
+            local.environment.rowStore(),
+            gate.heldKeys,
+            estimator.createEvidence(counters::getDynamicReadCount),
+            counters);
     return new GatedReader(new ReaderContext(this, scorer, counters, readerExecutor));
   }
 

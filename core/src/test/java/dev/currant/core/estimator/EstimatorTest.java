@@ -35,7 +35,8 @@ class EstimatorTest {
               0,
               128 * MILLISECOND,
               0));
-  private final ReadEvidence evidence = estimator.createEvidence();
+  private final ReadEvidence evidence = estimator.createEvidence(this::getReadCount);
+  private long readCount;
   private long clock = 1_800_000_000L * SECOND;
   private RiskModel model = advanceClock(STEP);
 
@@ -43,6 +44,14 @@ class EstimatorTest {
     clock += elapsedNanos;
     model = estimator.refreshModel(clock - 1_800_000_000L * SECOND, clock, GAP, 0);
     return model;
+  }
+
+  private long getReadCount() {
+    return readCount;
+  }
+
+  private RowScorer prepareScorer(long gapNanos, long exposureNanos, double confidence) {
+    return new RowScorer().prepareReads(model, clock, gapNanos, exposureNanos, confidence);
   }
 
   private Row createColdRow() {
@@ -60,8 +69,8 @@ class EstimatorTest {
   }
 
   private void readRow(Row row, boolean estimated) {
-    evidence.countRead();
-    row.readMark = model.recordCandidate(row, clock, GAP, CONFIDENCE, estimated, evidence);
+    readCount++;
+    row.readMark = prepareScorer(GAP, GAP, CONFIDENCE).recordCandidate(row, estimated, evidence);
   }
 
   /** Runs 20,000 cold reads a second, of which {@code followersPerStep} follow a write. */
@@ -78,7 +87,7 @@ class EstimatorTest {
   }
 
   private double scoreRow(Row row) {
-    return model.scoreRead(row, clock, GAP, GAP, CONFIDENCE);
+    return prepareScorer(GAP, GAP, CONFIDENCE).scoreRead(row);
   }
 
   @Test
@@ -90,9 +99,20 @@ class EstimatorTest {
   }
 
   @Test
+  void samplesFewerSlotsOnlyAtHighReadRates() {
+    runTraffic(5 * SECOND, 0);
+    assertThat(model.getSamplingMask()).isEqualTo(15);
+    for (int step = 0; step < 250; step++) {
+      readCount += 3_000;
+      advanceClock(STEP);
+    }
+    assertThat(model.getSamplingMask()).as("at 150,000 reads/s").isEqualTo(63);
+  }
+
+  @Test
   void refusesBehindUnusualGap() {
     runTraffic(3 * SECOND, 0);
-    assertThat(model.scoreRead(createColdRow(), clock, 4 * GAP, 4 * GAP, 0.9))
+    assertThat(prepareScorer(4 * GAP, 4 * GAP, 0.9).scoreRead(createColdRow()))
         .isEqualTo(RiskModel.REFUSED);
   }
 
@@ -106,8 +126,8 @@ class EstimatorTest {
     int estimateCount = 0;
     for (int step = 0; step < 50; step++) {
       runTraffic(STEP, 0);
-      if (model.passesExposureCap(row, clock, GAP, 0.0005)) {
-        row.readMark = model.recordCandidate(row, clock, GAP, 0.9995, true, evidence);
+      if (prepareScorer(GAP, GAP, 0.9995).passesExposureCap(row)) {
+        row.readMark = prepareScorer(GAP, GAP, 0.9995).recordCandidate(row, true, evidence);
         estimateCount++;
       }
       assertThat(estimateCount).as("after step %d", step).isEqualTo((step + 3) / 6);
@@ -180,9 +200,9 @@ class EstimatorTest {
   void allowsShorterGapAtStricterConfidence() {
     runTraffic(10 * SECOND, 0);
     long longGap = GAP * 3 / 2 + 4 * MILLISECOND;
-    assertThat(model.scoreRead(createColdRow(), clock, GAP, GAP, 0.9999)).isGreaterThan(0.9999);
-    assertThat(model.scoreRead(createColdRow(), clock, longGap, GAP, 0.999)).isGreaterThan(0.9999);
-    assertThat(model.scoreRead(createColdRow(), clock, longGap, GAP, 0.9999))
+    assertThat(prepareScorer(GAP, GAP, 0.9999).scoreRead(createColdRow())).isGreaterThan(0.9999);
+    assertThat(prepareScorer(longGap, GAP, 0.999).scoreRead(createColdRow())).isGreaterThan(0.9999);
+    assertThat(prepareScorer(longGap, GAP, 0.9999).scoreRead(createColdRow()))
         .isEqualTo(RiskModel.REFUSED);
   }
 
