@@ -98,6 +98,50 @@ final class CommandsTest {
   }
 
   @Test
+  void longPageKeepsTheOrderOfLocalAndForwardedKeys() throws IOException {
+    List<String> write = new ArrayList<>(List.of("MSET"));
+    List<String> read = new ArrayList<>(List.of("MGET"));
+    List<Object> expectedValues = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      String key = cluster.findKey("long" + index + "-", index % 5 == 0 ? 0 : 1);
+      String value = index % 7 == 0 ? null : "v".repeat(index);
+      if (value != null) {
+        write.addAll(List.of(key, value));
+      }
+      read.add(key);
+      expectedValues.add(value);
+    }
+    client.runCommand(write.toArray(String[]::new));
+
+    assertThat(client.getList(read.toArray(String[]::new))).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void pipelinedCommandsEachGetTheirOwnOptions() throws IOException {
+    String remote = cluster.findKey("options", 1);
+    List<String> optionLists =
+        List.of("LOCAL", "LOCAL", "QUORUM", "QUORUM", "LOCAL", "DEADLINE 9000", "DEADLINE 900x");
+    StringBuilder pipeline = new StringBuilder();
+    for (int index = 0; index < optionLists.size(); index++) {
+      pipeline.append(
+          encodeCommand(
+              ("TAG " + index + " CGET " + remote + " " + optionLists.get(index)).split(" ")));
+    }
+    client.sendText(pipeline);
+
+    String[] replies = new String[optionLists.size()];
+    for (Object reply : client.readReplies(replies.length)) {
+      replies[Integer.parseInt((String) castList(reply).get(0))] =
+          castList(reply).get(1).toString();
+    }
+    assertThat(List.of(replies[0], replies[1], replies[4]))
+        .allMatch(reply -> reply.contains("UNAVAILABLE"));
+    assertThat(List.of(replies[2], replies[3])).allMatch(reply -> reply.contains("quorum"));
+    assertThat(replies[5]).contains("0000000000000000");
+    assertThat(replies[6]).contains("DEADLINE is '900x'");
+  }
+
+  @Test
   void pageReportsAnErrorForOneKeyAlone() throws IOException {
     String local = cluster.findKey("page", 0);
     client.runCommand("SET", local, "value");

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable copy of the visible state of one key. One thread owns it at a time. */
-public final class Row {
+public class Row {
   public static final int NO_VALUE = -1;
   public static final long NOT_CACHED = -1;
 
@@ -25,7 +25,15 @@ public final class Row {
 
   public byte[] valueBuffer = new byte[0];
 
-  /** Sets {@link #valueLength} and returns a {@link #valueBuffer} of at least that length. */
+  /** Returns the index for the value in the array of the last {@link #reserveValue}. */
+  public int getValueOffset() {
+    return 0;
+  }
+
+  /**
+   * Sets {@link #valueLength} and returns the array to copy the value to. A subclass may return
+   * another than {@link #valueBuffer}.
+   */
   public byte[] reserveValue(int length) {
     if (valueBuffer.length < length) {
       valueBuffer = new byte[Math.max(length, 2 * valueBuffer.length)];

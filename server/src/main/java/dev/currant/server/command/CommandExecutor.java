@@ -82,6 +82,7 @@ public final class CommandExecutor {
 
   /** Identifies the commands, and prefetches the rows of the single-key reads together. */
   void prepareBatch() {
+    keyCommands.beginBatch();
     if (batch.getCommandCount() > 1) {
       previewBatch();
       prefetchRows();

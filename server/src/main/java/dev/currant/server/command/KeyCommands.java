@@ -41,6 +41,10 @@ final class KeyCommands {
     this.reads = new ReadCommands(arguments, writer, settings, dispatcher);
   }
 
+  void beginBatch() {
+    optionParser.beginBatch();
+  }
+
   /** Returns null if the writer has the whole reply. */
   @Nullable PendingReply executeRead(ClientSession session, CommandType type) {
     optionParser.resetParser();

@@ -32,20 +32,33 @@ final class OptionParser {
   private final Arguments arguments;
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
+  private final RepeatedOptions repeatedOptions;
   private long queuedNanos;
 
   OptionParser(Arguments arguments, RequestSettings settings, Dispatcher dispatcher) {
     this.arguments = arguments;
     this.settings = settings;
     this.dispatcher = dispatcher;
+    this.repeatedOptions = new RepeatedOptions(arguments, settings);
   }
 
   /** Parses all arguments from {@code firstIndex} on, and rejects a request that is too late. */
   void parseOptions(ClientSession session, int firstIndex, boolean write) {
+    if (firstIndex == arguments.getCount()
+        || (settings.tagged && repeatedOptions.tryRepeatOptions(firstIndex, settings))) {
+      return;
+    }
     for (int index = firstIndex; index < arguments.getCount(); ) {
       index = parseOption(session, index);
     }
     chargeQueuedTime(write);
+    if (settings.tagged) {
+      repeatedOptions.rememberOptions(firstIndex, settings);
+    }
+  }
+
+  void beginBatch() {
+    repeatedOptions.forgetOptions();
   }
 
   /** Forgets the previous command's {@code CLOCK}. */

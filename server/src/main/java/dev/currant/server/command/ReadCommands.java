@@ -27,6 +27,7 @@ final class ReadCommands {
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final ReadResult result = new ReadResult();
+  private final ReplyRow row;
 
   ReadCommands(
       Arguments arguments, RespWriter writer, RequestSettings settings, Dispatcher dispatcher) {
@@ -34,6 +35,8 @@ final class ReadCommands {
     this.writer = writer;
     this.settings = settings;
     this.dispatcher = dispatcher;
+    this.row = new ReplyRow(writer);
+    result.row = row;
   }
 
   /** Reads the keys in a range of arguments; returns null if the writer has the whole reply. */
@@ -46,6 +49,7 @@ final class ReadCommands {
     boolean readLocally = false;
     ReadRequest request = null;
     format.writeHeader(writer, endIndex - firstIndex);
+    row.setFormat(format);
     for (int index = firstIndex; index < endIndex; index++) {
       if (replica != null && endIndex - firstIndex > 1) {
         prefetchKeys(replica, index, firstIndex, endIndex);
@@ -54,14 +58,16 @@ final class ReadCommands {
       int offset = arguments.getOffset(index);
       int length = KeyLimits.getKeyLength(arguments, index);
       int slot = Slots.computeSlot(buffer, offset, length);
+      row.beginItem();
       if (replica != null
           && dispatcher.ownsSlot(slot)
           && (settings.tagged || !session.keyOrder.containsKey(buffer, offset, length))
           && replica.reader().tryRead(buffer, offset, length, slot, options, result)) {
         readLocally = true;
-        existingKeyCount += result.row.valueLength == Row.NO_VALUE ? 0 : 1;
+        existingKeyCount += row.valueLength == Row.NO_VALUE ? 0 : 1;
         writeItem(format, start);
       } else {
+        row.discardItem();
         if (request == null) {
           request =
               new ReadRequest(
@@ -94,10 +100,10 @@ final class ReadCommands {
   }
 
   private void writeItem(ReadFormat format, int replyStart) {
-    format.writeValue(writer, result.row.valueBuffer, result.row.valueLength);
+    row.completeItem();
     if (format.hasMetadata()) {
       ReadFormat.writeMetadata(
-          writer, result.row.version, Confidence.roundDown(result.confidence), result.path);
+          writer, row.version, Confidence.roundDown(result.confidence), result.path);
     }
     if (writer.getSize() - replyStart > ReadRequest.MAX_REPLY_BYTES) {
       throw new CommandException(ReadRequest.REPLY_LIMIT_ERROR);

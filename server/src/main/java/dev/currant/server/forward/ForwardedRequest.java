@@ -1,15 +1,27 @@
 package dev.currant.server.forward;
 
+import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.Reply;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One command for another node. The shard's router owns it once it is submitted. */
 public final class ForwardedRequest {
+  /** How a command may be repeated, and where its reply shows a refusal. */
+  public enum Kind {
+    READ,
+    /** A {@code CMGET}, which a node refuses item by item. */
+    PAGE,
+    /** Must never be executed twice. */
+    WRITE
+  }
+
   final byte[] encodedArguments;
   final int argumentCount;
   final boolean write;
+  private final boolean page;
   final long deadlineNanos;
   final Consumer<Reply> callback;
 
@@ -28,19 +40,31 @@ public final class ForwardedRequest {
    * {@code CLOCK}.
    *
    * @param encodedArguments {@code argumentCount} bulk strings, starting with the command's name
-   * @param write whether the command must never be executed twice
    * @param callback runs once, on the router's thread
    */
   public ForwardedRequest(
       byte[] encodedArguments,
       int argumentCount,
-      boolean write,
+      Kind kind,
       long deadlineNanos,
       Consumer<Reply> callback) {
     this.encodedArguments = encodedArguments;
     this.argumentCount = argumentCount;
-    this.write = write;
+    this.write = kind == Kind.WRITE;
+    this.page = kind == Kind.PAGE;
     this.deadlineNanos = deadlineNanos;
     this.callback = callback;
+  }
+
+  /** Returns the {@code UNAVAILABLE} error that calls for another replica, or null. */
+  @Nullable Reply findRefusal(Reply reply) {
+    List<Reply> candidates =
+        page && reply.getErrorCode() == null ? reply.getElement(0).getElements() : List.of(reply);
+    for (Reply candidate : candidates) {
+      if (candidate.getErrorCode() == ErrorCode.UNAVAILABLE) {
+        return candidate;
+      }
+    }
+    return null;
   }
 }

@@ -73,8 +73,9 @@ final class ShardRouter implements Link.Listener {
     if (request == null) {
       return;
     }
-    if (reply.getErrorCode() == ErrorCode.UNAVAILABLE) {
-      request.lastRefusal = "; %s replied: %s".formatted(link.nodeId, reply.getText());
+    Reply refusal = request.findRefusal(reply);
+    if (refusal != null) {
+      request.lastRefusal = "; %s replied: %s".formatted(link.nodeId, refusal.getText());
       stopAwaiting(request, link);
       routeRequest(request, System.nanoTime());
     } else {

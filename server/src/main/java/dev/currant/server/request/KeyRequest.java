@@ -76,12 +76,19 @@ abstract class KeyRequest extends PendingReply {
     unfinishedCount = operations.size();
     KeyOrder order =
         connectionOrder == null && needsOrder() ? new KeyOrder(dispatcher) : connectionOrder;
-    for (Operation operation : operations) {
-      if (order == null) {
-        dispatcher.startOperation(operation);
-      } else {
-        order.addOperation(operation);
+    if (operations.size() > 1) {
+      dispatcher.getRemoteCalls().beginPages(this);
+    }
+    try {
+      for (Operation operation : operations) {
+        if (order == null) {
+          dispatcher.startOperation(operation);
+        } else {
+          order.addOperation(operation);
+        }
       }
+    } finally {
+      dispatcher.getRemoteCalls().sendPages();
     }
   }
 }

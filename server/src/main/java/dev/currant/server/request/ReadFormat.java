@@ -24,18 +24,23 @@ public enum ReadFormat {
     }
   }
 
-  /** Writes the value, which is nil if {@code length} is negative, and what precedes it. */
-  public void writeValue(RespWriter writer, byte @Nullable [] value, int length) {
-    if (hasMetadata()) {
-      writer.writeArrayHeader(this == CGET ? 5 : 4);
-    }
+  /** Writes the value, or nil, and what precedes it. */
+  public void writeValue(RespWriter writer, byte @Nullable [] value) {
+    writeItemHeader(writer);
     if (this == EXISTS) {
       return;
     }
-    if (value == null || length < 0) {
+    if (value == null) {
       writer.writeNull();
     } else {
-      writer.writeBulk(value, 0, length);
+      writer.writeBulk(value);
+    }
+  }
+
+  /** Writes what precedes a value. */
+  public void writeItemHeader(RespWriter writer) {
+    if (hasMetadata()) {
+      writer.writeArrayHeader(this == CGET ? 5 : 4);
     }
   }
 

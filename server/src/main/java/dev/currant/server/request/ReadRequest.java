@@ -98,7 +98,7 @@ public final class ReadRequest extends KeyRequest {
 
   private void writeItem(RespWriter writer, Outcome outcome) {
     existingKeyCount += outcome.value == null ? 0 : 1;
-    format.writeValue(writer, outcome.value, outcome.value == null ? 0 : outcome.value.length);
+    format.writeValue(writer, outcome.value);
     if (format.hasMetadata()) {
       ReadFormat.writeMetadata(writer, outcome.version, outcome.confidenceBillionths, outcome.path);
     }

@@ -1,25 +1,40 @@
 package dev.currant.server.request;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.forward.ForwardedRequest;
+import dev.currant.server.forward.ForwardedRequest.Kind;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.resp.Confidence;
 import dev.currant.server.resp.Reply;
 import dev.currant.server.resp.RespWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Translates operations to commands for other nodes, and back. Owned by one I/O thread. */
 final class RemoteCalls {
   private static final List<ReadPath> PATHS = List.of(ReadPath.values());
 
+  /** A reply with this many of the largest values is within the limit on replies. */
+  private static final int MAX_PAGE_KEY_COUNT =
+      ReadRequest.MAX_REPLY_BYTES / Limits.MAX_VALUE_BYTES - 1;
+
+  private record PageItem(Operation operation, Consumer<Outcome> callback) {}
+
   private final Executor ioExecutor;
   private final Forwarder forwarder;
   private final RespWriter writer = new RespWriter();
+  private final Map<Integer, List<PageItem>> pagesByShard = new HashMap<>();
+  private @Nullable KeyRequest pagedRequest;
   private int argumentCount;
 
   RemoteCalls(Executor ioExecutor, Forwarder forwarder) {
@@ -27,7 +42,31 @@ final class RemoteCalls {
     this.forwarder = forwarder;
   }
 
+  /** Until {@link #sendPages}, collects the forwarded reads of {@code request} by shard. */
+  void beginPages(KeyRequest request) {
+    pagedRequest = request;
+  }
+
+  void sendPages() {
+    pagedRequest = null;
+    pagesByShard.forEach(this::sendPage);
+    pagesByShard.clear();
+  }
+
   void forwardOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
+    if (operation.write || !operation.request.equals(pagedRequest)) {
+      sendOperation(shardIndex, operation, callback);
+      return;
+    }
+    List<PageItem> page = pagesByShard.computeIfAbsent(shardIndex, _ -> new ArrayList<>());
+    page.add(new PageItem(operation, callback));
+    if (page.size() == MAX_PAGE_KEY_COUNT) {
+      pagesByShard.remove(shardIndex);
+      sendPage(shardIndex, page);
+    }
+  }
+
+  private void sendOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
     RequestSettings settings = operation.request.settings;
     addArgument(!operation.write ? "CGET" : operation.value == null ? "CDEL" : "CSET");
     addArgument(operation.key);
@@ -35,21 +74,46 @@ final class RemoteCalls {
       addArgument(operation.value);
     }
     if (!operation.write) {
-      addArgument("CONFIDENCE");
-      writer.writeConfidence(settings.confidenceBillionths);
-      argumentCount++;
-      if (settings.options.quorum) {
-        addArgument("QUORUM");
-      }
+      addReadOptions(settings);
     } else if (settings.options.bulk) {
       addArgument("BULK");
     }
     sendCommand(
         shardIndex,
         settings.token,
-        operation.write,
+        operation.write ? Kind.WRITE : Kind.READ,
         operation.deadlineNanos,
         reply -> callback.accept(parseOutcome(operation, reply)));
+  }
+
+  private void sendPage(int shardIndex, List<PageItem> page) {
+    Operation first = page.getFirst().operation;
+    addArgument("CMGET");
+    addArgument(Integer.toString(page.size()));
+    for (PageItem item : page) {
+      addArgument(item.operation.key);
+    }
+    addReadOptions(first.request.settings);
+    sendCommand(
+        shardIndex,
+        first.request.settings.token,
+        Kind.PAGE,
+        first.deadlineNanos,
+        reply -> {
+          List<Outcome> outcomes = parsePage(first.request.settings.token, reply, page.size());
+          for (int index = 0; index < page.size(); index++) {
+            page.get(index).callback.accept(outcomes.get(index));
+          }
+        });
+  }
+
+  private void addReadOptions(RequestSettings settings) {
+    addArgument("CONFIDENCE");
+    writer.writeConfidence(settings.confidenceBillionths);
+    argumentCount++;
+    if (settings.options.quorum) {
+      addArgument("QUORUM");
+    }
   }
 
   void addArgument(String text) {
@@ -64,11 +128,7 @@ final class RemoteCalls {
 
   /** Sends the arguments added so far; {@code callback} runs on the I/O thread. */
   void sendCommand(
-      int shardIndex,
-      SessionToken token,
-      boolean write,
-      long deadlineNanos,
-      Consumer<Reply> callback) {
+      int shardIndex, SessionToken token, Kind kind, long deadlineNanos, Consumer<Reply> callback) {
     addArgument("SESSION");
     writer.writeToken(token);
     forwarder.forwardRequest(
@@ -76,7 +136,7 @@ final class RemoteCalls {
         new ForwardedRequest(
             writer.removeBytes(0),
             argumentCount + 1,
-            write,
+            kind,
             deadlineNanos,
             reply -> ioExecutor.execute(() -> callback.accept(reply))));
     writer.clearBytes();
@@ -94,26 +154,49 @@ final class RemoteCalls {
   }
 
   private static Outcome parseOutcome(Operation operation, Reply reply) {
-    ErrorCode errorCode = reply.getErrorCode();
-    if (errorCode != null) {
-      return Outcome.createFailure(errorCode, reply.getText());
-    }
     try {
-      mergeReplyToken(operation.request.settings.token, reply);
-      if (operation.write) {
-        return Outcome.createWrite(parseVersion(reply.getElement(0)));
+      if (reply.getErrorCode() == null) {
+        mergeReplyToken(operation.request.settings.token, reply);
       }
-      byte[] confidence = reply.getElement(2).getBytes();
-      return Outcome.createRead(
-          parseVersion(reply.getElement(1)),
-          reply.getElement(0).isNil() ? null : reply.getElement(0).getBytes(),
-          Math.max(0, Confidence.parseBillionths(confidence, 0, confidence.length)),
-          parsePath(reply.getElement(3).getText()));
+      return parseItem(reply, operation.write);
     } catch (IllegalArgumentException exception) {
       return Outcome.createFailure(
           operation.write ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           describeInvalidReply(exception));
     }
+  }
+
+  private static List<Outcome> parsePage(SessionToken token, Reply reply, int keyCount) {
+    if (reply.getErrorCode() != null) {
+      return Collections.nCopies(keyCount, parseItem(reply, false));
+    }
+    try {
+      mergeReplyToken(token, reply);
+      List<Outcome> outcomes = new ArrayList<>(keyCount);
+      for (int index = 0; index < keyCount; index++) {
+        outcomes.add(parseItem(reply.getElement(0).getElement(index), false));
+      }
+      return outcomes;
+    } catch (IllegalArgumentException exception) {
+      return Collections.nCopies(
+          keyCount, Outcome.createFailure(ErrorCode.UNAVAILABLE, describeInvalidReply(exception)));
+    }
+  }
+
+  private static Outcome parseItem(Reply item, boolean write) {
+    ErrorCode errorCode = item.getErrorCode();
+    if (errorCode != null) {
+      return Outcome.createFailure(errorCode, item.getText());
+    }
+    if (write) {
+      return Outcome.createWrite(parseVersion(item.getElement(0)));
+    }
+    byte[] confidence = item.getElement(2).getBytes();
+    return Outcome.createRead(
+        parseVersion(item.getElement(1)),
+        item.getElement(0).isNil() ? null : item.getElement(0).getBytes(),
+        Math.max(0, Confidence.parseBillionths(confidence, 0, confidence.length)),
+        parsePath(item.getElement(3).getText()));
   }
 
   private static long parseVersion(Reply reply) {

@@ -53,6 +53,19 @@ public final class RequestSettings {
     options.lostNanos = 0;
   }
 
+  /** Takes what {@link #resetOptions} resets from {@code source}, and merges its token. */
+  public void adoptOptions(RequestSettings source) {
+    confidenceBillionths = source.confidenceBillionths;
+    local = source.local;
+    explicitDeadline = source.explicitDeadline;
+    options.confidence = source.options.confidence;
+    options.quorum = source.options.quorum;
+    options.bulk = source.options.bulk;
+    options.timeoutNanos = source.options.timeoutNanos;
+    options.lostNanos = source.options.lostNanos;
+    token.mergeToken(source.token);
+  }
+
   /** Returns the deadline of work that starts at {@code nowNanos}. */
   long computeDeadlineNanos(long nowNanos) {
     return (explicitDeadline ? arrivalNanos : nowNanos) + options.timeoutNanos;

@@ -4,6 +4,7 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
+import dev.currant.server.forward.ForwardedRequest;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
 import dev.currant.storage.rows.RowScanner;
@@ -129,7 +130,11 @@ public final class ScanRequest extends BarrierReply {
       calls.addArgument("WITHVALUES");
     }
     calls.sendCommand(
-        dispatcher.getShardIndex(slot), settings.token, false, deadlineNanos, this::receiveReply);
+        dispatcher.getShardIndex(slot),
+        settings.token,
+        ForwardedRequest.Kind.READ,
+        deadlineNanos,
+        this::receiveReply);
   }
 
   private void receiveReply(Reply reply) {

@@ -40,6 +40,11 @@ public final class Arguments {
     selectRange(first + droppedCount, count - droppedCount);
   }
 
+  /** Returns the buffer position after the last argument. */
+  public int getEndOffset() {
+    return getOffset(count - 1) + getLength(count - 1);
+  }
+
   public byte[] copyBytes(int index) {
     return Arrays.copyOfRange(getBuffer(), getOffset(index), getOffset(index) + getLength(index));
   }

@@ -134,9 +134,16 @@ public final class RespWriter {
   }
 
   public void writeBulk(byte[] bytes, int offset, int length) {
+    int targetOffset = reserveBulk(length);
+    System.arraycopy(bytes, offset, buffer, targetOffset, length);
+  }
+
+  /** Writes a bulk string without its content, and returns the content's index in the buffer. */
+  public int reserveBulk(int length) {
     beginBulk(length);
-    System.arraycopy(bytes, offset, buffer, size, length);
+    int offset = size;
     endLine(length);
+    return offset;
   }
 
   /** Writes a non-negative number as a bulk string. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.TestCluster;
+import dev.currant.server.forward.ForwardedRequest.Kind;
 import dev.currant.server.forward.ScriptedNode.Mode;
 import dev.currant.server.io.Transport;
 import dev.currant.server.resp.Reply;
@@ -60,26 +61,33 @@ final class ForwarderTest {
   void sentWriteIsNeverSentAgain(Mode fault) throws Exception {
     near.mode = fault;
     // A write may avoid the node if a slow probe has already made it suspect.
-    Reply reply = forwardCommand("CSET", true, 300);
+    Reply reply = forwardCommand("CSET", Kind.WRITE, 300);
     boolean sentToNear = near.commandNames.contains("CSET");
     assertThat(reply.getErrorCode()).isEqualTo(sentToNear ? ErrorCode.UNKNOWN : null);
     assertThat(far.commandNames.contains("CSET")).isNotEqualTo(sentToNear);
   }
 
   @Test
+  void pageFailsOverWhenAnItemIsRefused() {
+    near.mode = Mode.REFUSE;
+    Reply reply = forwardCommand("CMGET", Kind.PAGE, LONG_TIMEOUT_MILLIS);
+    assertThat(reply.getElement(0).getElement(0).getText()).isEqualTo("b1");
+  }
+
+  @Test
   void writeAvoidsASuspectedNode() {
     near.mode = Mode.FROZEN;
     forwardRead();
-    assertThat(forwardCommand("CSET", true, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
+    assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
     assertThat(near.commandNames).doesNotContain("CSET");
   }
 
   @Test
   void refusedWriteMovesOnUntilAllHaveRefused() {
     near.mode = Mode.REFUSE;
-    assertThat(forwardCommand("CSET", true, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
+    assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
     far.mode = Mode.REFUSE;
-    Reply reply = forwardCommand("CSET", true, LONG_TIMEOUT_MILLIS);
+    Reply reply = forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS);
     assertThat(reply.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(reply.getText()).contains("scripted");
   }
@@ -88,20 +96,20 @@ final class ForwarderTest {
   void readFailsAtItsDeadlineIfAllAreSilent() {
     near.mode = Mode.FROZEN;
     far.mode = Mode.FROZEN;
-    assertThat(forwardCommand("CGET", false, 100).getErrorCode()).isEqualTo(ErrorCode.DEADLINE);
+    assertThat(forwardCommand("CGET", Kind.READ, 100).getErrorCode()).isEqualTo(ErrorCode.DEADLINE);
   }
 
   private Reply forwardRead() {
-    return forwardCommand("CGET", false, LONG_TIMEOUT_MILLIS);
+    return forwardCommand("CGET", Kind.READ, LONG_TIMEOUT_MILLIS);
   }
 
-  private Reply forwardCommand(String name, boolean write, long timeoutMillis) {
+  private Reply forwardCommand(String name, Kind kind, long timeoutMillis) {
     RespWriter writer = new RespWriter();
     writer.writeBulk(name);
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     forwarder.forwardRequest(
-        1, new ForwardedRequest(writer.removeBytes(0), 1, write, deadlineNanos, reply::complete));
+        1, new ForwardedRequest(writer.removeBytes(0), 1, kind, deadlineNanos, reply::complete));
     return reply.orTimeout(60, TimeUnit.SECONDS).join();
   }
 }

@@ -48,6 +48,9 @@ final class ScriptedNode implements AutoCloseable {
         }
         if (mode != Mode.FROZEN) {
           String reply = mode == Mode.REFUSE && !probe ? "-UNAVAILABLE scripted" : "+" + nodeId;
+          if (command.get(2).equals("CMGET")) {
+            reply = "*2\r\n*1\r\n" + reply + "\r\n+token";
+          }
           connection.sendText("*2\r\n+" + command.get(1) + "\r\n" + reply + "\r\n");
         }
       }

@@ -110,7 +110,7 @@ final class CacheRecords {
     } else {
       long valueStart = record + HEADER_BYTES + (lengths & KEY_LENGTH_MASK);
       byte[] target = row.reserveValue(valueLength);
-      MemorySegment.copy(memory, JAVA_BYTE, valueStart, target, 0, valueLength);
+      MemorySegment.copy(memory, JAVA_BYTE, valueStart, target, row.getValueOffset(), valueLength);
     }
     VarHandle.acquireFence();
     int stamp = (int) stampAndMark;
