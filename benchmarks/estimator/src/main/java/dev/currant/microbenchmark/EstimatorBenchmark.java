@@ -1,7 +1,5 @@
 package dev.currant.microbenchmark;
 
-import dev.currant.core.estimator.RowScorer;
-
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
@@ -9,6 +7,7 @@ import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.estimator.ReadEvidence;
 import dev.currant.core.estimator.RiskModel;
+import dev.currant.core.estimator.RowScorer;
 import dev.currant.core.spi.Row;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +37,7 @@ public class EstimatorBenchmark {
 
   private final Estimator estimator = new Estimator(createConfig());
   private final ReadEvidence evidence = estimator.createEvidence(() -> this.nowNanos / 5_000);
- private final RowScorer scorer = new RowScorer();
+  private final RowScorer scorer = new RowScorer();
   private final Row[] rows = new Row[ROW_COUNT];
   private RiskModel model;
   private long nowNanos;
@@ -55,7 +54,10 @@ public class EstimatorBenchmark {
       long previousVersion = random.nextBoolean() ? row.version - intervalNanos : 0;
       row.writeHistory = estimator.updateHistory(previousVersion, 0, 0, row.version);
       long markClock = CLOCK - (1L << random.nextInt(20, 40));
-      row.readMark = scorer.prepareReads(model, markClock, GAP_NANOS, GAP_NANOS, CONFIDENCE).recordCandidate(row, false, evidence);
+      row.readMark =
+          scorer
+              .prepareReads(model, markClock, GAP_NANOS, GAP_NANOS, CONFIDENCE)
+              .recordCandidate(row, false, evidence);
       rows[index] = row;
     }
     for (int rebuildCount = 0; rebuildCount < 200; rebuildCount++) {
@@ -67,8 +69,11 @@ public class EstimatorBenchmark {
     }
   }
 
-/** Runs at most once per batch of reads, and again for each read that has waited. */
-@Benchmark public RowScorer prepareReads() { return scorer.prepareReads(model, CLOCK, GAP_NANOS, GAP_NANOS, CONFIDENCE); }
+  /** Runs at most once per batch of reads, and again for each read that has waited. */
+  @Benchmark
+  public RowScorer prepareReads() {
+    return scorer.prepareReads(model, CLOCK, GAP_NANOS, GAP_NANOS, CONFIDENCE);
+  }
 
   /** Runs for every read behind a gap. */
   @Benchmark
