@@ -3,6 +3,7 @@
 #   read-path.sh cores        one core against four; needs 12 cores
 #   read-path.sh shapes       value sizes, pages, connections, quorum and forwarded reads; needs 6
 #   read-path.sh small-cache  one replica whose cache holds a tenth of the keys; needs 6
+#   read-path.sh soak         resident memory under writes, reads and eviction, for MINUTES (30)
 # KEYS replaces the number of keys, and BASE_PORT the first port.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -104,9 +105,23 @@ measure_small_cache() {
   grep -E '^(cache_(rows|disk_reads)|reads_watermark)' < <(read_info)
 }
 
+# The rows are twice the cache, and each pass rewrites all of them with values of another size.
+measure_soak() {
+  export CURRANT_NODE_JAVA_OPTIONS='-Xms512m -Xmx512m'
+  start_cluster 1 --set cache_size_mb=256 --set log_retention_mb=128
+  local end_seconds=$((SECONDS + 60 * ${MINUTES:-30})) value_sizes=(200 100 300) pass
+  for ((pass = 0; SECONDS < end_seconds; pass++)); do
+    dataset=(--keys "${KEYS:-2000000}" --value-bytes "${value_sizes[pass % 3]}")
+    run_driver 1 15 --load --distribution zipf MGET GET CMGET
+    echo "$SECONDS s: $(grep -E '^(VmHWM|VmRSS)' "/proc/$node_pid/status" | xargs)" \
+      "$(grep -E '^cache_(rows|used_bytes)' < <(read_info) | xargs)"
+  done
+}
+
 case ${1:-} in
   cores) measure_cores ;;
   shapes) measure_shapes ;;
   small-cache) measure_small_cache ;;
-  *) trap - EXIT; rmdir "$run_directory"; echo "usage: $0 cores | shapes | small-cache" >&2; exit 2 ;;
+  soak) measure_soak ;;
+  *) trap - EXIT; rmdir "$run_directory"; echo "usage: $0 cores | shapes | small-cache | soak" >&2; exit 2 ;;
 esac

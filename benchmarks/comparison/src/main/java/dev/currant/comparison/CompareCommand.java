@@ -4,6 +4,7 @@ import dev.currant.cluster.FileTrees;
 import dev.currant.comparison.server.CassandraCluster;
 import dev.currant.comparison.server.CoreLayout;
 import dev.currant.comparison.server.CurrantCluster;
+import dev.currant.comparison.server.RespStore;
 import dev.currant.comparison.server.ValkeyServer;
 import dev.currant.comparison.server.Workspace;
 import dev.currant.comparison.suite.ClientSuite;
