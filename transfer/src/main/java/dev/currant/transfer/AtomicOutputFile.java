@@ -12,6 +12,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -82,10 +83,11 @@ final class AtomicOutputFile implements Closeable {
     FileChannel channel =
         FileChannel.open(
             file,
-            Set.of(CREATE, WRITE),
+            Set.of(CREATE, WRITE, LinkOption.NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
-      if (channel.tryLock() == null) {
+      // If the name is gone, the opened file is now another run's finished output.
+      if (channel.tryLock() == null || !Files.exists(file)) {
         throw new OverlappingFileLockException();
       }
       return channel.truncate(0);

@@ -29,6 +29,15 @@ class AtomicOutputFileTest {
   }
 
   @Test
+  void doesNotWriteThroughALinkAtThePartialName() throws IOException {
+    Path otherFile = Files.writeString(directory.resolve("other"), "content");
+    Files.createSymbolicLink(directory.resolve("rows.partial"), otherFile);
+
+    assertThatThrownBy(() -> writeFile(directory.resolve("rows"))).isInstanceOf(IOException.class);
+    assertThat(otherFile).hasContent("content");
+  }
+
+  @Test
   void newFileIsPrivateAndReplacedFileKeepsItsPermissions() throws IOException {
     Path path = directory.resolve("rows");
     writeFile(path);
