@@ -61,7 +61,12 @@ and stored the result. It then started again without complaint, though still shu
 
 No lost write and no stale certain read could be constructed on paper from peers that learn at different times, outdated files, or
 successive and concurrent replacements, at 2 of 3 and 3 of 5. At 3 of 5 an uninformed peer keeps its sessions with both the old node and informed
-peers for up to 10 s. There the incarnations that the donors list void the old node's votes, as after a restart; no test covers that.
+peers for up to 10 s. There the incarnations that the donors list void the old node's votes, as after a restart.
+
+`FiveRegionReplacementTest` covers that case, with writes and certain reads at all four kinds of node. It found no wrong answer, but a cost
+that the reasoning had missed. The uninformed peer relays incarnations both ways, so the old node and the new one supersede each other
+until the overlap ends, and the new one may reopen once more when that peer learns of the replacement (2 of 11 runs). The old node
+cannot recover from one peer, so it never votes again. The new node forwards meanwhile, so this was left.
 
 ## Spreading the topology
 

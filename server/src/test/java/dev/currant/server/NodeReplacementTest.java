@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.currant.core.api.Replica;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
-import dev.currant.server.config.TopologyFile;
 import dev.currant.server.membership.Membership;
 import dev.currant.server.membership.TopologyExchange;
 import dev.currant.server.replica.ReplicaSupervisor;
@@ -48,9 +47,9 @@ final class NodeReplacementTest {
     for (String successorId : List.of("c0.v8", "c0.v9")) {
       try (TestClient oldClient = cluster.connectTo(nodeId)) {
         oldClient.getList("CSET", "k", "old", "DEADLINE", "20000");
-        Topology topology = cluster.replaceNode(nodeId, successorId);
-        sendTopology("a0", topology);
-        sendTopology("b0", topology);
+        cluster.replaceNode(nodeId, successorId);
+        cluster.sendTopology("a0");
+        cluster.sendTopology("b0");
         cluster.startNode(successorId);
         cluster.waitUntilWritable(successorId);
         String token = writeInNewSession(successorId);
@@ -76,7 +75,8 @@ final class NodeReplacementTest {
     cluster.startNode("a0");
     waitUntilCaughtUpFrom("a0", 1);
 
-    sendTopology("a0", cluster.replaceNode("c0", "c0.v8"));
+    cluster.replaceNode("c0", "c0.v8");
+    cluster.sendTopology("a0");
     waitUntilCaughtUpFrom("a0", 0);
     cluster.startNode("b0");
     waitUntilCaughtUpFrom("a0", 1);
@@ -88,7 +88,7 @@ final class NodeReplacementTest {
   void keysChangeBeforeTheAddress() throws Exception {
     cluster.startAllNodes();
     cluster.stopNode("c0");
-    Topology topology = cluster.replaceNode("c0", "c0.v8");
+    cluster.replaceNode("c0", "c0.v8");
     cluster.startNode("c0.v8");
     waitUntilCaughtUpFrom("c0.v8", 0);
 
@@ -105,7 +105,7 @@ final class NodeReplacementTest {
             },
             supervisor.getReplicaThread())
         .join();
-    sendTopology("b0", topology);
+    cluster.sendTopology("b0");
     cluster.waitUntilWritable("c0.v8");
     try (TestClient client = cluster.connectTo("c0.v8")) {
       assertThat(client.getInfo()).containsEntry("peer_datagrams_unauthentic", "0");
@@ -135,16 +135,9 @@ final class NodeReplacementTest {
     try (TestClient client = cluster.connectTo("a0")) {
       assertThat(client.getText("MERGETOPOLOGY", oldDigest)).endsWith("OK");
       assertThat(client.getText("MERGETOPOLOGY", newDigest)).startsWith("-");
-      sendTopology("a0", topology);
+      cluster.sendTopology("a0");
       assertThat(client.getText("MERGETOPOLOGY", oldDigest)).startsWith("-");
       assertThat(client.getText("MERGETOPOLOGY", newDigest)).endsWith("OK");
-    }
-  }
-
-  private void sendTopology(String nodeId, Topology topology) throws IOException {
-    try (TestClient client = cluster.connectTo(nodeId)) {
-      String text = TopologyFile.formatTopology(topology);
-      assertThat(client.getText("MERGETOPOLOGY", text)).isEqualTo(text);
     }
   }
 

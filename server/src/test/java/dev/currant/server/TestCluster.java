@@ -1,10 +1,13 @@
 package dev.currant.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.currant.protocol.Slots;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
 import dev.currant.server.security.SecretFiles;
 import java.io.IOException;
 import java.net.BindException;
@@ -34,6 +37,10 @@ public final class TestCluster implements AutoCloseable {
   private final Path directory;
   private final Map<String, String> extraSettings;
   private final Map<String, Node> nodes = new HashMap<>();
+
+  /** Includes replaced nodes. */
+  private final Map<String, Topology.Node> entriesById = new HashMap<>();
+
   private Topology topology;
   private int portIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
 
@@ -55,6 +62,7 @@ public final class TestCluster implements AutoCloseable {
       }
     }
     topology = new Topology("test", 7, regions, Topology.createEvenShards(shardCount), entries);
+    entries.forEach(entry -> entriesById.put(entry.id(), entry));
   }
 
   public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
@@ -119,7 +127,16 @@ public final class TestCluster implements AutoCloseable {
                 Map.of(oldNode.region(), findFreeAddress()),
                 Map.of(oldNode.region(), findFreeAddress()),
                 topology.topologyVersion() + 1));
+    entriesById.put(newNodeId, topology.getNode(newNodeId));
     return topology;
+  }
+
+  /** Tells one running node of the replacements so far. */
+  public void sendTopology(String nodeId) throws IOException {
+    try (TestClient client = connectTo(nodeId)) {
+      String text = TopologyFile.formatTopology(topology);
+      assertThat(client.getText("MERGETOPOLOGY", text)).isEqualTo(text);
+    }
   }
 
   public void stopNode(String nodeId) {
@@ -131,7 +148,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public int getPort(String nodeId) {
-    Topology.Node entry = topology.getNode(nodeId);
+    Topology.Node entry = entriesById.get(nodeId);
     return entry.getAddress(entry.region()).port();
   }
 
