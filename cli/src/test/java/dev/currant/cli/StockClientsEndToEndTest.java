@@ -229,7 +229,9 @@ class StockClientsEndToEndTest {
     requireProgram("python3");
     boolean isOnPath = hasRedisPy("python3");
     String python = isOnPath ? "python3" : "/usr/bin/python3";
-    assumeTrue(isOnPath || System.getenv("CI") != null || hasRedisPy(python), "no redis-py");
+    assumeTrue(
+        isOnPath || System.getenv("CI") != null || hasRedisPy(python),
+        "python3 cannot import redis");
     return runProgram(createBuilder(python, script, firstArgument, secondArgument));
   }
 

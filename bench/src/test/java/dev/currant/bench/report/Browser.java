@@ -82,7 +82,6 @@ final class Browser {
             .findFirst();
     String message = "the HTML report's tests need one of " + COMMAND_NAMES + " on PATH";
     if (executable.isEmpty() && System.getenv("CI") == null) {
-      System.err.println("skipped: " + message);
       abort(message);
     }
     return executable.orElseThrow(() -> new AssertionError(message + ", and CI is set"));
