@@ -37,7 +37,8 @@ class DistributedBenchTest {
   void keepsPromisesAndDetectsStaleReadsOnNewAndReusedCatalog() throws IOException {
     Files.writeString(directory.resolve("scenario.yaml"), SCENARIO);
     try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-      cluster.startCluster("--set", "ack_hold=off").assertSuccess();
+      // Region c lags acknowledgements by over 100 ms, longer than a busy machine delays a read.
+      cluster.startCluster("--set", "ack_hold=off", "--rtt-ms", "12,250,240").assertSuccess();
       for (String option : List.of("--seed=5", "--reuse-catalog=5")) {
         assertThat(runHubAndProcesses(option).output())
             .doesNotContain("BROKEN")
