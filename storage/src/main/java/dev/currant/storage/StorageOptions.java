@@ -41,16 +41,6 @@ public record StorageOptions(
     }
   }
 
-  public static StorageOptions createDefault(Path dataDirectory) {
-    return new StorageOptions(
-        dataDirectory,
-        getDefaultMarkerDirectory(),
-        getDefaultCacheBytes(),
-        DEFAULT_LOG_RETENTION_BYTES,
-        true,
-        DEFAULT_REPAIR_ROWS_PER_SECOND);
-  }
-
   /** Does not depend on the environment, so that every way of starting a node finds its marker. */
   public static Path getDefaultMarkerDirectory() {
     Path sharedMemory = Path.of("/dev/shm");

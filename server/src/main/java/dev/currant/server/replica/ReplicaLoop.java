@@ -2,7 +2,6 @@ package dev.currant.server.replica;
 
 import dev.currant.core.api.Replica;
 import dev.currant.core.spi.Clock;
-import dev.currant.core.spi.PeerTransport;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -43,10 +42,6 @@ final class ReplicaLoop implements Executor {
     this.clock = clock;
     this.batching = batching;
     this.failureListener = failureListener;
-  }
-
-  PeerTransport getTransport() {
-    return socket;
   }
 
   void attachReplica(Replica newReplica) {
