@@ -53,7 +53,7 @@ public final class Main {
         .getCommandSpec()
         .usageMessage()
         .footer(
-            "%nIn a source checkout, './currant test' runs every test and the linters, and './currant dist' builds the distribution archive.");
+            "%nIn a source checkout, './currant test' runs every test and the linters, and%n'./currant dist' builds the distribution archive.");
     return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
