@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.client.FailureDetector.NodeState;
 import dev.currant.protocol.ErrorCode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection {
   private static final long PROBE_TAG = 0;
   private static final byte[] PROBE =
-      RespWriter.encodeCommand("TAG", Long.toString(PROBE_TAG), "PING");
+      RespWriter.encodeCommand("TAG", Long.toString(PROBE_TAG), "HEALTH");
 
   final InetSocketAddress address;
   final long openedNanos;
@@ -193,6 +194,14 @@ final class Connection {
     }
   }
 
+  private static NodeState readNodeState(RespReader reader, @Nullable CurrantException error)
+      throws IOException {
+    if (error != null) {
+      return error.getCode() == ErrorCode.BUSY ? NodeState.READY : NodeState.LOADING;
+    }
+    return reader.readText().equals("READY") ? NodeState.READY : NodeState.DEGRADED;
+  }
+
   private void handleReply(RespReader reader, long nowNanos) throws IOException {
     CurrantException connectionError = reader.pollError();
     if (connectionError != null) {
@@ -205,7 +214,7 @@ final class Connection {
       if (error != null && error.getCode() == ErrorCode.NOAUTH) {
         throw new IOException(error.getMessage());
       }
-      detector.recordProbeReply(nowNanos, error == null || error.getCode() == ErrorCode.BUSY);
+      detector.recordProbeReply(nowNanos, readNodeState(reader, error));
       sender.window.recordProbeReply(detector.getRoundTripNanos());
       batcher.recordRoundTrip(detector.getRoundTripNanos());
       return;

@@ -16,6 +16,14 @@ import java.util.Arrays;
  * journal/client-failover.md.
  */
 final class FailureDetector {
+  /** What the node said of itself in its last probe reply. */
+  enum NodeState {
+    READY,
+    /** It answers from its own copy, but a ready replica would do better. */
+    DEGRADED,
+    LOADING
+  }
+
   static final long PROBE_DELAY_NANOS = 2 * NANOS_PER_MILLI;
   static final long PROBE_TIMEOUT_NANOS = 3 * NANOS_PER_MILLI;
 
@@ -51,7 +59,7 @@ final class FailureDetector {
   private long lastProbeReplyNanos;
   private long roundTripNanos;
   private long shortestRoundTripNanos = NEVER / 2;
-  private boolean serving;
+  private NodeState state = NodeState.LOADING;
   private long lastReceiveNanos;
   private long silenceStartNanos = NEVER;
   private long probeSentNanos = NEVER;
@@ -78,7 +86,11 @@ final class FailureDetector {
 
   /** Returns whether the node serves from its own copy and is not suspected. */
   boolean isHealthy() {
-    return serving && suspectedNanos == NEVER;
+    return state != NodeState.LOADING && suspectedNanos == NEVER;
+  }
+
+  boolean isDegraded() {
+    return state == NodeState.DEGRADED;
   }
 
   boolean hasProbeReply() {
@@ -146,7 +158,7 @@ final class FailureDetector {
     suspectedNanos = NEVER;
   }
 
-  void recordProbeReply(long nowNanos, boolean nodeServing) {
+  void recordProbeReply(long nowNanos, NodeState reportedState) {
     if (probeSentNanos == NEVER) {
       return;
     }
@@ -163,10 +175,11 @@ final class FailureDetector {
             shortestRoundTripNanos + (nowNanos - lastProbeReplyNanos) / REFERENCE_RISE_DIVISOR);
     delay.recordDelay(Math.max(0, nowNanos - probeSentNanos) - shortestRoundTripNanos);
     lastProbeReplyNanos = nowNanos;
-    serving = nodeServing;
+    state = reportedState;
     probeSentNanos = NEVER;
     probeDelayShift = Math.min(MAX_PROBE_DELAY_SHIFT, probeDelayShift + 1);
-    long intervalNanos = serving ? idleProbeIntervalNanos : SHORT_PROBE_INTERVAL_NANOS;
+    long intervalNanos =
+        state == NodeState.READY ? idleProbeIntervalNanos : SHORT_PROBE_INTERVAL_NANOS;
     periodicProbeNanos = nowNanos + (probeReplyCount < INITIAL_SAMPLE_COUNT ? 0 : intervalNanos);
   }
 

@@ -34,6 +34,7 @@ final class Node extends TimerWheel.Timer {
   private String disconnectReason = "connecting";
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private boolean healthy;
+  private boolean degraded;
   private boolean flushRequested;
   private boolean countedAsOpen;
   private boolean firstAttemptEnded;
@@ -50,6 +51,10 @@ final class Node extends TimerWheel.Timer {
 
   boolean isHealthy() {
     return healthy;
+  }
+
+  boolean isDegraded() {
+    return degraded;
   }
 
   long getRoundTripNanos() {
@@ -70,7 +75,7 @@ final class Node extends TimerWheel.Timer {
     if (connection == null || !connection.detector.hasProbeReply()) {
       state = "not connected (" + disconnectReason + ")";
     } else if (healthy) {
-      state = "serving";
+      state = degraded ? "degraded" : "serving";
     } else {
       state = getSuspectedNanos() == NEVER ? "catching up" : "not responding";
     }
@@ -187,12 +192,12 @@ final class Node extends TimerWheel.Timer {
     // Reading first keeps a pause of this process from being taken for the node's silence.
     if (nowNanos >= silenceLimitNanos && !(current.isEstablished() && current.readReplies())) {
       if (nowNanos >= getCloseDueNanos(current)) {
-        throw new SocketTimeoutException("no reply to PING");
+        throw new SocketTimeoutException("no reply to HEALTH");
       }
       detector.recordSuspicion(nowNanos);
       context.suspicionCount.increment();
     }
-    if (!healthy && detector.hasProbeReply()) {
+    if ((!healthy || degraded) && detector.hasProbeReply()) {
       context.refresher.requestRefresh(this);
       if (!current.address.equals(getAddress().socketAddress())) {
         throw new IOException("the node's address changed");
@@ -222,8 +227,9 @@ final class Node extends TimerWheel.Timer {
       dueNanos = Math.min(dueNanos, current.batcher.getHoldEndNanos());
     }
     loop.timers.advanceTimer(this, dueNanos);
-    if (healthy != detector.isHealthy()) {
-      healthy = !healthy;
+    if (healthy != detector.isHealthy() || degraded != detector.isDegraded()) {
+      healthy = detector.isHealthy();
+      degraded = detector.isDegraded();
       if (!healthy) {
         current.sender.withdrawQueuedRequests();
       } else {

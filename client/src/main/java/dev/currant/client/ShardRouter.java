@@ -209,20 +209,27 @@ final class ShardRouter {
     return true;
   }
 
-  /** Returns the local replica if it is eligible, and otherwise the nearest eligible one. */
+  /** Returns the preferred one of the healthy replicas that are not in {@code excludedMask}. */
   private @Nullable Node selectNode(int excludedMask) {
-    if (localNode.isHealthy() && (excludedMask & localNode.regionBit) == 0) {
-      return localNode;
-    }
-    Node nearest = null;
+    Node best = null;
     for (Node node : nodes) {
       if (node.isHealthy()
           && (excludedMask & node.regionBit) == 0
-          && (nearest == null || node.getRoundTripNanos() < nearest.getRoundTripNanos())) {
-        nearest = node;
+          && (best == null || isPreferred(node, best))) {
+        best = node;
       }
     }
-    return nearest;
+    return best;
+  }
+
+  /** Ranks a ready replica above a degraded one, then the local one first, then the nearest. */
+  private boolean isPreferred(Node node, Node other) {
+    if (node.isDegraded() != other.isDegraded()) {
+      return other.isDegraded();
+    }
+    return other.regionBit != localNode.regionBit
+        && (node.regionBit == localNode.regionBit
+            || node.getRoundTripNanos() < other.getRoundTripNanos());
   }
 
   /** Returns when the suspicion of the local node began, or 0 if it is not suspected. */

@@ -27,7 +27,7 @@ class FailoverTest {
   @Test
   void frozenNodesReadsGoToNearestRegionAndReturn() throws Exception {
     try (FakeCluster cluster = new FakeCluster(3, 1)) {
-      cluster.getNode(1).pingDelayMillis = 500;
+      cluster.getNode(1).probeDelayMillis = 500;
       cluster.getNode(2).handler = command -> command.replyValue("near", 2);
       CurrantClient client = cluster.connectClient();
       cluster.getNode(0).freezeNode();
@@ -156,7 +156,7 @@ class FailoverTest {
       CurrantClient client = cluster.connectClient();
       FakeNode local = cluster.getNode(0);
       FakeNode remote = cluster.getNode(1);
-      local.pingReply = "-LOADING catching up\r\n";
+      local.probeReply = "-LOADING catching up\r\n";
       local.handler = command -> command.replyError("UNAVAILABLE not serving");
       remote.handler = command -> command.replySaved(2);
       assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(2);
@@ -164,7 +164,25 @@ class FailoverTest {
       assertThat(client.get("key", LONG_DEADLINE).getValueAsString()).isEqualTo("remote");
 
       local.handler = command -> command.replyValue("local", 2);
-      local.pingReply = "+PONG\r\n";
+      local.probeReply = "+READY\r\n";
+      waitUntil(() -> "local".equals(client.get("key", LONG_DEADLINE).getValueAsString()));
+    }
+  }
+
+  @Test
+  void degradedNodeGetsRequestsOnlyWhileNoReplicaIsReady() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(2, 1)) {
+      CurrantClient client = cluster.connectClient(cluster.createConfig().setHedgeBudgetRatio(0));
+      FakeNode local = cluster.getNode(0);
+      FakeNode remote = cluster.getNode(1);
+      remote.handler = command -> command.replyValue("remote", 2);
+      CompletableFuture<ReadResult> read = client.getAsync("key", LONG_DEADLINE);
+      local.takeCommand();
+      local.probeReply = "+DEGRADED\r\n";
+      assertThat(read.get().getValueAsString()).isEqualTo("remote");
+
+      local.handler = command -> command.replyValue("local", 2);
+      remote.probeReply = "+DEGRADED\r\n";
       waitUntil(() -> "local".equals(client.get("key", LONG_DEADLINE).getValueAsString()));
     }
   }

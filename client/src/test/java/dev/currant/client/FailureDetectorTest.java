@@ -21,7 +21,7 @@ class FailureDetectorTest {
 
   private static void answerProbe(FailureDetector detector, long sentNanos, long roundTripNanos) {
     detector.recordProbeSent(sentNanos);
-    detector.recordProbeReply(sentNanos + roundTripNanos, true);
+    detector.recordProbeReply(sentNanos + roundTripNanos, FailureDetector.NodeState.READY);
     detector.recordReceive(sentNanos + roundTripNanos, true);
   }
 
@@ -53,7 +53,7 @@ class FailureDetectorTest {
     detector.recordProbeSent(2010 * MILLI);
     assertThat(detector.getSuspicionDueNanos()).isBetween(2020 * MILLI, 2026 * MILLI);
 
-    detector.recordProbeReply(2010 * MILLI, true);
+    detector.recordProbeReply(2010 * MILLI, FailureDetector.NodeState.READY);
     for (int index = 0; index < 12; index++) {
       answerProbe(detector, 3000 * MILLI, 0);
     }
@@ -67,7 +67,7 @@ class FailureDetectorTest {
     detector.recordOverload(10 * MILLI);
     detector.recordProbeSent(12 * MILLI);
     assertThat(detector.getSuspicionDueNanos()).isEqualTo(262 * MILLI);
-    detector.recordProbeReply(12 * MILLI, true);
+    detector.recordProbeReply(12 * MILLI, FailureDetector.NodeState.READY);
     detector.recordProbeSent(1010 * MILLI);
     assertThat(detector.getSuspicionDueNanos()).isEqualTo(1013 * MILLI);
   }

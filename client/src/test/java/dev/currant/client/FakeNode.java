@@ -22,12 +22,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A scripted RESP server. It answers PING, AUTH and TOPOLOGY, and hands other commands over. */
+/** A scripted RESP server. It answers HEALTH, AUTH and TOPOLOGY, and hands other commands over. */
 final class FakeNode implements AutoCloseable {
   final BlockingQueue<Command> commands = new LinkedBlockingQueue<>();
   volatile Consumer<Command> handler = commands::add;
-  volatile String pingReply = "+PONG\r\n";
-  volatile long pingDelayMillis;
+  volatile String probeReply = "+READY\r\n";
+  volatile long probeDelayMillis;
 
   private final FakeCluster cluster;
   private final int regionIndex;
@@ -178,12 +178,12 @@ final class FakeNode implements AutoCloseable {
         } else if (arguments.get(0).equals("TOPOLOGY")) {
           String region = arguments.size() > 1 ? arguments.get(1) : "r" + regionIndex;
           writeText(socket, cluster.encodeTopology(region));
-        } else if (arguments.get(2).equals("PING")) {
-          Command ping = new Command(socket, arguments);
-          if (pingDelayMillis > 0) {
-            Thread.sleep(pingDelayMillis);
+        } else if (arguments.get(2).equals("HEALTH")) {
+          Command probe = new Command(socket, arguments);
+          if (probeDelayMillis > 0) {
+            Thread.sleep(probeDelayMillis);
           }
-          ping.replyRaw(pingReply);
+          probe.replyRaw(probeReply);
         } else {
           handler.accept(new Command(socket, arguments));
         }

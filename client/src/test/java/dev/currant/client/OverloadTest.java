@@ -46,7 +46,7 @@ class OverloadTest {
           };
       CurrantClient client = cluster.connectClient();
       // The node now confirms at most one window in 100 ms, so it would need 4 s for all writes.
-      node.pingDelayMillis = 100;
+      node.probeDelayMillis = 100;
       RequestOptions options = RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(4));
       List<CompletableFuture<WriteResult>> writes =
           sendWrites(client, 40 * WRITES_PER_WINDOW, options);

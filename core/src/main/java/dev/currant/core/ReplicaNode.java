@@ -25,6 +25,7 @@ public final class ReplicaNode implements Replica {
   private final LocalReplica local;
   private final PacketReceiver receiver;
   private final PacketSender sender;
+  private volatile boolean isolated;
 
   public ReplicaNode(
       ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
@@ -60,6 +61,9 @@ public final class ReplicaNode implements Replica {
     }
     parts.gate.publishSnapshot(nowNanos);
     parts.pauseRecovery.recordPoll(nowNanos);
+    isolated =
+        parts.peers.countPeers(peer -> peer.isReachableVoter(nowNanos))
+            < local.config.getRequiredPeerCount();
     parts.waitingReads.releaseCoveredReads();
     boolean moreReadsWait = parts.waitingReads.admitNewReads();
     parts.recovery.advanceState(nowNanos);
@@ -116,6 +120,11 @@ public final class ReplicaNode implements Replica {
   @Override
   public boolean isResuming() {
     return parts.pauseRecovery.isResuming();
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return isolated;
   }
 
   @Override

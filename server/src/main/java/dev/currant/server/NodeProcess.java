@@ -37,7 +37,7 @@ public final class NodeProcess {
       // which is faster than an answer from interpreted code.
       if (config.getSettings().getBoolean(Setting.WARM_UP)) {
         CompletableFuture<Long> tlsWarmUp = CompletableFuture.supplyAsync(TlsWarmUp::runWarmUp);
-        WarmUp.runWarmUp(config);
+        WarmUp.runWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")));
         tlsWarmUp.get();
       }
       node.startListener();

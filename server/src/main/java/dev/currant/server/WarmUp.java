@@ -6,18 +6,16 @@ import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.security.Credentials;
+import dev.currant.storage.io.DurableFiles;
+import dev.currant.storage.io.TemporaryDirectories;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,23 +30,18 @@ final class WarmUp {
   private WarmUp() {}
 
   /** Returns the number of requests that were answered; a failure is only logged. */
-  static long runWarmUp(NodeConfig config) {
-    // A fixed name, so that the next start removes what a killed process left.
-    Path directory =
-        Path.of(
-            System.getProperty("java.io.tmpdir"),
-            "currant-warm-up-" + config.getTopology().clusterId() + "-" + config.getNode().id());
+  static long runWarmUp(NodeConfig config, Path parentDirectory) {
+
     long startNanos = System.nanoTime();
     try {
-      deleteDirectory(directory);
-      Files.createDirectory(directory);
+      Path directory = TemporaryDirectories.createDirectory(parentDirectory, "currant-warm-up-");
       try {
         long requestCount = runShard(config, directory);
         long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
         LOG.info("warm-up ran {} requests in {} ms", requestCount, elapsedMillis);
         return requestCount;
       } finally {
-        deleteDirectory(directory);
+        DurableFiles.deleteDirectory(directory);
       }
     } catch (IOException | RuntimeException exception) {
       LOG.warn("warm-up failed, so the first requests will be slow: {}", exception.toString());
@@ -116,15 +109,5 @@ final class WarmUp {
             Setting.HUGE_PAGES, "false")
         .forEach((setting, value) -> values.put(setting.getName(), value));
     return NodeSettings.parseSettings(values);
-  }
-
-  private static void deleteDirectory(Path directory) throws IOException {
-    if (Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 }

@@ -78,11 +78,26 @@ final class NodeFaultTest {
       try (TestClient client = cluster.connectTo("a0")) {
         waitUntil("PING says why", () -> client.getText("PING").contains("1 of 2 peers"));
         assertThat(client.getText("PING")).startsWith("-LOADING ");
+        assertThat(client.getText("HEALTH")).startsWith("-LOADING ");
         assertThat(client.getText("SET", "key", "value")).startsWith("-UNAVAILABLE ");
         assertThat(client.getText("FORCERECOVERY")).isEqualTo("OK");
         waitUntil(
             "recovery ends", () -> !client.getInfo().get("replica_state").equals("recovering"));
       }
+    }
+  }
+
+  @Test
+  void nodeThatHearsNoPeerIsDegraded() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a0")) {
+      cluster.stopNode("b0");
+      waitUntil("a0 is ready", () -> client.getText("HEALTH").equals("READY"));
+      cluster.stopNode("c0");
+      waitUntil(
+          "a0 is degraded",
+          () ->
+              client.getText("HEALTH").equals("DEGRADED") && client.getText("PING").equals("PONG"));
     }
   }
 
@@ -146,10 +161,9 @@ final class NodeFaultTest {
   @Test
   void warmUpRunsTrafficAndLeavesNoFiles() throws Exception {
     try (TestCluster layout = new TestCluster(directory, REGIONS, 1, Map.of())) {
-      assertThat(WarmUp.runWarmUp(layout.createConfig("a0"))).isPositive();
+      assertThat(WarmUp.runWarmUp(layout.createConfig("a0"), directory)).isPositive();
     }
-    assertThat(Path.of(System.getProperty("java.io.tmpdir"), "currant-warm-up-test-a0"))
-        .doesNotExist();
+
     assertThat(directory).isEmptyDirectory();
   }
 

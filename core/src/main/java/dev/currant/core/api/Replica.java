@@ -45,6 +45,9 @@ public interface Replica {
    */
   boolean isResuming();
 
+  /** Returns whether fewer than N-W voting peers were heard recently. Thread-safe. */
+  boolean isIsolated();
+
   /**
    * Returns this region's entry for a reply's session token. Thread-safe. Call it after the
    * request's rows were read or its write was acknowledged.

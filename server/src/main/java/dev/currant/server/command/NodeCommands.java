@@ -56,6 +56,15 @@ final class NodeCommands {
     }
   }
 
+  void executeHealth() {
+    ReplicaInstance instance = services.supervisor().getInstance();
+    if (instance == null || !instance.isServing()) {
+      writer.writeError(ErrorCode.LOADING, services.supervisor().describeOutage());
+    } else {
+      writer.writeStatus(services.isPreferred() ? "READY" : "DEGRADED");
+    }
+  }
+
   void executeConfig() {
     if (!arguments.getText(1).equalsIgnoreCase("GET") || arguments.getCount() < 3) {
       throw UnsupportedCommands.createSubcommandError(

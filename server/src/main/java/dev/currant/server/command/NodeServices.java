@@ -37,6 +37,12 @@ public record NodeServices(
     return membership.getConfig();
   }
 
+  /** Returns whether the node has no unready reason and hears the peers that reads need. */
+  public boolean isPreferred() {
+    ReplicaInstance instance = supervisor.getInstance();
+    return instance != null && !instance.replica().isIsolated() && findUnreadyReason() == null;
+  }
+
   /** Says why the node should get no traffic now, or returns null if it is ready. */
   public @Nullable String findUnreadyReason() {
     ReplicaInstance instance = supervisor.getInstance();

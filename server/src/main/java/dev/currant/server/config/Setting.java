@@ -159,7 +159,7 @@ public enum Setting {
   MAX_CACHE_FILL_WAIT_MS(
       "30000",
       createInteger(0, 3_600_000),
-      "After a start or a snapshot, how long `PING` may reply `LOADING` while the row cache fills. Also lengthens the restart of a whole shard."),
+      "After a start or a snapshot, how long `PING` may reply `LOADING` while the row cache fills. "),
   WARM_UP(
       "true",
       createBoolean(),

@@ -7,7 +7,6 @@ import com.sun.net.httpserver.HttpServer;
 import dev.currant.server.command.InfoReport;
 import dev.currant.server.command.NodeServices;
 import dev.currant.server.io.IoThread;
-import dev.currant.server.metrics.InfoValues;
 import dev.currant.server.replica.ReplicaSupervisor;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -100,7 +99,7 @@ public final class MonitoringServer implements AutoCloseable {
       }
       case "/ready" -> {
         // The reason can contain paths and addresses, so only PING tells it.
-        boolean isReady = services.findUnreadyReason() == null && hasReadQuorum(fetchInfo());
+        boolean isReady = services.isPreferred();
         sendText(
             exchange,
             isReady ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
@@ -112,15 +111,6 @@ public final class MonitoringServer implements AutoCloseable {
               HttpURLConnection.HTTP_NOT_FOUND,
               "the paths are /metrics, /health and /ready");
     }
-  }
-
-  /** An isolated node still answers PING with PONG, but fails every read. */
-  private boolean hasReadQuorum(Map<String, String> info) {
-    long reachableCount =
-        InfoValues.parsePeers(info).values().stream()
-            .filter(peer -> "1".equals(peer.get("reachable")))
-            .count();
-    return reachableCount >= services.config().getReplicaConfig().getRequiredPeerCount();
   }
 
   private Map<String, String> fetchInfo()
