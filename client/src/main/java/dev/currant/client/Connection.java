@@ -103,7 +103,17 @@ final class Connection {
 
   /** Flushes, unless the I/O thread is busy and the requests should wait to share a packet. */
   void flushRequests(boolean isThreadBusy) throws IOException {
-    if (!isThreadBusy || !sender.hasQueuedRequests() || !batcher.holdRequests(clock.getNanos())) {
+    if (!isThreadBusy || !sender.hasQueuedRequests()) {
+      flushCommands();
+      return;
+    }
+    long nowNanos = clock.getNanos();
+    if (batcher.holdRequests(nowNanos)) {
+      return;
+    }
+    if (detector.needsDelaySample(nowNanos)) {
+      sendProbe();
+    } else {
       flushCommands();
     }
   }
@@ -120,7 +130,7 @@ final class Connection {
     long nowNanos = clock.getNanos();
     if (hasRequests) {
       detector.recordRequestSent(nowNanos);
-      batcher.recordSend(nowNanos);
+      batcher.recordSend(detector.delay.getStandingNanos(), nowNanos);
     }
     sender.updateBacklog(nowNanos);
     node.reportBacklog(sender.getBacklogDelayNanos(nowNanos));

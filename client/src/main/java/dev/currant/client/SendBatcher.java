@@ -12,6 +12,7 @@ import static dev.currant.client.MonotonicClock.NEVER;
  */
 final class SendBatcher {
   static final long MAX_INTERVAL_NANOS = 1 << 21;
+  static final long MAX_CONGESTED_INTERVAL_NANOS = 1 << 24;
 
   /** A longer round trip is distance rather than cost per packet, and a hold only adds to it. */
   static final long MAX_ROUND_TRIP_NANOS = 4 * NANOS_PER_MILLI;
@@ -36,10 +37,18 @@ final class SendBatcher {
     shortestRoundTripNanos = Math.min(shortestRoundTripNanos, roundTripNanos);
   }
 
-  void recordSend(long nowNanos) {
+  /**
+   * A standing queue lengthens the interval up to 16.8 ms: a small node with many clients runs out
+   * of CPU from packets long before it does from reads. See journal/thousand-nodes.md.
+   */
+  void recordSend(long standingDelayNanos, long nowNanos) {
     if (shortestRoundTripNanos < MAX_ROUND_TRIP_NANOS) {
       long intervalNanos =
           Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1));
+      intervalNanos =
+          Math.max(
+              intervalNanos,
+              Math.min(MAX_CONGESTED_INTERVAL_NANOS, Long.highestOneBit(2 * standingDelayNanos)));
       // An interval's last nanosecond, since a timer fires at the end of the tick that holds it.
       nextSendNanos = (nowNanos + 1) | (intervalNanos - 1);
     }

@@ -17,7 +17,7 @@ class SendBatcherTest {
       long roundTripNanos, long expectedHoldNanos) {
     batcher.recordRoundTrip(roundTripNanos);
     batcher.recordRoundTrip(10 * SendBatcher.MAX_ROUND_TRIP_NANOS);
-    batcher.recordSend(SEND_NANOS);
+    batcher.recordSend(0, SEND_NANOS);
     assertThat(batcher.holdRequests(SEND_NANOS + expectedHoldNanos - 1)).isTrue();
     assertThat(batcher.getHoldEndNanos()).isEqualTo(SEND_NANOS + expectedHoldNanos);
     assertThat(batcher.holdRequests(SEND_NANOS + expectedHoldNanos)).isFalse();
@@ -29,17 +29,26 @@ class SendBatcherTest {
     SendBatcher other = new SendBatcher();
     batcher.recordRoundTrip(800_000);
     other.recordRoundTrip(1_300_000);
-    batcher.recordSend(SEND_NANOS + 100_000);
-    other.recordSend(SEND_NANOS + 900_000);
+    batcher.recordSend(0, SEND_NANOS + 100_000);
+    other.recordSend(0, SEND_NANOS + 900_000);
     assertThat(batcher.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
     assertThat(other.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
     assertThat(other.getHoldEndNanos()).isEqualTo(batcher.getHoldEndNanos());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 21", "1500000, 21", "3000000, 22", "5000000, 23", "20000000, 24"})
+  void standingDelayLengthensTheInterval(long standingDelayNanos, int expectedIntervalBits) {
+    batcher.recordRoundTrip(1_500_000);
+    batcher.recordSend(standingDelayNanos, 0);
+    assertThat(batcher.holdRequests(0)).isTrue();
+    assertThat(batcher.getHoldEndNanos()).isEqualTo((1L << expectedIntervalBits) - 1);
+  }
+
   @Test
   void holdsNothingOnDistantLink() {
     batcher.recordRoundTrip(SendBatcher.MAX_ROUND_TRIP_NANOS);
-    batcher.recordSend(SEND_NANOS);
+    batcher.recordSend(0, SEND_NANOS);
     assertThat(batcher.holdRequests(SEND_NANOS)).isFalse();
   }
 }
