@@ -43,6 +43,24 @@ A wrong guess: at first only unanswered reads kept the probes going, since a sen
 cores showed the gap. A node that froze with only writes outstanding went unnoticed for a second, and the next write was sent to
 it and ended as `UNKNOWN`. Such a connection is now probed every 100 ms.
 
+## A node that hears no peer
+
+A node whose peer traffic is blocked still answers `PING`, and every read that needs the gate fails there at its deadline. Hedging covers 2%. The link
+emulator cuts clients together with nodes, so no scenario showed it; reading the code did. With nftables dropping `c0`'s datagrams for 10 s, at 6,000 reads/s (seed 1, busy cores):
+
+| commit | failed read requests in `c` | their p99 |
+| --- | --- | --- |
+| 490cc4c | 3,890 of 14,781 | failed |
+| e5e38ae | 0 of 14,762 | 208 ms, which includes the 0.5 s until the node notices |
+
+| option | verdict |
+| --- | --- |
+| `PING` says `LOADING` | Rejected: in a region that is cut off, forwarders and the client would stop sending reads at `CONFIDENCE 0`, which the node can answer. |
+| The node refuses reads with `UNAVAILABLE` | Rejected: it cannot know whether the client reaches another replica. If not, the client repeats each read about 27 times. |
+| **The probe `HEALTH` reports `DEGRADED`; the client prefers any ready replica** | Chosen. It costs nothing per request, and also covers a node that fills its cache, resumes or drains. |
+
+Forwarding nodes still probe with `PING`, so a stock client gets `DEADLINE` for such a node's keys.
+
 ## What remains
 
 - **False suspicions under `ack_hold=off`.** About 100 reads per connection wait at the gate, and each suspicion copies them. Without any

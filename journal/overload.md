@@ -75,9 +75,18 @@ CPU time per thread was sampled every 4 s, with each node on a core that nothing
 
 In the fourth row the nodes' cores were 8 to 13% idle under overload. The pause of a connection whose reads wait for a slow peer could explain that; it was not confirmed.
 
-**The limit is still missed.** Goodput does not collapse, and no request failed from 5 s after the load fell. Read p99 was then 5 to 11 ms, on a core shared by all of a node's threads.
+**On the shared machine the limit was missed.** Goodput did not collapse, and no request failed from 5 s after the load fell. Read p99 was then 5 to 11 ms, on a core shared by all of a node's threads.
 In the last two rows it was 12 to 20 ms, and p50 was 1.6 ms instead of 0.6; the cause was not examined.
-It has not been run on an idle machine.
+
+## On an idle machine
+
+`benchmarks/overload/run.sh` at d6a6a1c on 32 idle vCPUs, with no further change to overload handling, **meets the limit**. So the remaining dips came from the other work.
+
+| seed | worst window / peak | read p99 after the load falls, worst 10 s |
+| --- | --- | --- |
+| 1570672087727506617 | 84.5% | 5.1 ms |
+| 7588003947526648362 | 86.9% | 4.5 ms |
+| 5916987997595931803 | 83.0% | 6.0 ms |
 
 ## Failed runs
 
@@ -90,5 +99,5 @@ It has not been run on an idle machine.
 
 - Only the Java client has a window. The node's own shedding, for other clients, is unchanged. From the code: its baseline is the lowest delay of the last
   5 to 10 s, so a queue that stands for longer becomes the baseline and can grow again.
-- A node whose gap exceeds the deadline still answers `PING`, so its region's reads fail there instead of moving to a peer.
+- A node that hears its peers, but lags by more than the deadline, stays ready, so its region's reads fail there. Moving them would spread an overload.
 - After 30 s without a stable clock measurement, a node uses no watermarks until it has one. Starved nodes reached that state.

@@ -79,7 +79,7 @@ the compiler 0.3 to 0.4, and the thread that fills the cache got 0.1. Clients ke
 | `c0` | 0 | 776,000, over 80 s | failed |
 | `a2` | 120000 | 0 | 20 to 57 ms |
 
-It is off by default, because a node cannot tell whether a peer is ready: after a whole shard restarts, all three would wait.
+It was off by default, because after a whole shard restarts all three would wait. [It is now on](warm-up.md#separating-the-causes).
 
 ## The full size
 102 nodes with four cores, 12 load machines with six, a hub with two; 6e605c2 on the nodes. The dozen predicted a miss of 1 to 5 ms.

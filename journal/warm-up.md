@@ -1,4 +1,4 @@
-# Warm-up before the first PONG
+# Warm-up before a node takes traffic
 
 ## Problem
 
@@ -29,5 +29,33 @@ compiled the call sites for the wrong classes. The TLS of forwarding is warmed u
 A fixed 1.5 s was too short on a busy machine: nodes ran 157 to 9,827 requests in it, and answered `PONG` with interpreted code. The traffic now goes on until 20,000 requests, for at
 most 6 s, on four sockets, since a group of readable sockets takes other code than one. It took 2.6 s in all on idle cores, and 7.4 s beside a loaded cluster on six.
 
-`scenarios/fresh-node.yaml` still misses 10 ms: p99 was 67, 155 and 139 ms. In the last run, by half second from the first local reads, p99 was two failures, 204, 73, 13, 20, 57, 12, 12 and 20 ms, and then
-under 10. A node takes its region's whole load at once, with an empty row cache; the share of that and of compilation was not separated. Delaying `PONG` until the cache is filled was not tried.
+`scenarios/fresh-node.yaml` still missed 10 ms: p99 was 67, 155 and 139 ms. In the last run, by half second from the first local reads, p99 was two failures, 204, 73, 13, 20, 57, 12, 12 and 20 ms, and then
+under 10. A node takes its region's whole load at once, with an empty row cache; the share of that and of compilation was not separated. Delaying `PONG` until the cache is filled had not been tried.
+
+## Separating the causes
+
+Two guesses were left: compilation and the cold cache. A wall-clock profile of the restarted node (async-profiler, 3 ms) showed a third cause.
+
+| finding | change |
+| --- | --- |
+| The node took requests while its warm-up ran, so [the promise check](promise-check.md) lost writes after each start. Forwarding them would have run on the same busy JVM. | The client port opens after the warm-up. The replica catches up and votes meanwhile. A refused connection costs a client nothing. |
+| In the first 1.4 s, 25 to 55% of the loader threads' samples were in `mprotect`, and up to 65% waited for a `malloc` lock, as did the I/O and replica threads, for 30 ms at a time. RocksDB's block cache grew glibc's arenas 8 KiB at a time. Each `mprotect` needs the memory map lock, which the cache's `MADV_POPULATE_WRITE` probably held. | No block cache. It held only data blocks, whose rows are unrelated, behind a row cache. The loader threads start with the storage, not on an I/O thread. |
+| The cache was filled for 2 s after the first `PONG`, and for 80 s [on two cores](scale.md). | `max_cache_fill_wait_ms` is 30 s by default. It had been off because a whole shard would wait; now such a node is [degraded](client-failover.md#a-node-that-hears-no-peer), and the Java client uses it if no replica is ready. |
+| Only 85 classes were loaded or methods deoptimized in the first 4 s, so missing code paths were a small part. | The warm-up also has a hot key, cache misses and values of 64 KiB. |
+
+Region `c`'s read p99 in ms, in the half seconds after the one in which its reads returned to the restarted node. `fresh-node --warm-up-s 8`, one row per run:
+
+| commit | machine | first three | worst of the rest |
+| --- | --- | --- | --- |
+| Late client port only | 12 busy cores | 118, 72, 12 | 18 |
+| And no block cache | 12 busy cores | 36, 12, 6 | 9 |
+| | | 29, 23, 5 | 26 |
+| 490cc4c, before all changes | idle, 32 vCPUs | 18, 2, 3 | 4 |
+| | | 73, 2, 4 | 3 |
+| | | 68, 4, 2 | 4 |
+| d6a6a1c, all changes | idle, alternating with those | 2, 3, 4 | 2 |
+| | | 2, 2, 4 | 4 |
+| | | 1, 3, 2 | 3 |
+
+The node also serves sooner, after 3.8 to 4.2 s against 4.2 to 4.7, since the TLS warm-up now runs beside the other one. Most of the earlier 67 to 155 ms was the busy machine:
+idle, the old commit missed only in its first half second. The gains of the last two changes were not measured apart.
