@@ -72,3 +72,7 @@ Forwarding nodes still probe with `PING`, so a stock client gets `DEADLINE` for 
   clock, 31 ms later. Those reads are 0.4% of an 8-second fault, but one of three 4-second runs with a killed node missed the limit
   (27.3 against 22 ms). A token that covers only what the reply needs, or a node that sends its clock to its peers before it
   puts it in a token, would remove the wait. The client cannot.
+- **Failover over a lossy link.** At 1% loss, p99 is 264 ms, since a lost segment stalls the whole connection for a round trip. More connections were
+  calculated, not built. At 33,000 items/s about 470 packets are in flight per 62 ms. With 16 connections, 3% of the reads are behind a loss at 0.1% and 26% at 1%.
+  Sending each read on two of them gives 0.1% and 7%, so it would meet the limit only at 0.1%, and triple the load of the node that takes over. At 1%, one request and one reply
+  already lose 2%. That needs redundant datagrams between client and node, with their own handshake and congestion control.
