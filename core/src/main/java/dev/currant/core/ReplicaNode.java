@@ -10,6 +10,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -146,5 +147,10 @@ public final class ReplicaNode implements Replica {
   public void submitWrite(
       byte[] key, byte @Nullable [] value, RequestOptions options, RequestCallback<Long> callback) {
     parts.writes.submitWrite(key, value, options, callback);
+  }
+
+  @Override
+  public void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback) {
+    parts.writes.submitBatch(rows, options, callback);
   }
 }

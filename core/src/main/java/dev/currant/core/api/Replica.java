@@ -1,6 +1,8 @@
 package dev.currant.core.api;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.RowBatch;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
@@ -71,4 +73,11 @@ public interface Replica {
    */
   void submitWrite(
       byte[] key, byte @Nullable [] value, RequestOptions options, RequestCallback<Long> callback);
+
+  /**
+   * As {@link #submitWrite} for bulk rows that share one vote and one outcome. Batches have no
+   * order among each other. The callback gets the argument of {@link EntryBatch#computeRowVersion}.
+   * While a peer runs a release without batches, the outcome is {@code UNAVAILABLE}.
+   */
+  void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback);
 }

@@ -42,7 +42,7 @@ public final class QuorumResponder {
     // Pending entries are read first: one that becomes visible meanwhile is then in the row.
     InFlightEntry highest = table.findHighestPending(key, Times.DISTANT_FUTURE, Long.MAX_VALUE);
     EntryRecord pending =
-        highest == null ? null : highest.describePending(local.config.replicaIndex());
+        highest == null ? null : highest.describePending(key, local.config.replicaIndex());
     rowLookup.lookUpRow(
         key,
         row -> {
@@ -51,7 +51,7 @@ public final class QuorumResponder {
                   ? pending
                   : describeRow(key, row, knownVersion);
           if (record.version() <= knownVersion || record.getEncodedBytes() > MAX_RECORD_BYTES) {
-            record = record.dropEntry();
+            record = record.dropPayload();
           }
           // The id means nothing to a later incarnation of the peer.
           if (peers.getPeer(peer.index).equals(peer)) {

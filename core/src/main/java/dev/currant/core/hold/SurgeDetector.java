@@ -22,7 +22,7 @@ final class SurgeDetector {
   private double surgeThreshold;
   private long surgeUntilNanos = Times.DISTANT_PAST;
 
-  void countWrite(long nowNanos) {
+  void countWrites(int writeCount, long nowNanos) {
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
       usualWritesPerInterval =
@@ -34,7 +34,8 @@ final class SurgeDetector {
       intervalStartNanos = nowNanos;
       intervalWriteCount = 0;
     }
-    if (++intervalWriteCount > surgeThreshold) {
+    intervalWriteCount += writeCount;
+    if (intervalWriteCount > surgeThreshold) {
       surgeUntilNanos = nowNanos + SURGE_DURATION_NANOS;
     }
   }

@@ -14,6 +14,7 @@ import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The promises that this replica makes about its votes, and the maturity that keeps them.
@@ -102,20 +103,21 @@ public final class VoteHold {
     return surgeDetector.isSurging(nowNanos);
   }
 
-  public void countVote(long nowNanos) {
-    surgeDetector.countWrite(nowNanos);
+  public void countVotes(int rowCount, long nowNanos) {
+    surgeDetector.countWrites(rowCount, nowNanos);
   }
 
-  /** Returns the time before which a vote cast now for {@code entry} must not be counted. */
-  public long computeMaturityNanos(Entry entry, long nowNanos) {
+  /** Returns the time before which a vote cast now for {@code entries} must not be counted. */
+  public long computeMaturityNanos(List<Entry> entries, long nowNanos) {
+    long highestVersion = entries.getLast().getVersion();
     negatedShardOffset.addSample(-local.clock.getShardOffsetNanos(), nowNanos);
     long lowestShardOffset = -negatedShardOffset.getMaximum(nowNanos);
     long maturityNanos =
-        Math.min(nowNanos + ORDER_HORIZON_NANOS, entry.getVersion() - lowestShardOffset);
+        Math.min(nowNanos + ORDER_HORIZON_NANOS, highestVersion - lowestShardOffset);
     for (int index = 0; index < promises.length; index++) {
-      if (index != Versions.getCoordinatorIndex(entry.getVersion())) {
+      if (index != Versions.getCoordinatorIndex(highestVersion)) {
         HoldPromise promise = promises[index];
-        boolean held = promisedKeys[index].containsKey(entry.getKey());
+        boolean held = promisedKeys[index].containsAnyKey(entries);
         maturityNanos =
             Math.max(maturityNanos, held ? promise.heldSafeUntilNanos() : promise.safeUntilNanos());
       }

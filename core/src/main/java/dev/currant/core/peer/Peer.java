@@ -3,12 +3,14 @@ package dev.currant.core.peer;
 import static dev.currant.core.time.Times.DISTANT_PAST;
 import static dev.currant.core.time.Times.MILLISECOND;
 
+import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.stream.Pacer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
@@ -283,8 +285,25 @@ public final class Peer {
   /** Appends to the open stream, whose buffer limit then counts from the end of {@code records}. */
   public void appendUnlimited(Iterable<? extends StreamRecord> records) {
     if (outgoing != null) {
-      records.forEach(outgoing::appendRecord);
+      for (StreamRecord record : records) {
+        encodeRecord(record, outgoing);
+      }
       outgoingLimitBytes = outgoing.getBufferedBytes() + local.config.streamBufferBytes();
+    }
+  }
+
+  /** Returns false for a peer of an earlier release, and before the peer's first packet. */
+  public boolean acceptsBatches() {
+    return highestPacketNumber >= PacketHeader.FIRST_PACKET_NUMBER;
+  }
+
+  private void encodeRecord(StreamRecord record, StreamSender sender) {
+    if (!acceptsBatches()
+        && record instanceof EntryRecord vote
+        && vote.payload() instanceof EntryBatch batch) {
+      batch.getEntries().forEach(row -> sender.appendRecord(vote.describeRow(row)));
+    } else {
+      sender.appendRecord(record);
     }
   }
 
@@ -295,7 +314,7 @@ public final class Peer {
   /** Appends to the open stream. A peer that is too far behind loses it, and must catch up. */
   public void appendRecord(StreamRecord record) {
     if (outgoing != null) {
-      outgoing.appendRecord(record);
+      encodeRecord(record, outgoing);
       if (outgoing.getBufferedBytes() > outgoingLimitBytes) {
         closeOutgoing();
       }

@@ -1,7 +1,9 @@
 package dev.currant.core.peer;
 
+import dev.currant.core.spi.Entry;
 import dev.currant.core.wire.HoldRecord;
 import java.util.BitSet;
+import java.util.List;
 
 /** The keys that a peer has asked this replica to hold, through one stream. */
 public final class RequestedHolds {
@@ -15,7 +17,16 @@ public final class RequestedHolds {
     sequence = Math.max(sequence, record.sequence());
   }
 
-  public boolean containsKey(byte[] key) {
+  public boolean containsAnyKey(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (containsKey(entry.getKey())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean containsKey(byte[] key) {
     return wholeShard || (sequence != 0 && buckets.get(HoldRecord.findBucket(key, 0, key.length)));
   }
 

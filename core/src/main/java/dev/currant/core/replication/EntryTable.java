@@ -1,6 +1,7 @@
 package dev.currant.core.replication;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.protocol.Slots;
@@ -73,7 +74,7 @@ public final class EntryTable {
                 gateReached ? Long.MAX_VALUE : maxVersion,
                 inFlight -> isRequired(inFlight, cutoffNanos, maxVersion))
             : null;
-    return own == null || (gating != null && gating.version > own.version) ? gating : own;
+    return PendingByKey.selectHigher(key, own, gating);
   }
 
   /** As {@link #findHighestPending}, but returns every such entry, of any key. */
@@ -157,28 +158,28 @@ public final class EntryTable {
   }
 
   /** Adds an entry that this replica coordinates. */
-  InFlightEntry addOwnPending(Entry entry, long nowNanos) {
-    InFlightEntry inFlight = addPending(entry, nowNanos);
+  InFlightEntry addOwnPending(Payload payload, long nowNanos) {
+    InFlightEntry inFlight = addPending(payload, nowNanos);
     ownByKey.addEntry(inFlight);
     return inFlight;
   }
 
-  private InFlightEntry addPending(Entry entry, long nowNanos) {
-    InFlightEntry inFlight = new InFlightEntry(entry, nowNanos);
+  private InFlightEntry addPending(Payload payload, long nowNanos) {
+    InFlightEntry inFlight = new InFlightEntry(payload, nowNanos);
     entriesByVersion.put(inFlight.version, inFlight);
     pendingByVersion.addEntry(inFlight);
-    pendingBytes += entry.getSizeBytes();
+    pendingBytes += payload.getSizeBytes();
     return inFlight;
   }
 
   /** Adds an entry that another coordinator may acknowledge from {@code gateNanos} on. */
-  InFlightEntry addGatingPending(Entry entry, long gateNanos, long nowNanos) {
-    InFlightEntry inFlight = addPending(entry, nowNanos);
+  InFlightEntry addGatingPending(Payload payload, long gateNanos, long nowNanos) {
+    InFlightEntry inFlight = addPending(payload, nowNanos);
     inFlight.gateNanos = gateNanos;
     inFlight.gating = true;
     gatingEntries.addEntry(inFlight);
     gatingByKey.addEntry(inFlight);
-    gatingCountBySlot.incrementAndGet(entry.getSlot());
+    addToGatingCounts(payload, 1);
     return inFlight;
   }
 
@@ -192,18 +193,24 @@ public final class EntryTable {
 
   /** Call only after the row is installed, since readers check the slot before the row. */
   void markVisible(InFlightEntry inFlight) {
-    Entry entry = inFlight.getEntry();
+    Payload payload = inFlight.getPayload();
     inFlight.visible = true;
     pendingByVersion.removeEntry(inFlight);
-    pendingBytes -= entry.getSizeBytes();
+    pendingBytes -= payload.getSizeBytes();
     if (inFlight.gating) {
       advancedCount -= inFlight.gateAdvanced ? 1 : 0;
       gatingByKey.removeEntry(inFlight);
-      gatingCountBySlot.decrementAndGet(entry.getSlot());
+      addToGatingCounts(payload, -1);
     } else {
       ownByKey.removeEntry(inFlight);
     }
     visibleEntries.add(inFlight);
+  }
+
+  private void addToGatingCounts(Payload payload, int delta) {
+    for (Entry entry : payload.getEntries()) {
+      gatingCountBySlot.addAndGet(entry.getSlot(), delta);
+    }
   }
 
   void removeExpiredEntries(long nowNanos) {

@@ -108,7 +108,7 @@ public final class GroupCommit {
     if (!inFlight.queuedForLog) {
       inFlight.queuedForLog = true;
       queuedEntries.add(inFlight);
-      queuedBytes += inFlight.getEntry().getSizeBytes();
+      queuedBytes += inFlight.getPayload().getSizeBytes();
     }
   }
 
@@ -138,7 +138,7 @@ public final class GroupCommit {
     List<Flush> flushes = new ArrayList<>(queuedEntries.size());
     for (InFlightEntry inFlight : queuedEntries) {
       Flush flush = prepareFlush(inFlight, clock);
-      (flush.saved() ? savedRows : pendingRows).add(inFlight.getEntry());
+      (flush.saved() ? savedRows : pendingRows).addAll(inFlight.getPayload().getEntries());
       flushes.add(flush);
     }
     queuedEntries.clear();

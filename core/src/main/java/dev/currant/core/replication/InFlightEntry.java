@@ -1,20 +1,22 @@
 package dev.currant.core.replication;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The replication state of one recent or pending entry. Owned by the replica thread. */
+/** The replication state of one recent or pending entry or batch. Owned by the replica thread. */
 public final class InFlightEntry {
   final long version;
   final long arrivalNanos;
 
   /** Null once the entry is visible and logged; the version alone then filters duplicates. */
-  @Nullable Entry entry;
+  @Nullable Payload payload;
 
   /** One bit per replica whose current incarnation has voted. */
   int voterMask;
@@ -55,9 +57,9 @@ public final class InFlightEntry {
 
   private @Nullable List<Runnable> visibilityWaiters;
 
-  InFlightEntry(Entry entry, long arrivalNanos) {
-    this.version = entry.getVersion();
-    this.entry = entry;
+  InFlightEntry(Payload payload, long arrivalNanos) {
+    this.version = payload.getVersion();
+    this.payload = payload;
     this.arrivalNanos = arrivalNanos;
   }
 
@@ -77,13 +79,25 @@ public final class InFlightEntry {
     visibilityWaiters.add(action);
   }
 
-  /** Describes a pending entry to a peer, with a vote that never matures by itself. */
-  public EntryRecord describePending(int localIndex) {
-    return new EntryRecord(version, hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, getEntry());
+  /** Describes the pending row of {@code key}, with a vote that never matures by itself. */
+  public EntryRecord describePending(byte[] key, int localIndex) {
+    Entry row = Objects.requireNonNull(findRow(key), "the payload has no row of the key");
+    return new EntryRecord(
+        row.getVersion(), hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, row);
   }
 
-  Entry getEntry() {
-    return Objects.requireNonNull(entry, "entry was released");
+  /** Returns the payload's highest version of {@code key}, or null. */
+  @Nullable Entry findRow(byte[] key) {
+    for (Entry row : getPayload().getEntries().reversed()) {
+      if (Arrays.equals(row.getKey(), key)) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  Payload getPayload() {
+    return Objects.requireNonNull(payload, "the payload was released");
   }
 
   boolean hasVoteOf(int replicaIndex) {

@@ -1,19 +1,26 @@
 package dev.currant.core.replication;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Pending entries in order of key and version, so that a hot key's thousands cost a read no more
- * than a cold key's one. Only a search sorts them, and most entries never meet one. Owned by the
+ * than a cold key's one. Only a search sorts them, and most entries never meet one. A batch is not
+ * sorted, since that would cost more than replicating it: it gets a set of its slots. Owned by the
  * replica thread.
  */
 final class PendingByKey {
   private final TreeMap<Entry, InFlightEntry> entries = new TreeMap<>(PendingByKey::compareEntries);
 
+  private final Map<InFlightEntry, BitSet> slotsByBatch = new LinkedHashMap<>();
   private final PendingQueue unsortedEntries = new PendingQueue();
 
   void addEntry(InFlightEntry inFlight) {
@@ -21,21 +28,50 @@ final class PendingByKey {
   }
 
   void removeEntry(InFlightEntry inFlight) {
-    if (inFlight.indexedByKey) {
-      entries.remove(inFlight.getEntry());
+    if (inFlight.indexedByKey && inFlight.getPayload() instanceof Entry entry) {
+      entries.remove(entry);
+    } else if (inFlight.indexedByKey) {
+      slotsByBatch.remove(inFlight);
     }
   }
 
-  /** Returns the highest version of {@code key} up to {@code maxVersion} that passes, or null. */
+  /**
+   * Returns the highest version of {@code key} up to {@code maxVersion} that passes, or null. A
+   * batch is within {@code maxVersion} if its own version is.
+   */
   @Nullable InFlightEntry findHighest(
       byte[] key, long maxVersion, Predicate<InFlightEntry> filter) {
     sortNewEntries();
+    InFlightEntry highest = findHighestSingle(key, maxVersion, filter);
+    int slot = slotsByBatch.isEmpty() ? 0 : Slots.computeSlot(key);
+    for (Map.Entry<InFlightEntry, BitSet> candidate : slotsByBatch.entrySet()) {
+      InFlightEntry batch = candidate.getKey();
+      if (candidate.getValue().get(slot) && batch.version <= maxVersion && filter.test(batch)) {
+        highest = selectHigher(key, highest, batch);
+      }
+    }
+    return highest;
+  }
+
+  /** Returns the one with the higher version of {@code key}; {@code first} if neither has one. */
+  static @Nullable InFlightEntry selectHigher(
+      byte[] key, @Nullable InFlightEntry first, @Nullable InFlightEntry second) {
+    return findRowVersion(key, second) > findRowVersion(key, first) ? second : first;
+  }
+
+  private static long findRowVersion(byte[] key, @Nullable InFlightEntry inFlight) {
+    Entry row = inFlight == null ? null : inFlight.findRow(key);
+    return row == null ? Versions.NEVER_WRITTEN : row.getVersion();
+  }
+
+  private @Nullable InFlightEntry findHighestSingle(
+      byte[] key, long maxVersion, Predicate<InFlightEntry> filter) {
     if (entries.isEmpty()) {
       return null;
     }
     Entry bound = new Entry(key, null, maxVersion);
     for (InFlightEntry inFlight : entries.headMap(bound, true).descendingMap().values()) {
-      if (!Arrays.equals(inFlight.getEntry().getKey(), key)) {
+      if (inFlight.findRow(key) == null) {
         break;
       }
       if (filter.test(inFlight)) {
@@ -50,7 +86,13 @@ final class PendingByKey {
         next != null;
         next = unsortedEntries.pollFirst()) {
       next.indexedByKey = true;
-      entries.put(next.getEntry(), next);
+      if (next.getPayload() instanceof Entry entry) {
+        entries.put(entry, next);
+      } else {
+        BitSet slots = new BitSet(Slots.SLOT_COUNT);
+        next.getPayload().getEntries().forEach(row -> slots.set(row.getSlot()));
+        slotsByBatch.put(next, slots);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowStore;
 import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
@@ -84,11 +85,11 @@ public final class Replicator {
   public void receiveRecord(Peer peer, EntryRecord record, long nowNanos) {
     InFlightEntry inFlight = table.findEntry(record.version());
     if (inFlight == null) {
-      Entry entry = record.entry();
-      if (entry == null) {
+      Payload payload = record.payload();
+      if (payload == null) {
         return;
       }
-      inFlight = table.addGatingPending(entry, horizonSupplier.getAsLong(), nowNanos);
+      inFlight = table.addGatingPending(payload, horizonSupplier.getAsLong(), nowNanos);
       long ageNanos = local.clock.getLastClock() - record.version();
       inFlight.needsVote = !record.saved() || ageNanos < EntryTable.RETENTION_NANOS;
       commit.enqueueEntry(inFlight);
@@ -107,7 +108,7 @@ public final class Replicator {
     if (!inFlight.visible && Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum()) {
       table.advanceGate(inFlight, Times.DISTANT_PAST);
     }
-    if (inFlight.entry == null) {
+    if (inFlight.payload == null) {
       notifyWaitingPeers(inFlight);
     }
   }
@@ -175,8 +176,8 @@ public final class Replicator {
     commit.requestBatch();
   }
 
-  void replicateWrite(Entry entry, WriteRequest request, long nowNanos) {
-    InFlightEntry inFlight = table.addOwnPending(entry, nowNanos);
+  void replicateWrite(Payload payload, WriteRequest request, long nowNanos) {
+    InFlightEntry inFlight = table.addOwnPending(payload, nowNanos);
     inFlight.write =
         new PendingWrite(request, local.config.replicaCount(), local.config.writeQuorum());
     commit.enqueueEntry(inFlight);
@@ -225,8 +226,8 @@ public final class Replicator {
         inFlight.version,
         inFlight.hasVoteOf(localIndex),
         inFlight.visible,
-        hold.computeMaturityNanos(inFlight.getEntry(), nowNanos),
-        inFlight.getEntry());
+        hold.computeMaturityNanos(inFlight.getPayload().getEntries(), nowNanos),
+        inFlight.getPayload());
   }
 
   private void onFlushed(InFlightEntry inFlight, boolean votes, boolean saved) {
@@ -240,7 +241,7 @@ public final class Replicator {
     }
     acknowledgeIfDue(inFlight);
     if (saved && !inFlight.queuedForLog) {
-      inFlight.entry = null;
+      inFlight.payload = null;
       notifyWaitingPeers(inFlight);
     }
   }
@@ -264,11 +265,11 @@ public final class Replicator {
   private void publishVote(InFlightEntry inFlight, long nowNanos) {
     // With this vote the write can be acknowledged whatever the peers' watermarks say.
     table.advanceGate(inFlight, nowNanos);
-    hold.countVote(nowNanos);
+    hold.countVotes(inFlight.getPayload().getEntries().size(), nowNanos);
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
     inFlight.maturityNanos = record.maturityNanos();
     for (Peer peer : peers) {
-      peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropEntry() : record);
+      peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropPayload() : record);
     }
     if (record.saved()) {
       inFlight.waitingPeerMask = 0;
@@ -288,7 +289,7 @@ public final class Replicator {
     if (inFlight.visible || !saved) {
       return;
     }
-    local.environment.rowStore().installRow(inFlight.getEntry(), historyUpdater);
+    local.environment.rowStore().installRows(inFlight.getPayload().getEntries(), historyUpdater);
     table.markVisible(inFlight);
     if (!inFlight.loggedAsSaved) {
       commit.enqueueEntry(inFlight);
@@ -306,7 +307,7 @@ public final class Replicator {
         peers.getCountableVoterMask(), nowNanos, local.timers, () -> acknowledgeIfDue(inFlight))) {
       inFlight.write = null;
       shortestAckDelay.addSample(nowNanos - inFlight.arrivalNanos);
-      acknowledgedCount++;
+      acknowledgedCount += write.getRequest().getRowCount();
       write.getRequest().reportSuccess(inFlight.version);
     }
   }

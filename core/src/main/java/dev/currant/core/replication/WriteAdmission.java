@@ -46,8 +46,13 @@ final class WriteAdmission {
     this.bulkPacer = bulkPacer;
   }
 
-  void addWrite(WriteRequest write) {
+  /** Returns true if {@code write} need not wait. Otherwise the consumer gets it, or it fails. */
+  boolean admitOrQueueWrite(WriteRequest write, long nowNanos) {
+    if (!write.bulk && ordinaryWrites.isEmpty() && !isBacklogged() && !isPeerBehind(nowNanos)) {
+      return true;
+    }
     (write.bulk ? bulkWrites : ordinaryWrites).add(write);
+    return false;
   }
 
   /** Returns whether writes still wait. */

@@ -1,6 +1,7 @@
 package dev.currant.core.replication;
 
 import static dev.currant.core.time.Times.MILLISECOND;
+import static dev.currant.protocol.Versions.REPLICA_INDEX_MASK;
 
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
@@ -9,7 +10,8 @@ import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
-import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.ErrorCode;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Takes clients' writes and stamps their versions, above every acknowledged write and above all
  * that the session has seen. When the clocks cannot show that, a round trip to N-W peers merges
  * their clocks first, so neither a token nor a client's clock ever moves this replica's clock.
- * Owned by the replica thread, except {@link #submitWrite}.
+ * Owned by the replica thread, except {@link #submitWrite} and {@link #submitBatch}.
  */
 public final class WriteCoordinator {
   /** A longer gap in the replica's activity is a pause, after which queued writes are refused. */
@@ -38,6 +40,7 @@ public final class WriteCoordinator {
   private static final long MIN_REFUSED_FLUSH_WAIT_NANOS = 100 * MILLISECOND;
 
   private static final long MAX_ADMITTED_BYTES = 32 << 20;
+  private static final long MAX_BATCH_BYTES = 64 << 20;
 
   private static final long NO_FLOOR = Long.MAX_VALUE;
 
@@ -50,6 +53,7 @@ public final class WriteCoordinator {
   private final AtomicLong admittedBytes = new AtomicLong();
   private final AtomicLong admittedBulkBytes = new AtomicLong();
 
+  private final AtomicLong admittedBatchBytes = new AtomicLong();
   private final WriteInbox inbox;
   private final WriteAdmission admission;
 
@@ -80,7 +84,7 @@ public final class WriteCoordinator {
             table,
             commit,
             new BulkPacer(peers, local.config.replicaCount(), readCountSupplier),
-            this::acceptWrite);
+            this::resumeQueuedWrite);
 
     this.lastActivityNanos = local.getNowNanos();
   }
@@ -89,9 +93,23 @@ public final class WriteCoordinator {
   public void submitWrite(
       byte[] key, byte @Nullable [] value, RequestOptions options, RequestCallback<Long> callback) {
     AtomicLong queuedBytes = options.bulk ? admittedBulkBytes : admittedBytes;
+    submitRequest(new WriteRequest.SingleRow(key, value), queuedBytes, options, callback);
+  }
+
+  /** Thread-safe. */
+  public void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback) {
+    submitRequest(new WriteRequest.Batch(rows), admittedBatchBytes, options, callback);
+  }
+
+  private void submitRequest(
+      WriteRequest.Content content,
+      AtomicLong queuedBytes,
+      RequestOptions options,
+      RequestCallback<Long> callback) {
     WriteRequest request =
-        new WriteRequest(key, value, options, local.getNowNanos(), queuedBytes, callback);
-    if (queuedBytes.addAndGet(request.sizeBytes) > MAX_ADMITTED_BYTES) {
+        new WriteRequest(content, options, local.getNowNanos(), queuedBytes, callback);
+    long maxBytes = content instanceof WriteRequest.Batch ? MAX_BATCH_BYTES : MAX_ADMITTED_BYTES;
+    if (queuedBytes.addAndGet(request.sizeBytes) > maxBytes) {
       request.reportFailure(ErrorCode.BUSY, "too many writes are in progress");
       return;
     }
@@ -135,19 +153,26 @@ public final class WriteCoordinator {
 
   /** A write that can go to another replica is refused before it waits or gets {@code BUSY}. */
   private void receiveWrite(WriteRequest write) {
-    if (!refuseIfUnavailable(write, local.getNowNanos())) {
-      admission.addWrite(write);
-    }
-  }
-
-  private void acceptWrite(WriteRequest write) {
     long nowNanos = local.getNowNanos();
     if (refuseIfUnavailable(write, nowNanos)) {
       return;
     }
+    if (admission.admitOrQueueWrite(write, nowNanos)) {
+      startWrite(write, nowNanos);
+    }
+  }
+
+  private void resumeQueuedWrite(WriteRequest write) {
+    long nowNanos = local.getNowNanos();
+    if (!refuseIfUnavailable(write, nowNanos)) {
+      startWrite(write, nowNanos);
+    }
+  }
+
+  private void startWrite(WriteRequest write, long nowNanos) {
     long floor = computeVersionFloor(write, nowNanos);
     boolean keyBlocked =
-        !unstampedWrites.isEmpty() && unstampedCountByKey.containsKey(ByteBuffer.wrap(write.key));
+        !unstampedWrites.isEmpty() && unstampedCountByKey.containsKey(write.getOrderedKey());
     if (floor == NO_FLOOR || keyBlocked) {
       stampAfterRoundTrip(write);
     } else {
@@ -188,6 +213,10 @@ public final class WriteCoordinator {
       return "only %d of write_quorum %d replicas are reachable"
           .formatted(voterCount, local.config.writeQuorum());
     }
+    if (request.content instanceof WriteRequest.Batch
+        && peers.countPeers(peer -> peer.isReachable(nowNanos) && !peer.acceptsBatches()) > 0) {
+      return "a peer runs a release without batches";
+    }
     return null;
   }
 
@@ -216,8 +245,15 @@ public final class WriteCoordinator {
 
   private void stampAfterRoundTrip(WriteRequest write) {
     unstampedWrites.add(write);
-    unstampedCountByKey.merge(ByteBuffer.wrap(write.key), 1, Integer::sum);
+    addToUnstampedCount(write, 1);
     local.timers.scheduleAction(write.deadlineNanos, () -> write.refuseIfUnstamped());
+  }
+
+  private void addToUnstampedCount(WriteRequest write, int delta) {
+    ByteBuffer key = write.getOrderedKey();
+    if (key != null) {
+      unstampedCountByKey.merge(key, delta, (count, _) -> count == -delta ? null : count + delta);
+    }
   }
 
   /** Stamps the waiting writes whose round trip is complete. */
@@ -229,8 +265,7 @@ public final class WriteCoordinator {
         return;
       }
       unstampedWrites.remove();
-      unstampedCountByKey.compute(
-          ByteBuffer.wrap(write.key), (_, count) -> count == 1 ? null : count - 1);
+      addToUnstampedCount(write, -1);
       if (!expired) {
         stampWrite(write, 0, nowNanos);
       }
@@ -240,6 +275,8 @@ public final class WriteCoordinator {
   private void stampWrite(WriteRequest write, long floor, long nowNanos) {
     write.stamped = true;
     long version = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
-    replicator.replicateWrite(new Entry(write.key, write.value, version), write, nowNanos);
+    Payload payload = write.createPayload(version);
+    local.clock.observeClock(payload.getEntries().getLast().getVersion() & ~REPLICA_INDEX_MASK);
+    replicator.replicateWrite(payload, write, nowNanos);
   }
 }

@@ -2,16 +2,30 @@ package dev.currant.core.replication;
 
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.ErrorCode;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A client's write and its single outcome. Handed to the replica thread at submission. */
+/** A client's write or batch, and its outcome. Handed to the replica thread at submission. */
 final class WriteRequest {
   private static final int OVERHEAD_BYTES = 128;
+  private static final int BATCHED_ROW_OVERHEAD_BYTES = 32;
 
-  final byte[] key;
-  final byte @Nullable [] value;
+  /** What a request writes. */
+  sealed interface Content {}
+
+  /** A null {@code value} deletes the key. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record SingleRow(byte[] key, byte @Nullable [] value) implements Content {}
+
+  record Batch(RowBatch rows) implements Content {}
+
+  final Content content;
   final int sizeBytes;
   final boolean bulk;
   final long submitNanos;
@@ -26,22 +40,42 @@ final class WriteRequest {
   private @Nullable RequestCallback<Long> callback;
 
   WriteRequest(
-      byte[] key,
-      byte @Nullable [] value,
+      Content content,
       RequestOptions options,
       long submitNanos,
       AtomicLong admittedBytes,
       RequestCallback<Long> callback) {
-    this.key = key;
-    this.value = value;
-    this.bulk = options.bulk;
+    this.content = content;
+    this.bulk = options.bulk || content instanceof Batch;
     this.submitNanos = submitNanos;
     this.deadlineNanos = submitNanos + options.timeoutNanos;
     this.sessionClock = options.sessionClock;
     this.lostNanos = options.lostNanos;
     this.admittedBytes = admittedBytes;
-    this.sizeBytes = OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    this.sizeBytes =
+        OVERHEAD_BYTES
+            + switch (content) {
+              case SingleRow row -> row.key.length + (row.value == null ? 0 : row.value.length);
+              case Batch batch ->
+                  batch.rows.getEncodedBytes() + BATCHED_ROW_OVERHEAD_BYTES * getRowCount();
+            };
     this.callback = callback;
+  }
+
+  int getRowCount() {
+    return content instanceof Batch batch ? batch.rows.getRowCount() : 1;
+  }
+
+  /** Returns the key whose later writes must follow this one, or null for a batch. */
+  @Nullable ByteBuffer getOrderedKey() {
+    return content instanceof SingleRow row ? ByteBuffer.wrap(row.key) : null;
+  }
+
+  Payload createPayload(long version) {
+    return switch (content) {
+      case SingleRow row -> new Entry(row.key, row.value, version);
+      case Batch batch -> new EntryBatch(batch.rows, version);
+    };
   }
 
   int getPayloadBytes() {

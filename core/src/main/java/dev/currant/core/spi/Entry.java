@@ -1,11 +1,12 @@
 package dev.currant.core.spi;
 
 import dev.currant.protocol.Slots;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One write or delete. Immutable: no holder modifies the arrays. */
-public final class Entry {
-  private static final int OVERHEAD_BYTES = 64;
+public final class Entry implements Payload {
+  static final int OVERHEAD_BYTES = 64;
 
   private final byte[] key;
   private final byte @Nullable [] value;
@@ -14,10 +15,14 @@ public final class Entry {
 
   /** A null {@code value} makes a tombstone. */
   public Entry(byte[] key, byte @Nullable [] value, long version) {
+    this(key, value, version, Slots.computeSlot(key));
+  }
+
+  Entry(byte[] key, byte @Nullable [] value, long version, int slot) {
     this.key = key;
     this.value = value;
     this.version = version;
-    this.slot = Slots.computeSlot(key);
+    this.slot = slot;
   }
 
   public byte[] getKey() {
@@ -28,6 +33,12 @@ public final class Entry {
     return value;
   }
 
+  @Override
+  public List<Entry> getEntries() {
+    return List.of(this);
+  }
+
+  @Override
   public long getVersion() {
     return version;
   }
@@ -36,7 +47,7 @@ public final class Entry {
     return slot;
   }
 
-  /** Returns the approximate heap size, for bounding queues. */
+  @Override
   public int getSizeBytes() {
     return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
   }

@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ public interface RowStore {
    * row's read mark. Called on the replica thread; never waits for the disk.
    */
   void installRow(Entry entry, HistoryUpdater historyUpdater);
+
+  /** As {@link #installRow} for each entry. */
+  default void installRows(List<Entry> entries, HistoryUpdater historyUpdater) {
+    entries.forEach(entry -> installRow(entry, historyUpdater));
+  }
 
   /** Returns true while too many installed rows wait for the disk to accept more. */
   boolean isBacklogged();

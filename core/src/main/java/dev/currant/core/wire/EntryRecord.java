@@ -1,6 +1,9 @@
 package dev.currant.core.wire;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.Limits;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param saved whether the sender knows that the entry is on W disks
  * @param maturityNanos on the sender's monotonic clock, when the vote may count toward an
  *     acknowledgement
- * @param entry the key and value, or null if the receiver has them or they do not fit
+ * @param payload the keys and values, or null if the receiver has them or they do not fit
  */
 public record EntryRecord(
-    long version, boolean voted, boolean saved, long maturityNanos, @Nullable Entry entry)
+    long version, boolean voted, boolean saved, long maturityNanos, @Nullable Payload payload)
     implements StreamRecord {
   public static final int MAX_ENCODED_BYTES = 32 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
 
@@ -23,15 +26,23 @@ public record EntryRecord(
   private static final int SAVED = 2;
   private static final int HAS_KEY = 4;
   private static final int HAS_VALUE = 8;
+  private static final int HAS_BATCH = 16;
 
-  public EntryRecord dropEntry() {
+  public EntryRecord dropPayload() {
     return new EntryRecord(version, voted, saved, maturityNanos, null);
+  }
+
+  /** Returns the same statement about one row of the payload. */
+  public EntryRecord describeRow(Entry row) {
+    return new EntryRecord(row.getVersion(), voted, saved, maturityNanos, row);
   }
 
   @Override
   public int getEncodedBytes() {
     int bytes = 1 + 2 * Long.BYTES;
-    if (entry != null) {
+    if (payload instanceof EntryBatch batch) {
+      bytes += batch.getRows().getEncodedBytes();
+    } else if (payload instanceof Entry entry) {
       byte[] value = entry.getValue();
       bytes += Integer.BYTES + entry.getKey().length;
       bytes += value == null ? 0 : Integer.BYTES + value.length;
@@ -41,10 +52,15 @@ public record EntryRecord(
 
   @Override
   public void encodeTo(ByteBuffer buffer) {
+    Entry entry = payload instanceof Entry single ? single : null;
     byte[] value = entry == null ? null : entry.getValue();
     int flags = (voted ? VOTED : 0) | (saved ? SAVED : 0);
     flags |= (entry == null ? 0 : HAS_KEY) | (value == null ? 0 : HAS_VALUE);
+    flags |= payload instanceof EntryBatch ? HAS_BATCH : 0;
     buffer.put((byte) flags).putLong(version).putLong(maturityNanos);
+    if (payload instanceof EntryBatch batch) {
+      batch.getRows().encodeTo(buffer);
+    }
     if (entry != null) {
       buffer.putInt(entry.getKey().length).put(entry.getKey());
     }
@@ -57,13 +73,15 @@ public record EntryRecord(
     int flags = buffer.get();
     long version = buffer.getLong();
     long maturityNanos = buffer.getLong();
-    Entry entry = null;
-    if ((flags & HAS_KEY) != 0) {
+    Payload payload = null;
+    if ((flags & HAS_BATCH) != 0) {
+      payload = new EntryBatch(RowBatch.decodeFrom(buffer), version);
+    } else if ((flags & HAS_KEY) != 0) {
       byte[] key = decodeBytes(buffer);
-      entry = new Entry(key, (flags & HAS_VALUE) == 0 ? null : decodeBytes(buffer), version);
+      payload = new Entry(key, (flags & HAS_VALUE) == 0 ? null : decodeBytes(buffer), version);
     }
     return new EntryRecord(
-        version, (flags & VOTED) != 0, (flags & SAVED) != 0, maturityNanos, entry);
+        version, (flags & VOTED) != 0, (flags & SAVED) != 0, maturityNanos, payload);
   }
 
   /** Reads a length and that many bytes. */

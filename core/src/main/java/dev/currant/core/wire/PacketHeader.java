@@ -4,7 +4,13 @@ import java.nio.ByteBuffer;
 
 /** The start of every packet. Mutable for reuse. */
 public final class PacketHeader {
-  /** Changes whenever the format of any packet or stream record changes. */
+  /**
+   * A replica that accepts batches numbers its packets from here. Earlier releases start at 0 and
+   * use only differences, so both can share a shard during a rolling upgrade.
+   */
+  public static final long FIRST_PACKET_NUMBER = 1L << 61;
+
+  /** Changes with any format change that an earlier release cannot ignore. */
   private static final byte FORMAT_VERSION = 2;
 
   public long shardFingerprint;
@@ -14,7 +20,7 @@ public final class PacketHeader {
   public final long[] incarnations;
 
   /** Counts the sender's packets on this link, so that it can learn the loss rate. */
-  public long packetNumber;
+  public long packetNumber = FIRST_PACKET_NUMBER;
 
   /** The sender's monotonic time. */
   public long sendNanos;

@@ -77,7 +77,8 @@ class StreamTest {
       while (applied) {
         applied =
             receiver.applyNextSegment(
-                record -> receivedValues.add(((EntryRecord) record).entry().getValue()));
+                record ->
+                    receivedValues.add(((Entry) ((EntryRecord) record).payload()).getValue()));
       }
       Watermark reached = receiver.takeReachedWatermark();
       reachedClock = reached == null ? reachedClock : reached.clock();

@@ -145,7 +145,17 @@ public final class Dispatcher {
     attemptOperation(operation, nowNanos);
   }
 
-  private void attemptOperation(Operation operation, long nowNanos) {
+  /** Runs {@code task} on the I/O thread. Thread-safe. */
+  void executeTask(Runnable task) {
+    thread.getEventLoop().execute(task);
+  }
+
+  /** Returns whether the I/O thread stalled after the request can have been sent. */
+  boolean wasPausedSince(RequestSettings settings, long nowNanos) {
+    return thread.getStallDetector().countStalls(nowNanos) != settings.stallCount;
+  }
+
+  void attemptOperation(Operation operation, long nowNanos) {
     RequestSettings settings = operation.request.settings;
     if (rejectLateOperation(operation, nowNanos)) {
       return;
@@ -170,9 +180,7 @@ public final class Dispatcher {
   }
 
   private boolean rejectLateOperation(Operation operation, long nowNanos) {
-    if (operation.write
-        && thread.getStallDetector().countStalls(nowNanos)
-            != operation.request.settings.stallCount) {
+    if (operation.write && wasPausedSince(operation.request.settings, nowNanos)) {
       String detail = "node " + nodeId + " was paused, and the write may have waited meanwhile";
       operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
       return true;
@@ -264,18 +272,16 @@ public final class Dispatcher {
 
     @Override
     public void onSuccess(Long version) {
-      thread
-          .getEventLoop()
-          .execute(
-              () -> {
-                mergeSessionClock(operation.request.settings.token, replica);
-                operation.completeOperation(Outcome.createWrite(version));
-              });
+      executeTask(
+          () -> {
+            mergeSessionClock(operation.request.settings.token, replica);
+            operation.completeOperation(Outcome.createWrite(version));
+          });
     }
 
     @Override
     public void onFailure(ErrorCode code, String message) {
-      thread.getEventLoop().execute(() -> handleLocalFailure(operation, code, message));
+      executeTask(() -> handleLocalFailure(operation, code, message));
     }
   }
 }

@@ -31,6 +31,7 @@ final class Call implements Request {
   ReadRecord.Mode mode = ReadRecord.Mode.DYNAMIC;
   double confidence = 1;
   long timeoutNanos = DEFAULT_TIMEOUT_NANOS;
+  int batchId = NO_BATCH;
   Consumer<Call> completionListener = _ -> {};
 
   // Clients.sendCall sets these.
@@ -76,6 +77,11 @@ final class Call implements Request {
   @Override
   public long getClientClockNanos() {
     return clientClockNanos;
+  }
+
+  @Override
+  public int getBatchId() {
+    return batchId;
   }
 
   @Override

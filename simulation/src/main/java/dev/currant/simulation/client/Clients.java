@@ -13,6 +13,7 @@ import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.SimulationContext;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,23 @@ public final class Clients {
   }
 
   void sendCall(Call call) {
+    sendCalls(List.of(call));
+  }
+
+  /** Sends {@code calls}, which share a region and a node, in one segment of one connection. */
+  void sendCalls(List<Call> calls) {
+    calls.forEach(this::startCall);
+    Call first = calls.getFirst();
+    Connection connection = openConnection(first.regionIndex, first.nodeIndex);
+    if (connection == null) {
+      calls.forEach(call -> call.replyWithError(ErrorCode.UNAVAILABLE, "no connection"));
+    } else {
+      long delayNanos = shard.getNetwork().drawDelayNanos(first.regionIndex, first.nodeIndex);
+      calls.forEach(call -> connection.sendRequest(context.events(), delayNanos, call));
+    }
+  }
+
+  private void startCall(Call call) {
     call.sentNanos = context.getNowNanos();
     call.clientClockNanos =
         shard.getScenario().clientsSendClock
@@ -59,13 +77,6 @@ public final class Clients {
       call.writeId = writtenValues.createWrite(call.keyIndex);
     }
     openCallCount++;
-    Connection connection = openConnection(call.regionIndex, call.nodeIndex);
-    if (connection == null) {
-      call.replyWithError(ErrorCode.UNAVAILABLE, "no connection");
-    } else {
-      long delayNanos = shard.getNetwork().drawDelayNanos(call.regionIndex, call.nodeIndex);
-      connection.sendRequest(context.events(), delayNanos, call);
-    }
   }
 
   /** Called on the node, at the moment at which it replies. */

@@ -4,6 +4,7 @@ import dev.currant.history.ReadRecord;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
+import dev.currant.simulation.node.Request;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -18,6 +19,8 @@ public final class Workload {
   private static final int SESSION_COUNT = 16;
   private static final double SESSION_PROBABILITY = 0.3;
   private static final double SHORT_TIMEOUT_PROBABILITY = 0.01;
+  private static final double BATCH_PROBABILITY = 0.15;
+  private static final int MAX_BATCH_ROW_COUNT = 5;
 
   /** The other requests go to a node that is down, paused or catching up all the same. */
   private static final double FAILOVER_PROBABILITY = 0.6;
@@ -30,6 +33,8 @@ public final class Workload {
 
   /** Each of the first N uses one node only, so its token never makes that node wait. */
   private final List<Session> sessions = new ArrayList<>();
+
+  private int lastBatchId = Request.NO_BATCH;
 
   public Workload(Shard shard, Clients clients) {
     this.shard = shard;
@@ -54,10 +59,7 @@ public final class Workload {
           phase.readsPerSecond(),
           () -> sendRead(readKeys.drawKeyIndex(random)));
       scheduleArrival(
-          phase,
-          phase.startNanos(),
-          phase.writesPerSecond(),
-          () -> sendWrite(writeKeys.drawKeyIndex(random), phase));
+          phase, phase.startNanos(), phase.writesPerSecond(), () -> sendWrites(writeKeys, phase));
     }
   }
 
@@ -82,8 +84,26 @@ public final class Workload {
     clients.sendCall(call);
   }
 
-  private void sendWrite(int keyIndex, TrafficPhase phase) {
-    Call call = createRoutedCall(true, keyIndex);
+  /** Sends one write, or a batch in which a key can occur twice. */
+  private void sendWrites(KeyDistribution keys, TrafficPhase phase) {
+    Call first = createRoutedCall(true, keys.drawKeyIndex(random));
+    List<Call> calls = new ArrayList<>(List.of(first));
+    if (context.drawBoolean(BATCH_PROBABILITY)) {
+      first.batchId = ++lastBatchId;
+      for (int remaining = random.nextInt(MAX_BATCH_ROW_COUNT); remaining > 0; remaining--) {
+        Call call = new Call(clients, true, keys.drawKeyIndex(random), first.regionIndex);
+        call.nodeIndex = first.nodeIndex;
+        call.session = first.session;
+        call.timeoutNanos = first.timeoutNanos;
+        call.batchId = first.batchId;
+        calls.add(call);
+      }
+    }
+    calls.forEach(call -> followOutcome(call, phase));
+    clients.sendCalls(calls);
+  }
+
+  private void followOutcome(Call call, TrafficPhase phase) {
     call.completionListener =
         _ -> {
           followInSession(call);
@@ -91,7 +111,6 @@ public final class Workload {
             context.events().scheduleAfter(1, () -> followWrite(call));
           }
         };
-    clients.sendCall(call);
   }
 
   private Call createRoutedCall(boolean isWrite, int keyIndex) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Request {
   long NO_CLIENT_CLOCK = -1;
+  int NO_BATCH = 0;
 
   boolean isWrite();
 
@@ -20,6 +21,11 @@ public interface Request {
 
   /** Returns the client's clock at sending, or {@link #NO_CLIENT_CLOCK}. */
   long getClientClockNanos();
+
+  /** Consecutive writes with one id have equal options, and may be coordinated as a batch. */
+  default int getBatchId() {
+    return NO_BATCH;
+  }
 
   /** Sets every option that the client sends. */
   void copyOptionsTo(RequestOptions options);

@@ -6,7 +6,9 @@ import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.simulation.runtime.ProcessScheduler;
@@ -40,6 +42,8 @@ public final class RequestHandler {
   private final Set<Exchange> openExchanges = new LinkedHashSet<>();
   private final RequestOptions options = new RequestOptions();
   private final ReadResult result = new ReadResult();
+  private final List<Exchange> batchedWrites = new ArrayList<>();
+  private RowBatch batchedRows = new RowBatch();
 
   RequestHandler(Shard shard, ProcessScheduler scheduler, Replica replica, RowStore rowStore) {
     this.context = shard.getContext();
@@ -90,8 +94,13 @@ public final class RequestHandler {
     reader.beginBatch();
     for (Exchange exchange : batch) {
       scheduler.passPreemptionPoint();
+      if (!batchedWrites.isEmpty()
+          && batchedWrites.getFirst().request.getBatchId() != exchange.request.getBatchId()) {
+        submitBatchedRows();
+      }
       handleExchange(exchange);
     }
+    submitBatchedRows();
     batch.clear();
   }
 
@@ -105,7 +114,12 @@ public final class RequestHandler {
             : exchange.clockTracker.measureLostNanos(clientClockNanos);
     byte[] key = keySpace.getKey(request.getKeyIndex());
     int slot = keySpace.getSlot(request.getKeyIndex());
-    if (request.isWrite()) {
+    if (request.getBatchId() != Request.NO_BATCH) {
+      while (!batchedRows.tryAddRow(key, request.getValue(), slot)) {
+        submitBatchedRows();
+      }
+      batchedWrites.add(exchange);
+    } else if (request.isWrite()) {
       options.bulk = context.drawBoolean(BULK_PROBABILITY);
       replica.submitWrite(
           key, request.getValue(), options, exchange.createCallback(request::replyToWrite));
@@ -118,6 +132,34 @@ public final class RequestHandler {
     } else {
       exchange.sendReply(result, request::replyToRead);
     }
+  }
+
+  private void submitBatchedRows() {
+    if (batchedWrites.isEmpty()) {
+      return;
+    }
+    List<RequestCallback<Long>> callbacks =
+        batchedWrites.stream()
+            .map(write -> write.<Long>createCallback(write.request::replyToWrite))
+            .toList();
+    replica.submitBatch(
+        batchedRows,
+        options,
+        new RequestCallback<>() {
+          @Override
+          public void onSuccess(Long batchVersion) {
+            for (int index = 0; index < callbacks.size(); index++) {
+              callbacks.get(index).onSuccess(EntryBatch.computeRowVersion(batchVersion, index));
+            }
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            callbacks.forEach(callback -> callback.onFailure(code, message));
+          }
+        });
+    batchedRows = new RowBatch();
+    batchedWrites.clear();
   }
 
   /** Reads a key as a scan does: straight from the store, once the whole shard is current. */

@@ -1,0 +1,50 @@
+package dev.currant.core.spi;
+
+import dev.currant.protocol.Versions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A stamped {@link RowBatch}. Its rows have the coordinator's next versions after the batch's own,
+ * which no row has. A vote for the batch is therefore never taken for a vote for a row, or the
+ * reverse: the log, catch-up and quorum reads all pass rows on singly.
+ */
+public final class EntryBatch implements Payload {
+  private static final long VERSION_STEP = Versions.REPLICA_INDEX_MASK + 1;
+
+  private final RowBatch rows;
+  private final long version;
+  private final List<Entry> entries;
+
+  public EntryBatch(RowBatch rows, long version) {
+    this.rows = rows;
+    this.version = version;
+    this.entries = new ArrayList<>(rows.getRowCount());
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      entries.add(rows.createEntry(index, computeRowVersion(version, index)));
+    }
+  }
+
+  public static long computeRowVersion(long batchVersion, int rowIndex) {
+    return batchVersion + VERSION_STEP * (rowIndex + 1);
+  }
+
+  public RowBatch getRows() {
+    return rows;
+  }
+
+  @Override
+  public long getVersion() {
+    return version;
+  }
+
+  @Override
+  public List<Entry> getEntries() {
+    return entries;
+  }
+
+  @Override
+  public int getSizeBytes() {
+    return rows.getEncodedBytes() + Entry.OVERHEAD_BYTES * entries.size();
+  }
+}
