@@ -1,5 +1,9 @@
 package dev.currant.core;
 
+import dev.currant.core.wire.StagedRecord;
+
+import dev.currant.core.wire.BatchReference;
+
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
@@ -123,6 +127,7 @@ final class PacketReceiver {
         case STREAM_ACK -> receiveAck(peer, StreamAck.decodeFrom(buffer));
         case WATERMARK -> receiveWatermark(peer, Watermark.decodeFrom(buffer));
         case SEGMENT -> receiveSegment(peer, buffer);
+        case STREAM_RESET -> receiveReset(peer, buffer.getInt());
         case QUORUM_REQUEST -> parts.quorumResponder.receiveRequest(peer, buffer);
         case QUORUM_REPLY -> parts.quorumReads.receiveReply(peer, buffer, nowNanos);
       }
@@ -131,7 +136,9 @@ final class PacketReceiver {
 
   private void applyRecord(Peer peer, StreamRecord record, long nowNanos) {
     switch (record) {
-      case EntryRecord entry -> parts.replicator.receiveRecord(peer, entry, nowNanos);
+      case EntryRecord entry -> parts.stagedBatches.receiveRecord(peer, entry, nowNanos);
+      case BatchReference reference -> parts.stagedBatches.receiveReference(peer, reference, nowNanos);
+      case StagedRecord staged -> peer.getIncoming().recordStagedBatch(staged.stagingId(), nowNanos);
       case HoldRecord hold -> peer.getIncoming().requestedHolds.applyRecord(hold);
     }
   }
@@ -140,6 +147,13 @@ final class PacketReceiver {
     StreamSender sender = peer.getOutgoing();
     if (sender != null) {
       sender.receiveAck(ack);
+    }
+  }
+
+  private static void receiveReset(Peer peer, int streamId) {
+    StreamSender sender = peer.getOutgoing();
+    if (sender != null && sender.getIdentity().streamId() == streamId) {
+      peer.closeOutgoing();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.currant.core;
 
+import dev.currant.core.wire.Section;
+
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
@@ -86,8 +88,12 @@ final class PacketSender {
               parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos))
           .writeTo(peer.writer);
     }
-    peer.createStatus(idleDetector.isLocalIdle(), parts.replicator.getAckDelayNanos())
-        .writeTo(peer.writer);
+peer.createStatus(idleDetector.isLocalIdle(), parts.bulkPacer.hasLocalReads(nowNanos), parts.replicator.getAckDelayNanos()).writeTo(peer.writer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);
+    if (peer.getIncoming().isBroken()) {
+      peer.writer
+          .beginSection(Section.STREAM_RESET, Integer.BYTES)
+          .putInt(peer.getIncoming().receiver.getStreamId());
+    }
   }
 }

@@ -53,6 +53,7 @@ public final class ReplicaNode implements Replica {
     parts.writes.recordActivity(nowNanos);
     local.clock.slewTowardWallClock(nowNanos);
     receiver.applySegments(nowNanos);
+    parts.stagedBatches.removeExpiredBatches(nowNanos);
     if (parts.heldKeys.isUpdateDue(nowNanos)) {
       parts.heldKeys.updateRequests(
           parts.readers.getTotalAnswerCount(),
@@ -152,5 +153,10 @@ public final class ReplicaNode implements Replica {
   @Override
   public void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback) {
     parts.writes.submitBatch(rows, options, callback);
+  }
+
+  @Override
+  public void stageBatch(long stagingId, RowBatch rows) {
+    parts.stagedBatches.stageBatch(stagingId, rows);
   }
 }

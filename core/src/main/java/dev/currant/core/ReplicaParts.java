@@ -1,5 +1,9 @@
 package dev.currant.core;
 
+import dev.currant.core.replication.BulkPacer;
+
+import dev.currant.core.replication.StagedBatches;
+
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.gate.Gate;
@@ -33,10 +37,12 @@ final class ReplicaParts {
   final GroupCommit commit;
   final VoteHold hold;
   final Replicator replicator;
+  final StagedBatches stagedBatches;
   final CatchUp catchUp;
   final Recovery recovery;
   final QuorumReads quorumReads;
   final QuorumResponder quorumResponder;
+  final BulkPacer bulkPacer;
   final WriteCoordinator writes;
   final WaitingReads waitingReads;
   final ReaderFactory readers;
@@ -55,14 +61,16 @@ final class ReplicaParts {
     replicator =
         new Replicator(
             local, peers, table, commit, hold, heldKeys, estimator, gate::getHorizonNanos);
+    stagedBatches = new StagedBatches(local, peers, table, replicator);
     catchUp = new CatchUp(local, peers, replicator);
     recovery = new Recovery(local, peers, commit, replicator);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
     waitingReads = new WaitingReads(local, peers, table, gate, quorumReads);
     readers = new ReaderFactory(local, table, gate, waitingReads, estimator);
+    bulkPacer = new BulkPacer(local, peers, readers::getTotalAnswerCount);
     writes =
-        new WriteCoordinator(local, peers, table, commit, replicator, readers::getTotalAnswerCount);
+new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer);
     idleDetector = new IdleDetector(local, peers, readers, waitingReads);
   }
 }

@@ -84,7 +84,7 @@ class CatchUpBoundTest {
             ReplicaConfig.DEFAULT_MAX_HOLD_NANOS,
             ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
             ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES),
-        new ReplicaEnvironment(clock, new Random(1), Runnable::run, null, null, null, source),
+        new ReplicaEnvironment(clock, new Random(1), Runnable::run, null, null, null, null, source),
         new RecoveredState(0, 0, true, List.of()));
   }
 }

@@ -65,6 +65,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
             random,
             tasks::add,
             transport,
+            (_, _, _) -> {},
             (_, onDurable) -> tasks.add(onDurable),
             this,
             this);

@@ -1,5 +1,7 @@
 package dev.currant.storage;
 
+import dev.currant.core.spi.BatchTransport;
+
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaLog;
@@ -126,6 +128,10 @@ public final class NodeStorage implements AutoCloseable {
 
   public CatchUpSource createCatchUpSource(PeerNetwork network) {
     return peerServices.createCatchUpSource(network);
+  }
+
+  public BatchTransport createBatchTransport(PeerNetwork network) {
+    return peerServices.createBatchTransport(network);
   }
 
   /** Starts to serve peers as a donor, whatever the replica's state, and to repair drift. */

@@ -1,5 +1,11 @@
 package dev.currant.storage;
 
+import java.util.concurrent.ConcurrentHashMap;
+
+import java.util.Map;
+
+import dev.currant.core.spi.RowBatch;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +34,7 @@ import java.util.stream.Stream;
 
 /** A storage driven as a replica drives it. Versions and batch clocks come from a shared clock. */
 final class TestNode implements AutoCloseable, ReplicaAccess {
+  final Map<Long, RowBatch> stagedBatches = new ConcurrentHashMap<>();
   static final int TIMEOUT_SECONDS = 60;
 
   final Path dataDirectory;
@@ -242,6 +249,11 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   @Override
   public boolean isReadLatencyHigh() {
     return false;
+  }
+
+  @Override
+  public void stageBatch(long stagingId, RowBatch rows) {
+    stagedBatches.put(stagingId, rows);
   }
 
   @Override

@@ -80,4 +80,7 @@ public interface Replica {
    * While a peer runs a release without batches, the outcome is {@code UNAVAILABLE}.
    */
   void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback);
+
+  /** Receives what a peer passed to its {@code BatchTransport}. Thread-safe. */
+  void stageBatch(long stagingId, RowBatch rows);
 }

@@ -1,5 +1,7 @@
 package dev.currant.core.peer;
 
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+
 import dev.currant.core.stream.StreamReceiver;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
@@ -12,9 +14,13 @@ import org.jspecify.annotations.Nullable;
  * rows that were visible when it started.
  */
 public final class IncomingStream {
+  private static final int MAX_STAGING_ID_COUNT = 8_192;
+
   public final StreamReceiver receiver;
   public final RequestedHolds requestedHolds = new RequestedHolds();
 
+  private final Long2LongLinkedOpenHashMap stagedNanosById = new Long2LongLinkedOpenHashMap();
+  private boolean broken;
   private @Nullable Watermark watermark;
   private long headReceivedNanos = Times.DISTANT_FUTURE;
   private long fetchEndNanos = Times.DISTANT_FUTURE;
@@ -40,6 +46,28 @@ public final class IncomingStream {
   void setWatermark(Watermark watermark, long nowNanos) {
     this.watermark = watermark;
     headReceivedNanos = Math.min(headReceivedNanos, nowNanos);
+  }
+
+  /** Notes that the sender holds the rows of a batch. */
+  public void recordStagedBatch(long stagingId, long nowNanos) {
+    stagedNanosById.put(stagingId, nowNanos);
+    if (stagedNanosById.size() > MAX_STAGING_ID_COUNT) {
+      stagedNanosById.removeFirstLong();
+    }
+  }
+
+  /** Returns when the sender said that it holds the rows of a batch, or the distant future. */
+  public long getStagedNanos(long stagingId) {
+    return stagedNanosById.getOrDefault(stagingId, Times.DISTANT_FUTURE);
+  }
+
+  /** Notes that a record could not be applied, so that no later watermark counts. */
+  public void markBroken() {
+    broken = true;
+  }
+
+  public boolean isBroken() {
+    return broken;
   }
 
   public void markRowsFetched(long nowNanos) {

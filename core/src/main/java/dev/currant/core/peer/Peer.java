@@ -1,5 +1,7 @@
 package dev.currant.core.peer;
 
+import dev.currant.core.wire.BatchReference;
+
 import static dev.currant.core.time.Times.DISTANT_PAST;
 import static dev.currant.core.time.Times.MILLISECOND;
 
@@ -139,10 +141,13 @@ public final class Peer {
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
   }
 
-  public PeerStatus createStatus(boolean idle, long ackDelayNanos) {
+  /** A release without batches would take any further flag for {@code voting}. */
+  public PeerStatus createStatus(boolean idle, boolean hasReads, long ackDelayNanos) {
     return new PeerStatus(
         local.isVoting(),
         idle,
+        acceptsBatches() && hasReads,
+        acceptsBatches() && local.environment.rowStore().needsBulkPause(),
         local.clock.getShardOffsetNanos(),
         local.clock.getWallOffsetNanos(),
         newestSendNanos,
@@ -215,7 +220,7 @@ public final class Peer {
   /** Adopts the newest watermark whose records are all applied. */
   public void adoptReachedWatermark(long nowNanos) {
     Watermark reached = incoming.receiver.takeReachedWatermark();
-    if (reached == null) {
+    if (reached == null || incoming.isBroken()) {
       return;
     }
     Watermark previous = incoming.getWatermark();
@@ -297,6 +302,14 @@ public final class Peer {
     return highestPacketNumber >= PacketHeader.FIRST_PACKET_NUMBER;
   }
 
+  private StreamRecord abbreviateRecord(StreamRecord record) {
+    return record instanceof EntryRecord vote
+            && vote.payload() instanceof EntryBatch batch
+            && incoming.getStagedNanos(batch.getStagingId()) != Times.DISTANT_FUTURE
+        ? new BatchReference(batch.getStagingId(), vote.dropPayload())
+        : record;
+  }
+
   private void encodeRecord(StreamRecord record, StreamSender sender) {
     if (!acceptsBatches()
         && record instanceof EntryRecord vote
@@ -314,7 +327,7 @@ public final class Peer {
   /** Appends to the open stream. A peer that is too far behind loses it, and must catch up. */
   public void appendRecord(StreamRecord record) {
     if (outgoing != null) {
-      encodeRecord(record, outgoing);
+      encodeRecord(abbreviateRecord(record), outgoing);
       if (outgoing.getBufferedBytes() > outgoingLimitBytes) {
         closeOutgoing();
       }

@@ -1,64 +1,88 @@
 package dev.currant.core.replication;
 
-import static dev.currant.core.time.Times.SECOND;
+import java.util.function.Predicate;
+
+import java.util.function.LongSupplier;
+
+import java.util.Arrays;
+
+import dev.currant.core.wire.PeerStatus;
+
+import dev.currant.core.time.RecentQuantile;
+
+import dev.currant.core.time.WindowedMaximum;
+
+import dev.currant.core.time.TokenBucket;
+
+import dev.currant.core.time.Times;
+
+import dev.currant.core.stream.StreamSender;
+
+import dev.currant.core.peer.PeerSet;
 
 import dev.currant.core.peer.Peer;
-import dev.currant.core.peer.PeerSet;
-import dev.currant.core.stream.StreamSender;
-import dev.currant.core.time.Times;
-import dev.currant.core.time.TokenBucket;
-import dev.currant.core.time.WindowedMaximum;
-import java.util.Arrays;
-import java.util.function.LongSupplier;
+
+import dev.currant.core.peer.LocalReplica;
+
+import static dev.currant.core.time.Times.SECOND;
 
 /**
  * Gives bulk writes the rate at which no queue forms. A queue in a link, a stream or either replica
  * thread delays watermarks and so reads, and shows in how old the peers' echoes are. Owned by the
  * replica thread. See journal/bulk-writes.md.
  */
-final class BulkPacer {
+public final class BulkPacer {
   private static final double BURST_SECONDS = 0.003;
-
-  private static final int MAX_SAMPLE_COUNT = 256;
   private static final long BASE_DELAY_MEMORY_NANOS = 30 * SECOND;
+
+  /** The samples of one {@link BulkRate#INTERVAL_NANOS}. */
+  private static final int DELAY_WINDOW_SIZE = 24;
+
+  /** A staged byte costs a replica thread this many times less than one in the stream. */
+  private static final int STAGED_COST_DIVISOR = 6;
 
   /** Reads count as absent after this long without one. */
   private static final long READ_MEMORY_NANOS = SECOND;
 
+  private final LocalReplica local;
   private final PeerSet peers;
   private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
   private final WindowedMaximum[] negatedDelayByPeer;
-  private final long[][] delaysByPeer;
-  private final int[] sampleCountByPeer;
+
+  /** The mean would count every descheduled thread, which a lower rate does not help. */
+  private final RecentQuantile[] medianDelayByPeer;
+
   private final BulkRate rate = new BulkRate();
   private final LongSupplier readCountSupplier;
   private long lastReadCount;
   private long lastReadNanos = Times.DISTANT_PAST;
+  private long nextSampleNanos = Times.DISTANT_PAST;
   private long intervalEndNanos = Times.DISTANT_PAST;
-
   private boolean limited;
 
-  BulkPacer(PeerSet peers, int replicaCount, LongSupplier readCountSupplier) {
+  public BulkPacer(LocalReplica local, PeerSet peers, LongSupplier readCountSupplier) {
+    this.local = local;
     this.peers = peers;
     this.readCountSupplier = readCountSupplier;
-    this.negatedDelayByPeer = new WindowedMaximum[replicaCount];
-    this.delaysByPeer = new long[replicaCount][MAX_SAMPLE_COUNT];
-    this.sampleCountByPeer = new int[replicaCount];
+    this.negatedDelayByPeer = new WindowedMaximum[local.config.replicaCount()];
+    this.medianDelayByPeer = new RecentQuantile[local.config.replicaCount()];
     Arrays.setAll(negatedDelayByPeer, _ -> new WindowedMaximum(BASE_DELAY_MEMORY_NANOS));
+    Arrays.setAll(medianDelayByPeer, _ -> new RecentQuantile(DELAY_WINDOW_SIZE, 0.5));
+  }
+
+  public boolean hasLocalReads(long nowNanos) {
+    return nowNanos - lastReadNanos < READ_MEMORY_NANOS;
   }
 
   /** Call at every poll, also without bulk writes, which shows the delay without their queue. */
   void sampleDelays(long nowNanos) {
-    for (Peer peer : peers) {
-      StreamSender sender = peer.getOutgoing();
-      long echoDelayNanos = nowNanos - peer.pacer.getEchoNanos();
-      if (sender != null
-          && peer.isReachableVoter(nowNanos)
-          && !peer.isIdle()
-          && echoDelayNanos < 10 * SECOND) {
-        double unsentSeconds = sender.getUnsentBytes() / peer.pacer.getBytesPerSecond();
-        delaysByPeer[peer.index][sampleCountByPeer[peer.index]++ % MAX_SAMPLE_COUNT] =
-            echoDelayNanos + (long) (unsentSeconds * SECOND);
+    if (nowNanos >= nextSampleNanos) {
+      nextSampleNanos = nowNanos + BulkRate.INTERVAL_NANOS / DELAY_WINDOW_SIZE;
+      for (Peer peer : peers) {
+        long delayNanos = measureDelayNanos(peer, nowNanos);
+        if (delayNanos != Times.DISTANT_FUTURE) {
+          medianDelayByPeer[peer.index].addSample(delayNanos);
+        }
       }
     }
     if (nowNanos >= intervalEndNanos) {
@@ -67,31 +91,54 @@ final class BulkPacer {
     budget.refillTokens(rate.getBytesPerSecond(), nowNanos);
   }
 
-  boolean tryAdmitWrite(int sizeBytes) {
-    boolean admitted = budget.tryTakeTokens(sizeBytes);
+  double getStagedBytesPerSecond() {
+    return STAGED_COST_DIVISOR * rate.getBytesPerSecond();
+  }
+
+  /** {@code staged} says whether the peers already hold the rows. */
+  boolean tryAdmitWrite(int sizeBytes, boolean staged, long nowNanos) {
+    if (local.environment.rowStore().needsBulkPause()
+        || hasPeerStatus(PeerStatus::pausesBulk, nowNanos)) {
+      return false;
+    }
+    boolean admitted = budget.tryTakeTokens(staged ? sizeBytes / STAGED_COST_DIVISOR : sizeBytes);
     limited |= !admitted;
     return admitted;
   }
 
-  /**
-   * Returns the highest excess of a peer's median delay in this interval over its lowest median.
-   * The mean would count every descheduled thread, which a lower rate does not help.
-   */
-  private long takeQueueNanos(long nowNanos) {
+  /** Returns the distant future for a peer whose delay is unknown or irrelevant. */
+  private static long measureDelayNanos(Peer peer, long nowNanos) {
+    StreamSender sender = peer.getOutgoing();
+    long echoDelayNanos = nowNanos - peer.pacer.getEchoNanos();
+    if (sender == null || !peer.isReachableVoter(nowNanos) || peer.isIdle() || echoDelayNanos >= 10 * SECOND) {
+      return Times.DISTANT_FUTURE;
+    }
+    return echoDelayNanos
+        + (long) (sender.getUnsentBytes() / peer.pacer.getBytesPerSecond() * SECOND);
+  }
+
+  /** Returns the highest excess of a peer's median delay over its lowest median. */
+  private long measureQueueNanos(long nowNanos) {
     long queueNanos = 0;
-    for (int index = 0; index < delaysByPeer.length; index++) {
-      int sampleCount = Math.min(MAX_SAMPLE_COUNT, sampleCountByPeer[index]);
-      if (sampleCount > 0) {
-        Arrays.sort(delaysByPeer[index], 0, sampleCount);
-        long delayNanos = delaysByPeer[index][sampleCount / 2];
-        negatedDelayByPeer[index].addSample(-delayNanos, nowNanos);
-        queueNanos =
-            Math.max(queueNanos, delayNanos + negatedDelayByPeer[index].getMaximum(nowNanos));
+    for (Peer peer : peers) {
+      long delayNanos = medianDelayByPeer[peer.index].getQuantile();
+      if (delayNanos != 0 && measureDelayNanos(peer, nowNanos) != Times.DISTANT_FUTURE) {
+        WindowedMaximum negatedDelays = negatedDelayByPeer[peer.index];
+        negatedDelays.addSample(-delayNanos, nowNanos);
+        queueNanos = Math.max(queueNanos, delayNanos + negatedDelays.getMaximum(nowNanos));
       }
     }
-
-    Arrays.fill(sampleCountByPeer, 0);
     return queueNanos;
+  }
+
+  private boolean hasPeerStatus(Predicate<PeerStatus> predicate, long nowNanos) {
+    for (Peer peer : peers) {
+      PeerStatus status = peer.getStatus();
+      if (status != null && peer.isReachable(nowNanos) && predicate.test(status)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void endInterval(long nowNanos) {
@@ -100,8 +147,8 @@ final class BulkPacer {
       lastReadCount = readCount;
       lastReadNanos = nowNanos;
     }
-    rate.adjustRate(
-        takeQueueNanos(nowNanos), limited, nowNanos - lastReadNanos < READ_MEMORY_NANOS, nowNanos);
+    boolean hasReads = hasLocalReads(nowNanos) || hasPeerStatus(PeerStatus::hasReads, nowNanos);
+    rate.adjustRate(measureQueueNanos(nowNanos), limited, hasReads, nowNanos);
     intervalEndNanos = nowNanos + BulkRate.INTERVAL_NANOS;
     limited = false;
   }

@@ -1,5 +1,7 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.time.Times;
+
 import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.peer.Peer;
@@ -30,6 +32,7 @@ final class WriteAdmission {
   private final Consumer<WriteRequest> consumer;
   private final WriteThrottle throttle = new WriteThrottle();
   private final BulkPacer bulkPacer;
+  private final BatchQueue batches;
   private final ArrayDeque<WriteRequest> ordinaryWrites = new ArrayDeque<>();
   private final ArrayDeque<WriteRequest> bulkWrites = new ArrayDeque<>();
 
@@ -38,12 +41,14 @@ final class WriteAdmission {
       EntryTable table,
       GroupCommit commit,
       BulkPacer bulkPacer,
+      BatchQueue batches,
       Consumer<WriteRequest> consumer) {
     this.peers = peers;
     this.table = table;
     this.commit = commit;
     this.consumer = consumer;
     this.bulkPacer = bulkPacer;
+    this.batches = batches;
   }
 
   /** Returns true if {@code write} need not wait. Otherwise the consumer gets it, or it fails. */
@@ -51,7 +56,11 @@ final class WriteAdmission {
     if (!write.bulk && ordinaryWrites.isEmpty() && !isBacklogged() && !isPeerBehind(nowNanos)) {
       return true;
     }
-    (write.bulk ? bulkWrites : ordinaryWrites).add(write);
+    if (write.content instanceof WriteRequest.Batch) {
+      batches.addBatch(write);
+    } else {
+      (write.bulk ? bulkWrites : ordinaryWrites).add(write);
+    }
     return false;
   }
 
@@ -60,8 +69,12 @@ final class WriteAdmission {
     bulkPacer.sampleDelays(nowNanos);
     admitOrdinaryWrites(nowNanos);
     // A bulk write must not overtake an earlier ordinary write of its key.
-    admitBulkWrites(ordinaryWrites.isEmpty(), nowNanos);
-    return !ordinaryWrites.isEmpty() || !bulkWrites.isEmpty();
+    boolean progressed = true;
+    while (progressed) {
+      progressed = admitBulkWrites(ordinaryWrites.isEmpty(), nowNanos);
+    }
+    batches.sendBatches(bulkPacer.getStagedBytesPerSecond(), nowNanos);
+    return !ordinaryWrites.isEmpty() || !bulkWrites.isEmpty() || batches.peekFirst() != null;
   }
 
   void refuseAllWrites(String reason) {
@@ -69,6 +82,9 @@ final class WriteAdmission {
     ordinaryWrites.clear();
     bulkWrites.forEach(write -> write.reportFailure(ErrorCode.UNAVAILABLE, reason));
     bulkWrites.clear();
+    while (batches.peekFirst() != null) {
+      batches.removeFirst().reportFailure(ErrorCode.UNAVAILABLE, reason);
+    }
   }
 
   private void admitOrdinaryWrites(long nowNanos) {
@@ -89,20 +105,39 @@ final class WriteAdmission {
     }
   }
 
-  private void admitBulkWrites(boolean allowed, long nowNanos) {
-    while (!bulkWrites.isEmpty()) {
-      WriteRequest write = bulkWrites.element();
-      if (isPastHalfDeadline(write, nowNanos)) {
-        refuseFirstWrite(bulkWrites, "the bulk write waited for half its deadline");
-      } else if (allowed
-          && !isBacklogged()
-          && !isPeerBehind(nowNanos)
-          && bulkPacer.tryAdmitWrite(write.sizeBytes)) {
-        consumer.accept(bulkWrites.remove());
-      } else {
-        return;
-      }
+  /** Single writes and batches take turns. Returns whether a write left its queue. */
+  private boolean admitBulkWrites(boolean allowed, long nowNanos) {
+    boolean progressed = false;
+    WriteRequest single = bulkWrites.peek();
+    if (single != null) {
+      progressed = admitBulkWrite(single, bulkWrites::remove, allowed, false, nowNanos);
     }
+    WriteRequest batch = batches.peekFirst();
+    if (batch != null) {
+      boolean wasSent = batch.stagingEndNanos != Times.DISTANT_FUTURE;
+      boolean staged = wasSent && batches.isStaged(batch, nowNanos);
+      boolean ready = staged || nowNanos >= batch.stagingEndNanos;
+      progressed |= admitBulkWrite(batch, batches::removeFirst, allowed && ready, staged, nowNanos);
+    }
+    return progressed;
+  }
+
+  private boolean admitBulkWrite(
+      WriteRequest write, Runnable dequeue, boolean allowed, boolean staged, long nowNanos) {
+    if (isPastHalfDeadline(write, nowNanos)) {
+      dequeue.run();
+      write.reportFailure(ErrorCode.BUSY, "the bulk write waited for half its deadline");
+      return true;
+    }
+    if (!allowed
+        || isBacklogged()
+        || isPeerBehind(nowNanos)
+        || !bulkPacer.tryAdmitWrite(write.sizeBytes, staged, nowNanos)) {
+      return false;
+    }
+    dequeue.run();
+    consumer.accept(write);
+    return true;
   }
 
   private boolean isBacklogged() {

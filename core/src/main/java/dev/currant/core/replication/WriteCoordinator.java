@@ -71,7 +71,7 @@ public final class WriteCoordinator {
       EntryTable table,
       GroupCommit commit,
       Replicator replicator,
-      LongSupplier readCountSupplier) {
+      BulkPacer bulkPacer) {
     this.local = local;
     this.peers = peers;
 
@@ -83,7 +83,7 @@ public final class WriteCoordinator {
             peers,
             table,
             commit,
-            new BulkPacer(peers, local.config.replicaCount(), readCountSupplier),
+            bulkPacer, new BatchQueue(local, peers),
             this::resumeQueuedWrite);
 
     this.lastActivityNanos = local.getNowNanos();

@@ -1,5 +1,7 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.time.Times;
+
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
@@ -14,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** A client's write or batch, and its outcome. Handed to the replica thread at submission. */
 final class WriteRequest {
   private static final int OVERHEAD_BYTES = 128;
-  private static final int BATCHED_ROW_OVERHEAD_BYTES = 32;
 
   /** What a request writes. */
   sealed interface Content {}
@@ -34,6 +35,11 @@ final class WriteRequest {
   final long lostNanos;
 
   boolean stamped;
+
+  /** For a batch whose rows were sent ahead: their id, and until when it waits for them. */
+  long stagingId;
+
+  long stagingEndNanos = Times.DISTANT_FUTURE;
 
   private final AtomicLong admittedBytes;
 
@@ -57,7 +63,7 @@ final class WriteRequest {
             + switch (content) {
               case SingleRow row -> row.key.length + (row.value == null ? 0 : row.value.length);
               case Batch batch ->
-                  batch.rows.getEncodedBytes() + BATCHED_ROW_OVERHEAD_BYTES * getRowCount();
+                  batch.rows.getSizeBytes();
             };
     this.callback = callback;
   }
@@ -74,7 +80,7 @@ final class WriteRequest {
   Payload createPayload(long version) {
     return switch (content) {
       case SingleRow row -> new Entry(row.key, row.value, version);
-      case Batch batch -> new EntryBatch(batch.rows, version);
+      case Batch batch -> new EntryBatch(batch.rows, stagingId, version);
     };
   }
 

@@ -13,10 +13,13 @@ public final class EntryBatch implements Payload {
   private static final long VERSION_STEP = Versions.REPLICA_INDEX_MASK + 1;
 
   private final RowBatch rows;
+  private final long stagingId;
   private final long version;
   private final List<Entry> entries;
 
-  public EntryBatch(RowBatch rows, long version) {
+  /** {@code stagingId} names the rows at the peers that got them by {@link BatchTransport}. */
+  public EntryBatch(RowBatch rows, long stagingId, long version) {
+    this.stagingId = stagingId;
     this.rows = rows;
     this.version = version;
     this.entries = new ArrayList<>(rows.getRowCount());
@@ -27,6 +30,10 @@ public final class EntryBatch implements Payload {
 
   public static long computeRowVersion(long batchVersion, int rowIndex) {
     return batchVersion + VERSION_STEP * (rowIndex + 1);
+  }
+
+  public long getStagingId() {
+    return stagingId;
   }
 
   public RowBatch getRows() {
@@ -45,6 +52,6 @@ public final class EntryBatch implements Payload {
 
   @Override
   public int getSizeBytes() {
-    return rows.getEncodedBytes() + Entry.OVERHEAD_BYTES * entries.size();
+    return rows.getSizeBytes();
   }
 }

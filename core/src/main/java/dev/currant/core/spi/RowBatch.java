@@ -47,6 +47,11 @@ public final class RowBatch {
     return encodedBytes;
   }
 
+  /** Returns the approximate heap size, for bounding queues. */
+  public int getSizeBytes() {
+    return encodedBytes + Entry.OVERHEAD_BYTES * keys.size();
+  }
+
   public void encodeTo(ByteBuffer buffer) {
     buffer.putChar((char) keys.size());
     for (int index = 0; index < keys.size(); index++) {

@@ -30,6 +30,11 @@ public interface RowStore {
   /** Returns true while too many installed rows wait for the disk to accept more. */
   boolean isBacklogged();
 
+  /** Returns true while bulk writes should wait, so that the store never becomes backlogged. */
+  default boolean needsBulkPause() {
+    return isBacklogged();
+  }
+
   /**
    * Copies a cached row, including the cached absence of a key, into {@code row}. Thread-safe,
    * without locks or allocation.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record EntryRecord(
     long version, boolean voted, boolean saved, long maturityNanos, @Nullable Payload payload)
     implements StreamRecord {
-  public static final int MAX_ENCODED_BYTES = 32 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
+  public static final int MAX_ENCODED_BYTES = 40 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
 
   private static final int VOTED = 1;
   private static final int SAVED = 2;
@@ -29,7 +29,11 @@ public record EntryRecord(
   private static final int HAS_BATCH = 16;
 
   public EntryRecord dropPayload() {
-    return new EntryRecord(version, voted, saved, maturityNanos, null);
+    return replacePayload(null);
+  }
+
+  public EntryRecord replacePayload(@Nullable Payload newPayload) {
+    return new EntryRecord(version, voted, saved, maturityNanos, newPayload);
   }
 
   /** Returns the same statement about one row of the payload. */
@@ -41,7 +45,7 @@ public record EntryRecord(
   public int getEncodedBytes() {
     int bytes = 1 + 2 * Long.BYTES;
     if (payload instanceof EntryBatch batch) {
-      bytes += batch.getRows().getEncodedBytes();
+      bytes += Long.BYTES + batch.getRows().getEncodedBytes();
     } else if (payload instanceof Entry entry) {
       byte[] value = entry.getValue();
       bytes += Integer.BYTES + entry.getKey().length;
@@ -59,7 +63,7 @@ public record EntryRecord(
     flags |= payload instanceof EntryBatch ? HAS_BATCH : 0;
     buffer.put((byte) flags).putLong(version).putLong(maturityNanos);
     if (payload instanceof EntryBatch batch) {
-      batch.getRows().encodeTo(buffer);
+      batch.getRows().encodeTo(buffer.putLong(batch.getStagingId()));
     }
     if (entry != null) {
       buffer.putInt(entry.getKey().length).put(entry.getKey());
@@ -75,7 +79,8 @@ public record EntryRecord(
     long maturityNanos = buffer.getLong();
     Payload payload = null;
     if ((flags & HAS_BATCH) != 0) {
-      payload = new EntryBatch(RowBatch.decodeFrom(buffer), version);
+      long stagingId = buffer.getLong();
+      payload = new EntryBatch(RowBatch.decodeFrom(buffer), stagingId, version);
     } else if ((flags & HAS_KEY) != 0) {
       byte[] key = decodeBytes(buffer);
       payload = new Entry(key, (flags & HAS_VALUE) == 0 ? null : decodeBytes(buffer), version);

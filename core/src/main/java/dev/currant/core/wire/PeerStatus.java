@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
  *
  * @param voting whether the sender has caught up; only then is {@code shardOffsetNanos} a promise
  * @param idle whether the sender votes and has had no recent request
+ * @param hasReads whether the sender has answered reads recently
+ * @param pausesBulk whether the sender's disk needs a pause in bulk writes
  * @param shardOffsetNanos the sender's shard time minus its monotonic time
  * @param wallOffsetNanos the sender's wall time minus its monotonic time
  * @param echoNanos the latest send time that the sender has received from the receiver
@@ -19,6 +21,8 @@ import java.nio.ByteBuffer;
 public record PeerStatus(
     boolean voting,
     boolean idle,
+    boolean hasReads,
+    boolean pausesBulk,
     long shardOffsetNanos,
     long wallOffsetNanos,
     long echoNanos,
@@ -27,14 +31,18 @@ public record PeerStatus(
     long receivedPacketCount,
     long requestedHoldNanos,
     long ackDelayNanos) {
+  private static final int STATE_MASK = 3;
+  private static final int HAS_READS = 4;
+  private static final int PAUSES_BULK = 8;
 
   /** Releases without the idle state take any value but 0 for "voting", and never send this one. */
   private static final byte IDLE_STATE = 2;
 
   public void writeTo(PacketWriter writer) {
+ int state = voting ? (idle ? IDLE_STATE : 1) : 0;
     writer
         .beginSection(Section.STATUS, 1 + 8 * Long.BYTES)
-        .put((byte) (voting ? (idle ? IDLE_STATE : 1) : 0))
+.put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
         .putLong(shardOffsetNanos)
         .putLong(wallOffsetNanos)
         .putLong(echoNanos)
@@ -46,10 +54,13 @@ public record PeerStatus(
   }
 
   public static PeerStatus decodeFrom(ByteBuffer buffer) {
-    byte state = buffer.get();
+int flags = buffer.get();
+    int state = flags & STATE_MASK;
     return new PeerStatus(
         state != 0,
         state == IDLE_STATE,
+(flags & HAS_READS) != 0,
+(flags & PAUSES_BULK) != 0,
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

@@ -7,7 +7,9 @@ public enum Section {
   WATERMARK(2),
   SEGMENT(3),
   QUORUM_REQUEST(4),
-  QUORUM_REPLY(5);
+  QUORUM_REPLY(5),
+  /** The id of a stream that the receiver cannot decode, and that must be replaced. */
+  STREAM_RESET(6);
 
   private static final Section[] SECTIONS = values();
 

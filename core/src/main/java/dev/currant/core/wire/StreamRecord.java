@@ -3,14 +3,17 @@ package dev.currant.core.wire;
 import java.nio.ByteBuffer;
 
 /** One record of a stream. Its first byte tells the kinds apart. */
-public sealed interface StreamRecord permits EntryRecord, HoldRecord {
+public sealed interface StreamRecord permits EntryRecord, HoldRecord, StagedRecord, BatchReference {
   int getEncodedBytes();
 
   void encodeTo(ByteBuffer buffer);
 
   static StreamRecord decodeFrom(ByteBuffer buffer) {
-    return buffer.get(buffer.position()) == HoldRecord.TAG
-        ? HoldRecord.decodeFrom(buffer)
-        : EntryRecord.decodeFrom(buffer);
+    return switch (buffer.get(buffer.position())) {
+      case HoldRecord.TAG -> HoldRecord.decodeFrom(buffer);
+      case StagedRecord.TAG -> StagedRecord.decodeFrom(buffer);
+      case BatchReference.TAG -> BatchReference.decodeFrom(buffer);
+      default -> EntryRecord.decodeFrom(buffer);
+    };
   }
 }

@@ -129,9 +129,7 @@ final class LinkSimulation {
     Watermark reached = receiver.takeReachedWatermark();
     watermarkSendNanos = reached == null ? watermarkSendNanos : reached.sendNanos();
     PeerStatus status =
-        new PeerStatus(
-            true,
-            false,
+new PeerStatus(true, false, false, false,
             0,
             0,
             receivedHeader.sendNanos,

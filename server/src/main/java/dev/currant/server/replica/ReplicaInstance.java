@@ -1,5 +1,7 @@
 package dev.currant.server.replica;
 
+import dev.currant.core.spi.RowBatch;
+
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.spi.Entry;
@@ -42,6 +44,8 @@ public record ReplicaInstance(
   @Override
   public boolean isSaturated() {
     return saturationSignal.getAsBoolean();
+  public void stageBatch(long stagingId, RowBatch rows) {
+    replica.stageBatch(stagingId, rows);
   }
 
   @Override

@@ -247,6 +247,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             new SplittableRandom(new SecureRandom().nextLong()),
             loop,
             socket,
+            storage.createBatchTransport(network),
             storage.getLog(),
             storage.getRowStore(),
             catchUpSource);

@@ -1,5 +1,9 @@
 package dev.currant.simulation.node;
 
+import dev.currant.simulation.runtime.Durations;
+
+import dev.currant.core.spi.RowBatch;
+
 import dev.currant.core.ReplicaNode;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
@@ -17,6 +21,8 @@ import java.util.function.Consumer;
 /** One incarnation of a node: the real replica, wired to the simulated environment. */
 public final class NodeProcess {
   private static final int READER_THREAD_COUNT = 2;
+  private static final double LOST_BATCH_PROBABILITY = 0.02;
+  private static final double LATE_BATCH_PROBABILITY = 0.02;
 
   private final Shard shard;
   private final SimulationContext context;
@@ -52,6 +58,7 @@ public final class NodeProcess {
             context.random().split(),
             this::executeOnReplicaThread,
             this::sendPacket,
+            this::sendBatch,
             storage,
             storage.getRowStore(),
             new SimulatedCatchUpSource(shard, node, scheduler, catchUpThread, storage));
@@ -76,6 +83,26 @@ public final class NodeProcess {
     shard
         .getNetwork()
         .sendDatagram(node.getIndex(), peerIndex, packet, length, peerSockets.get(peerIndex));
+  }
+
+  /** The rows can be lost or late, and can reach a later incarnation of the peer. */
+  private void sendBatch(int peerIndex, long stagingId, RowBatch rows) {
+    if (!shard.getNetwork().isConnected(node.getIndex(), peerIndex)
+        || context.drawBoolean(LOST_BATCH_PROBABILITY)) {
+      return;
+    }
+    long delayNanos = shard.getNetwork().drawDelayNanos(node.getIndex(), peerIndex);
+    if (context.drawBoolean(LATE_BATCH_PROBABILITY)) {
+      delayNanos += context.drawUpTo(Durations.SECOND);
+    }
+    Runnable delivery =
+        () -> {
+          NodeProcess process = shard.getNode(peerIndex).getProcess();
+          if (process != null) {
+            process.catchUpThread.execute(() -> process.replica.stageBatch(stagingId, rows));
+          }
+        };
+    context.events().scheduleAfter(delayNanos, delivery);
   }
 
   private static void deliverPacket(Node receiver, byte[] packet) {

@@ -1,5 +1,7 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.spi.RowBatch;
+
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Slots;
 import dev.currant.storage.io.EntryCodec;
@@ -59,7 +61,16 @@ final class Donor {
       case SNAPSHOT_REQUEST -> sendSnapshot(payload.getLong(), payload.getLong(), connection);
       case DIGEST_REQUEST -> sendDigest(readRange(payload), payload, connection);
       case REPAIR_REQUEST -> sendNewerRows(readRange(payload), payload, connection);
+      case BATCH -> receiveBatch(payload);
       default -> throw new ProtocolException(request.type() + " is not a request");
+    }
+  }
+
+  private void receiveBatch(ByteBuffer payload) throws ProtocolException {
+    try {
+      replica.stageBatch(payload.getLong(), RowBatch.decodeFrom(payload));
+    } catch (IllegalArgumentException error) {
+      throw new ProtocolException(error.getMessage());
     }
   }
 

@@ -90,12 +90,7 @@ final class DonorServer implements AutoCloseable {
 
   private void runTimeoutLoop() throws IOException {
     while (threads.sleepUnlessStopping(5 * HEARTBEAT_INTERVAL_NANOS)) {
-      for (FrameConnection connection : connections.getConnections()) {
-        long idleNanos = System.nanoTime() - connection.getLastProgressNanos();
-        if (idleNanos > PROGRESS_TIMEOUT_MILLIS * 1_000_000L) {
-          connections.closeConnection(connection);
-        }
-      }
+      connections.closeStalledConnections(PROGRESS_TIMEOUT_MILLIS * 1_000_000L);
     }
   }
 

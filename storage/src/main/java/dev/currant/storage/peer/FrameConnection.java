@@ -54,6 +54,13 @@ final class FrameConnection implements AutoCloseable {
     return ByteBuffer.allocate(HEADER_BYTES + payloadBytes).position(HEADER_BYTES);
   }
 
+  /** As {@link #allocateFrame}, but returns {@code frame} if it is large enough. */
+  static ByteBuffer reuseFrame(ByteBuffer frame, int payloadBytes) {
+    return frame.capacity() < HEADER_BYTES + payloadBytes
+        ? allocateFrame(payloadBytes)
+        : frame.clear().position(HEADER_BYTES);
+  }
+
   void connectToPeer(PeerNetwork network, int replicaIndex) throws IOException {
     socket.connect(network.resolveAddress(replicaIndex), SILENCE_TIMEOUT_MILLIS);
     configureSocket(SILENCE_TIMEOUT_MILLIS);

@@ -39,5 +39,7 @@ enum FrameType {
   ROWS,
 
   /** Donor: its clock and, after a replay, its {@code visibleThrough}. */
-  END
+  END,
+  /** A staging id and the rows of a batch. It has no answer. */
+  BATCH
 }

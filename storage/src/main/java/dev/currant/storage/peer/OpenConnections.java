@@ -46,6 +46,14 @@ final class OpenConnections implements AutoCloseable {
     connection.close();
   }
 
+  void closeStalledConnections(long timeoutNanos) {
+    for (FrameConnection connection : getConnections()) {
+      if (System.nanoTime() - connection.getLastProgressNanos() > timeoutNanos) {
+        closeConnection(connection);
+      }
+    }
+  }
+
   void requireOpen() throws IOException {
     if (closed) {
       throw new IOException("the transfer was cancelled");

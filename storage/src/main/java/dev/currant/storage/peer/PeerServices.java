@@ -1,5 +1,7 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.spi.BatchTransport;
+
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.StorageThreads;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Owns the threads and sockets of catch-up, the donor and drift repair. Thread-safe. */
+/** Owns the threads and sockets of catch-up, batches, the donor and drift repair. Thread-safe. */
 public final class PeerServices implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerServices.class);
 
@@ -23,6 +25,7 @@ public final class PeerServices implements AutoCloseable {
   private final StorageThreads threads =
       new StorageThreads(error -> LOG.error("A transfer between replicas failed", error));
   private volatile @Nullable TcpCatchUpSource catchUpSource;
+  private @Nullable TcpBatchTransport batchTransport;
   private volatile @Nullable DonorServer donorServer;
   private volatile @Nullable DriftRepair driftRepair;
 
@@ -44,6 +47,14 @@ public final class PeerServices implements AutoCloseable {
     TcpCatchUpSource source = new TcpCatchUpSource(network, target, threads);
     catchUpSource = source;
     return source;
+  }
+
+  public synchronized BatchTransport createBatchTransport(PeerNetwork network) {
+    if (batchTransport != null) {
+      throw new IllegalStateException("the batch transport was already created");
+    }
+    batchTransport = new TcpBatchTransport(network, threads);
+    return batchTransport;
   }
 
   public synchronized void startServices(PeerNetwork network, ReplicaAccess replica)
@@ -82,6 +93,9 @@ public final class PeerServices implements AutoCloseable {
     try {
       if (catchUpSource != null) {
         catchUpSource.close();
+      }
+      if (batchTransport != null) {
+        batchTransport.close();
       }
       if (driftRepair != null) {
         driftRepair.close();

@@ -1,5 +1,7 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.spi.RowBatch;
+
 import dev.currant.core.spi.Entry;
 import java.util.List;
 
@@ -18,4 +20,7 @@ public interface ReplicaAccess {
 
   /** Passes the arguments to {@code Replica.repairRows} on the replica thread. */
   void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted);
+
+  /** Passes the arguments to {@code Replica.stageBatch}. */
+  void stageBatch(long stagingId, RowBatch rows);
 }

@@ -1,0 +1,104 @@
+package dev.currant.core.replication;
+
+import java.util.ArrayDeque;
+
+import dev.currant.core.peer.PeerSet;
+
+import dev.currant.core.peer.Peer;
+
+import dev.currant.core.peer.LocalReplica;
+
+import org.jspecify.annotations.Nullable;
+
+import static dev.currant.core.time.Times.SECOND;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+
+/**
+ * The batches that wait for their stamp. It sends their rows to the peers first, and releases a
+ * batch once all of them hold it. Owned by the replica thread. See journal/bulk-writes.md.
+ */
+final class BatchQueue {
+  /** Rows are sent this much earlier than the round trip requires. */
+  private static final long SEND_AHEAD_NANOS = 100 * MILLISECOND;
+
+  /** After this time, or a quarter of the write's timeout, the stream carries the rows. */
+  private static final long MAX_STAGING_NANOS = 2 * SECOND;
+
+  /** Lets the peers hear from each other too, so that they need not relay the rows. */
+  private static final long ANNOUNCEMENT_MARGIN_NANOS = 5 * MILLISECOND;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final ArrayDeque<WriteRequest> unsentBatches = new ArrayDeque<>();
+  private final ArrayDeque<WriteRequest> sentBatches = new ArrayDeque<>();
+  private long sentBytes;
+
+  BatchQueue(LocalReplica local, PeerSet peers) {
+    this.local = local;
+    this.peers = peers;
+  }
+
+  void addBatch(WriteRequest write) {
+    unsentBatches.add(write);
+  }
+
+  /** Sends as many rows ahead as {@code bytesPerSecond} will need. */
+  void sendBatches(double bytesPerSecond, long nowNanos) {
+    if (unsentBatches.isEmpty()) {
+      return;
+    }
+    long roundTripNanos = 0;
+    for (Peer peer : peers) {
+      if (peer.isReachable(nowNanos)) {
+        roundTripNanos = Math.max(roundTripNanos, peer.getRoundTripNanos());
+      }
+    }
+    double maxBytes =
+        Math.min(
+            local.config.streamBufferBytes() / 2.0,
+            bytesPerSecond * (roundTripNanos + SEND_AHEAD_NANOS) / SECOND);
+    while (!unsentBatches.isEmpty() && sentBytes < maxBytes) {
+      sendBatch(unsentBatches.remove(), nowNanos);
+    }
+  }
+
+  /** Returns the oldest batch, or null. */
+  @Nullable WriteRequest peekFirst() {
+    return sentBatches.isEmpty() ? unsentBatches.peek() : sentBatches.element();
+  }
+
+  WriteRequest removeFirst() {
+    if (sentBatches.isEmpty()) {
+      return unsentBatches.remove();
+    }
+    sentBytes -= sentBatches.element().sizeBytes;
+    return sentBatches.remove();
+  }
+
+  /** Returns whether every reachable peer holds the rows of {@code write}. */
+  boolean isStaged(WriteRequest write, long nowNanos) {
+    for (Peer peer : peers) {
+      long stagedNanos = peer.getIncoming().getStagedNanos(write.stagingId);
+      if (peer.isReachable(nowNanos) && nowNanos - ANNOUNCEMENT_MARGIN_NANOS < stagedNanos) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void sendBatch(WriteRequest write, long nowNanos) {
+    write.stagingId = local.environment.random().nextLong();
+    write.stagingEndNanos =
+        nowNanos + Math.min(MAX_STAGING_NANOS, (write.deadlineNanos - write.submitNanos) / 4);
+    sentBatches.add(write);
+    sentBytes += write.sizeBytes;
+    for (Peer peer : peers) {
+      if (peer.isReachable(nowNanos)
+          && peer.acceptsBatches()
+          && write.content instanceof WriteRequest.Batch batch) {
+        local.environment.batchTransport().sendBatch(peer.index, write.stagingId, batch.rows());
+      }
+    }
+  }
+}

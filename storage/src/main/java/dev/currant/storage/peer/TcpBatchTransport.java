@@ -1,0 +1,135 @@
+package dev.currant.storage.peer;
+
+import java.util.concurrent.LinkedBlockingQueue;
+
+import java.util.concurrent.BlockingQueue;
+
+import java.util.Collections;
+
+import java.util.HashMap;
+
+import java.util.Map;
+
+import java.nio.ByteBuffer;
+
+import java.io.IOException;
+
+import dev.currant.storage.io.StorageThreads;
+
+import dev.currant.core.spi.RowBatch;
+
+import dev.currant.core.spi.BatchTransport;
+
+import org.slf4j.LoggerFactory;
+
+import org.slf4j.Logger;
+
+import org.jspecify.annotations.Nullable;
+
+/** Sends batches over connections that exist only while there are batches. Thread-safe. */
+final class TcpBatchTransport implements BatchTransport, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpBatchTransport.class);
+
+  /** With Linux's default buffers, one connection moves about 50 MB/s at a 70 ms round trip. */
+  private static final int CONNECTIONS_PER_PEER = 4;
+
+  private static final int MAX_QUEUED_BATCH_COUNT = 4_096;
+
+  /** The replica has stopped waiting for a batch of this age. */
+  private static final long MAX_QUEUE_NANOS = 2_000_000_000L;
+
+  /** Closes a connection that is idle, or blocked because its peer is frozen or cut off. */
+  private static final long PROGRESS_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private static final long RETRY_DELAY_NANOS = 100_000_000;
+
+  private record Transfer(long stagingId, RowBatch rows, long queuedNanos) {}
+
+  private final StorageThreads threads;
+  private final OpenConnections connections;
+
+  /** Guarded by this. */
+  private final Map<Integer, BlockingQueue<Transfer>> queueByPeer = new HashMap<>();
+
+  TcpBatchTransport(PeerNetwork network, StorageThreads threads) {
+    this.threads = threads;
+    this.connections = new OpenConnections(network);
+    threads.startThread("batch-timeouts", this::runTimeoutLoop);
+  }
+
+  @Override
+  public synchronized void sendBatch(int replicaIndex, long stagingId, RowBatch rows) {
+    var _ =
+        queueByPeer
+            .computeIfAbsent(replicaIndex, this::startSenders)
+            .offer(new Transfer(stagingId, rows, System.nanoTime()));
+  }
+
+  /** Call it after the threads were asked to stop. */
+  @Override
+  public synchronized void close() {
+    connections.close();
+    Transfer wakeUp = new Transfer(0, new RowBatch(), 0);
+    for (BlockingQueue<Transfer> queue : queueByPeer.values()) {
+      queue.clear();
+      queue.addAll(Collections.nCopies(CONNECTIONS_PER_PEER, wakeUp));
+    }
+  }
+
+  private BlockingQueue<Transfer> startSenders(int replicaIndex) {
+    BlockingQueue<Transfer> queue = new LinkedBlockingQueue<>(MAX_QUEUED_BATCH_COUNT);
+    for (int count = 0; count < CONNECTIONS_PER_PEER; count++) {
+      threads.startThread("batch-sender", () -> new Sender(replicaIndex).sendTransfers(queue));
+    }
+    return queue;
+  }
+
+  private void runTimeoutLoop() throws IOException {
+    while (threads.sleepUnlessStopping(PROGRESS_TIMEOUT_NANOS / 5)) {
+      connections.closeStalledConnections(PROGRESS_TIMEOUT_NANOS);
+    }
+  }
+
+  /** One thread and its connection. */
+  private final class Sender {
+    private final int replicaIndex;
+    private @Nullable FrameConnection connection;
+    private ByteBuffer frame = FrameConnection.allocateFrame(0);
+
+    Sender(int replicaIndex) {
+      this.replicaIndex = replicaIndex;
+    }
+
+    void sendTransfers(BlockingQueue<Transfer> queue) throws IOException {
+      try {
+        while (!threads.isStopping()) {
+          sendTransfer(queue.take());
+        }
+      } catch (InterruptedException error) {
+        throw StorageThreads.restoreInterrupt();
+      }
+    }
+
+    private void sendTransfer(Transfer transfer) throws IOException {
+      while (!threads.isStopping() && System.nanoTime() - transfer.queuedNanos < MAX_QUEUE_NANOS) {
+        try {
+          if (connection == null) {
+            connection = connections.connectToPeer(replicaIndex);
+          }
+          frame = FrameConnection.reuseFrame(frame, Long.BYTES + transfer.rows.getEncodedBytes());
+          transfer.rows.encodeTo(frame.putLong(transfer.stagingId));
+          connection.sendFrame(FrameType.BATCH, frame);
+          return;
+        } catch (IOException error) {
+          LOG.debug("Cannot send a batch to replica {}", replicaIndex, error);
+          if (connection == null) {
+            threads.sleepUnlessStopping(RETRY_DELAY_NANOS);
+          } else {
+            connections.closeConnection(connection);
+            connection = null;
+          }
+        }
+      }
+    }
+  }
+}
