@@ -1,5 +1,7 @@
 package dev.currant.core.hold;
 
+import dev.currant.core.spi.Payload;
+
 import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.api.AckHold;
@@ -107,9 +109,9 @@ public final class VoteHold {
     surgeDetector.countWrites(rowCount, nowNanos);
   }
 
-  /** Returns the time before which a vote cast now for {@code entries} must not be counted. */
-  public long computeMaturityNanos(List<Entry> entries, long nowNanos) {
-    long highestVersion = entries.getLast().getVersion();
+  /** Returns the time before which a vote cast now for {@code payload} must not be counted. */
+  public long computeMaturityNanos(Payload payload, long nowNanos) {
+    long highestVersion = payload.getHighestVersion();
     negatedShardOffset.addSample(-local.clock.getShardOffsetNanos(), nowNanos);
     long lowestShardOffset = -negatedShardOffset.getMaximum(nowNanos);
     long maturityNanos =
@@ -117,7 +119,7 @@ public final class VoteHold {
     for (int index = 0; index < promises.length; index++) {
       if (index != Versions.getCoordinatorIndex(highestVersion)) {
         HoldPromise promise = promises[index];
-        boolean held = promisedKeys[index].containsAnyKey(entries);
+        boolean held = promisedKeys[index].containsAnyKey(payload);
         maturityNanos =
             Math.max(maturityNanos, held ? promise.heldSafeUntilNanos() : promise.safeUntilNanos());
       }

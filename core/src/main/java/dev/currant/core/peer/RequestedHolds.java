@@ -1,5 +1,7 @@
 package dev.currant.core.peer;
 
+import dev.currant.core.spi.Payload;
+
 import dev.currant.core.spi.Entry;
 import dev.currant.core.wire.HoldRecord;
 import java.util.BitSet;
@@ -17,17 +19,16 @@ public final class RequestedHolds {
     sequence = Math.max(sequence, record.sequence());
   }
 
-  public boolean containsAnyKey(List<Entry> entries) {
-    for (Entry entry : entries) {
-      if (containsKey(entry.getKey())) {
+  public boolean containsAnyKey(Payload payload) {
+    if (wholeShard || sequence == 0) {
+      return wholeShard;
+    }
+    for (Entry entry : payload.getEntries()) {
+      if (buckets.get(HoldRecord.findBucket(entry.getKey(), 0, entry.getKey().length))) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean containsKey(byte[] key) {
-    return wholeShard || (sequence != 0 && buckets.get(HoldRecord.findBucket(key, 0, key.length)));
   }
 
   /** Returns the number of the set, or 0 if the peer has asked for nothing. */

@@ -208,8 +208,8 @@ public final class EntryTable {
   }
 
   private void addToGatingCounts(Payload payload, int delta) {
-    for (Entry entry : payload.getEntries()) {
-      gatingCountBySlot.addAndGet(entry.getSlot(), delta);
+    for (int index = 0; index < payload.getEntryCount(); index++) {
+      gatingCountBySlot.addAndGet(payload.getEntrySlot(index), delta);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.spi.Payload;
+
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
@@ -37,7 +39,7 @@ public final class GroupCommit {
   /** Entries logged as pending, in order of their first batch. */
   private final ArrayDeque<InFlightEntry> loggedPendingEntries = new ArrayDeque<>();
 
-  private List<Entry> queuedSavedRows = new ArrayList<>();
+  private List<Payload> queuedSavedRows = new ArrayList<>();
   private long queuedBytes;
   private boolean batchRequested = true;
   private long inFlightClock;
@@ -133,12 +135,12 @@ public final class GroupCommit {
       return;
     }
     long clock = local.clock.advanceClock(nowNanos, 0);
-    List<Entry> pendingRows = new ArrayList<>();
-    List<Entry> savedRows = queuedSavedRows;
+    List<Payload> pendingRows = new ArrayList<>();
+    List<Payload> savedRows = queuedSavedRows;
     List<Flush> flushes = new ArrayList<>(queuedEntries.size());
     for (InFlightEntry inFlight : queuedEntries) {
       Flush flush = prepareFlush(inFlight, clock);
-      (flush.saved() ? savedRows : pendingRows).addAll(inFlight.getPayload().getEntries());
+      (flush.saved() ? savedRows : pendingRows).add(inFlight.getPayload());
       flushes.add(flush);
     }
     queuedEntries.clear();

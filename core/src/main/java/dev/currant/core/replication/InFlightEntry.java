@@ -1,5 +1,7 @@
 package dev.currant.core.replication;
 
+import dev.currant.protocol.Slots;
+
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
@@ -88,9 +90,14 @@ public final class InFlightEntry {
 
   /** Returns the payload's highest version of {@code key}, or null. */
   @Nullable Entry findRow(byte[] key) {
-    for (Entry row : getPayload().getEntries().reversed()) {
-      if (Arrays.equals(row.getKey(), key)) {
-        return row;
+    Payload rows = getPayload();
+    int slot = Slots.computeSlot(key);
+    for (int index = rows.getEntryCount() - 1; index >= 0; index--) {
+      if (rows.getEntrySlot(index) == slot) {
+        Entry row = rows.getEntries().get(index);
+        if (Arrays.equals(row.getKey(), key)) {
+          return row;
+        }
       }
     }
     return null;

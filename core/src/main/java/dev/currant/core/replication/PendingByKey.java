@@ -90,7 +90,9 @@ final class PendingByKey {
         entries.put(entry, next);
       } else {
         BitSet slots = new BitSet(Slots.SLOT_COUNT);
-        next.getPayload().getEntries().forEach(row -> slots.set(row.getSlot()));
+for (int index = 0; index < next.getPayload().getEntryCount(); index++) {
+ slots.set(next.getPayload().getEntrySlot(index));
+}
         slotsByBatch.put(next, slots);
       }
     }

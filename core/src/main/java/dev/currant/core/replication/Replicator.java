@@ -226,7 +226,7 @@ public final class Replicator {
         inFlight.version,
         inFlight.hasVoteOf(localIndex),
         inFlight.visible,
-        hold.computeMaturityNanos(inFlight.getPayload().getEntries(), nowNanos),
+        hold.computeMaturityNanos(inFlight.getPayload(), nowNanos),
         inFlight.getPayload());
   }
 
@@ -265,7 +265,7 @@ public final class Replicator {
   private void publishVote(InFlightEntry inFlight, long nowNanos) {
     // With this vote the write can be acknowledged whatever the peers' watermarks say.
     table.advanceGate(inFlight, nowNanos);
-    hold.countVotes(inFlight.getPayload().getEntries().size(), nowNanos);
+    hold.countVotes(inFlight.getPayload().getEntryCount(), nowNanos);
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
     inFlight.maturityNanos = record.maturityNanos();
     for (Peer peer : peers) {
@@ -289,7 +289,7 @@ public final class Replicator {
     if (inFlight.visible || !saved) {
       return;
     }
-    local.environment.rowStore().installRows(inFlight.getPayload().getEntries(), historyUpdater);
+    local.environment.rowStore().installRows(inFlight.getPayload(), historyUpdater);
     table.markVisible(inFlight);
     if (!inFlight.loggedAsSaved) {
       commit.enqueueEntry(inFlight);

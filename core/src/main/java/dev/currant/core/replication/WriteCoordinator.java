@@ -276,7 +276,7 @@ public final class WriteCoordinator {
     write.stamped = true;
     long version = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
     Payload payload = write.createPayload(version);
-    local.clock.observeClock(payload.getEntries().getLast().getVersion() & ~REPLICA_INDEX_MASK);
+    local.clock.observeClock(payload.getHighestVersion() & ~REPLICA_INDEX_MASK);
     replicator.replicateWrite(payload, write, nowNanos);
   }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One write or delete. Immutable: no holder modifies the arrays. */
 public final class Entry implements Payload {
-  static final int OVERHEAD_BYTES = 64;
+  private static final int OVERHEAD_BYTES = 64;
 
   private final byte[] key;
   private final byte @Nullable [] value;
@@ -31,6 +31,21 @@ public final class Entry implements Payload {
 
   public byte @Nullable [] getValue() {
     return value;
+  }
+
+  @Override
+  public long getHighestVersion() {
+    return version;
+  }
+
+  @Override
+  public int getEntryCount() {
+    return 1;
+  }
+
+  @Override
+  public int getEntrySlot(int index) {
+    return slot;
   }
 
   @Override

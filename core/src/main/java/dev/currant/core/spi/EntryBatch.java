@@ -1,5 +1,9 @@
 package dev.currant.core.spi;
 
+import java.util.Objects;
+
+import java.util.AbstractList;
+
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,17 +19,12 @@ public final class EntryBatch implements Payload {
   private final RowBatch rows;
   private final long stagingId;
   private final long version;
-  private final List<Entry> entries;
 
   /** {@code stagingId} names the rows at the peers that got them by {@link BatchTransport}. */
   public EntryBatch(RowBatch rows, long stagingId, long version) {
     this.stagingId = stagingId;
     this.rows = rows;
     this.version = version;
-    this.entries = new ArrayList<>(rows.getRowCount());
-    for (int index = 0; index < rows.getRowCount(); index++) {
-      entries.add(rows.createEntry(index, computeRowVersion(version, index)));
-    }
   }
 
   public static long computeRowVersion(long batchVersion, int rowIndex) {
@@ -47,7 +46,32 @@ public final class EntryBatch implements Payload {
 
   @Override
   public List<Entry> getEntries() {
-    return entries;
+    return new AbstractList<>() {
+      @Override
+      public Entry get(int index) {
+        return rows.createEntry(Objects.checkIndex(index, size()), computeRowVersion(version, index));
+      }
+
+      @Override
+      public int size() {
+        return rows.getRowCount();
+      }
+    };
+  }
+
+  @Override
+  public long getHighestVersion() {
+    return computeRowVersion(version, rows.getRowCount() - 1);
+  }
+
+  @Override
+  public int getEntryCount() {
+    return rows.getRowCount();
+  }
+
+  @Override
+  public int getEntrySlot(int index) {
+    return rows.getSlot(index);
   }
 
   @Override

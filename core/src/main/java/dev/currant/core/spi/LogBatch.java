@@ -22,5 +22,5 @@ public record LogBatch(
     long visibleThrough,
     long oldestPendingClock,
     boolean diskComplete,
-    List<Entry> pendingEntries,
-    List<Entry> savedEntries) {}
+    List<? extends Payload> pendingEntries,
+    List<? extends Payload> savedEntries) {}

@@ -7,7 +7,15 @@ public sealed interface Payload permits Entry, EntryBatch {
   /** Identifies the payload, and is at most the version of each of its entries. */
   long getVersion();
 
-  /** Returns at least one entry, in order of version. */
+  /** Returns the version of the last entry. */
+  long getHighestVersion();
+
+  /** Returns at least 1. */
+  int getEntryCount();
+
+  int getEntrySlot(int index);
+
+  /** Returns the entries in order of version. A batch copies each one at every access. */
   List<Entry> getEntries();
 
   /** Returns the approximate heap size, for bounding queues. */

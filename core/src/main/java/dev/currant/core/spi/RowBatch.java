@@ -1,98 +1,170 @@
 package dev.currant.core.spi;
 
-import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+
+import dev.currant.protocol.Limits;
+
 import org.jspecify.annotations.Nullable;
 
-/** Writes and deletes that have no versions yet. Immutable once its builder has passed it on. */
+import java.nio.ByteBuffer;
+
+import java.util.Arrays;
+
+/**
+ * Writes and deletes that have no versions yet, in one array: objects for each row would cost the
+ * garbage collector more than replication costs. Immutable once its builder has passed it on.
+ */
 public final class RowBatch {
+  /** The value length of a delete. */
+  public static final int TOMBSTONE_LENGTH = -1;
+
+  /** The key length and the value length, which the key and the value follow. */
+  public static final int ROW_HEADER_BYTES = Character.BYTES + Integer.BYTES;
+
   /** A replica installs a batch in one step, during which it sends no watermark. */
   public static final int MAX_ROW_COUNT = 256;
 
   /** Only a batch of one row can be larger. */
-  private static final int MAX_ENCODED_BYTES = 128 << 10;
+  private static final int MAX_BYTES = 128 << 10;
 
-  private static final int ROW_HEADER_BYTES = Character.BYTES + Integer.BYTES;
-  private static final int TOMBSTONE_LENGTH = -1;
+  private final int[] rowOffsets = new int[MAX_ROW_COUNT];
+  private final char[] slots = new char[MAX_ROW_COUNT];
+  private byte[] bytes;
+  private ByteBuffer buffer;
+  private int rowCount;
 
-  private final List<byte[]> keys = new ArrayList<>();
-  private final List<byte @Nullable []> values = new ArrayList<>();
-  private final IntList slots = new IntArrayList();
-  private int encodedBytes = Character.BYTES;
+  /** {@code expectedBytes} is a hint. */
+  public RowBatch(int expectedBytes) {
+    this(new byte[Math.min(expectedBytes, MAX_BYTES)]);
+  }
+
+  private RowBatch(byte[] bytes) {
+    this.bytes = bytes;
+    this.buffer = ByteBuffer.wrap(bytes);
+  }
 
   /** A null {@code value} deletes the key. Returns false if the batch is full. */
   public boolean tryAddRow(byte[] key, byte @Nullable [] value, int slot) {
-    int rowBytes = ROW_HEADER_BYTES + key.length + (value == null ? 0 : value.length);
-    if (keys.size() == MAX_ROW_COUNT
-        || (!keys.isEmpty() && encodedBytes + rowBytes > MAX_ENCODED_BYTES)) {
+    return value == null
+        ? tryAddRow(key, 0, key.length, key, 0, TOMBSTONE_LENGTH, slot)
+        : tryAddRow(key, 0, key.length, value, 0, value.length, slot);
+  }
+
+  /** Returns false if the batch is full. */
+  public boolean tryAddRow(
+      byte[] keyBuffer,
+      int keyOffset,
+      int keyLength,
+      byte[] valueBuffer,
+      int valueOffset,
+      int valueLength,
+      int slot) {
+    int endOffset = buffer.position() + ROW_HEADER_BYTES + keyLength + Math.max(0, valueLength);
+    if (rowCount == MAX_ROW_COUNT || (rowCount > 0 && endOffset > MAX_BYTES)) {
       return false;
     }
-    keys.add(key);
-    values.add(value);
-    slots.add(slot);
-    encodedBytes += rowBytes;
+    if (endOffset > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(endOffset, Math.min(MAX_BYTES, 2 * bytes.length)));
+      buffer = ByteBuffer.wrap(bytes).position(buffer.position());
+    }
+    rowOffsets[rowCount] = buffer.position();
+    slots[rowCount++] = (char) slot;
+    buffer.putChar((char) keyLength).putInt(valueLength).put(keyBuffer, keyOffset, keyLength);
+    buffer.put(valueBuffer, valueOffset, Math.max(0, valueLength));
     return true;
   }
 
   public int getRowCount() {
-    return keys.size();
+    return rowCount;
+  }
+
+  public int getSlot(int rowIndex) {
+    return slots[rowIndex];
+  }
+
+  /** Returns the array with every key and value, which the caller must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  /** The value directly follows the key. */
+  public int getKeyOffset(int rowIndex) {
+    return rowOffsets[rowIndex] + ROW_HEADER_BYTES;
+  }
+
+  public int getKeyLength(int rowIndex) {
+    return buffer.getChar(rowOffsets[rowIndex]);
+  }
+
+  public int getValueLength(int rowIndex) {
+    return buffer.getInt(rowOffsets[rowIndex] + Character.BYTES);
+  }
+
+  /** Returns the size of all keys and values. */
+  public int getDataBytes() {
+    return buffer.position() - ROW_HEADER_BYTES * rowCount;
   }
 
   public int getEncodedBytes() {
-    return encodedBytes;
+    return Integer.BYTES + buffer.position();
   }
 
   /** Returns the approximate heap size, for bounding queues. */
   public int getSizeBytes() {
-    return encodedBytes + Entry.OVERHEAD_BYTES * keys.size();
+    return bytes.length + MAX_ROW_COUNT * (Integer.BYTES + Character.BYTES);
   }
 
-  public void encodeTo(ByteBuffer buffer) {
-    buffer.putChar((char) keys.size());
-    for (int index = 0; index < keys.size(); index++) {
-      byte[] key = keys.get(index);
-      byte[] value = values.get(index);
-      buffer.putChar((char) key.length).putInt(value == null ? TOMBSTONE_LENGTH : value.length);
-      buffer.put(key);
-      if (value != null) {
-        buffer.put(value);
-      }
+  /** Returns a copy of one row. */
+  public Entry createEntry(int rowIndex, long version) {
+    int valueOffset = getKeyOffset(rowIndex) + getKeyLength(rowIndex);
+    int valueLength = getValueLength(rowIndex);
+    return new Entry(
+        Arrays.copyOfRange(bytes, getKeyOffset(rowIndex), valueOffset),
+        valueLength == TOMBSTONE_LENGTH
+            ? null
+            : Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength),
+        version,
+        slots[rowIndex]);
+  }
+
+  public void encodeTo(ByteBuffer target) {
+    target.putInt(buffer.position()).put(bytes, 0, buffer.position());
+  }
+
+  /** Throws {@link IllegalArgumentException} if the batch is empty, malformed or too large. */
+  public static RowBatch decodeFrom(ByteBuffer source) {
+    int length = source.getInt();
+    if (length <= 0 || length > source.remaining()) {
+      throw new IllegalArgumentException(
+          "batch length " + length + " is not from 1 to " + source.remaining());
     }
-  }
-
-  /** Throws {@link IllegalArgumentException} if the batch is empty or exceeds a limit. */
-  public static RowBatch decodeFrom(ByteBuffer buffer) {
-    RowBatch batch = new RowBatch();
-    int rowCount = buffer.getChar();
-    do {
-      int keyLength = buffer.getChar();
-      int valueLength = buffer.getInt();
-      if (keyLength > Limits.MAX_KEY_BYTES
-          || valueLength < TOMBSTONE_LENGTH
-          || valueLength > Limits.MAX_VALUE_BYTES) {
-        throw new IllegalArgumentException(
-            "a row has invalid key length " + keyLength + " or value length " + valueLength);
-      }
-      byte[] key = new byte[keyLength];
-      buffer.get(key);
-      byte[] value = null;
-      if (valueLength != TOMBSTONE_LENGTH) {
-        value = new byte[valueLength];
-        buffer.get(value);
-      }
-      if (rowCount == 0 || !batch.tryAddRow(key, value, Slots.computeSlot(key))) {
-        throw new IllegalArgumentException("a batch of " + rowCount + " rows exceeds its limits");
-      }
-    } while (batch.getRowCount() < rowCount);
+    byte[] bytes = new byte[length];
+    source.get(bytes);
+    RowBatch batch = new RowBatch(bytes);
+    while (batch.buffer.hasRemaining()) {
+      batch.indexNextRow();
+    }
     return batch;
   }
 
-  Entry createEntry(int rowIndex, long version) {
-    return new Entry(keys.get(rowIndex), values.get(rowIndex), version, slots.getInt(rowIndex));
+  private void indexNextRow() {
+    if (rowCount == MAX_ROW_COUNT
+        || (rowCount > 0 && bytes.length > MAX_BYTES)
+        || buffer.remaining() < ROW_HEADER_BYTES) {
+      throw new IllegalArgumentException(
+          "a batch of " + bytes.length + " bytes must end after row " + rowCount);
+    }
+    rowOffsets[rowCount] = buffer.position();
+    int keyLength = buffer.getChar();
+    int valueLength = buffer.getInt();
+    if (keyLength > Limits.MAX_KEY_BYTES
+        || valueLength < TOMBSTONE_LENGTH
+        || valueLength > Limits.MAX_VALUE_BYTES
+        || keyLength + Math.max(0, valueLength) > buffer.remaining()) {
+      throw new IllegalArgumentException(
+          "a row has invalid key length " + keyLength + " or value length " + valueLength);
+    }
+    slots[rowCount++] = (char) Slots.computeSlot(bytes, buffer.position(), keyLength);
+    buffer.position(buffer.position() + keyLength + Math.max(0, valueLength));
   }
 }

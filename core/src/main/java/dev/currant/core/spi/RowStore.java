@@ -23,8 +23,8 @@ public interface RowStore {
   void installRow(Entry entry, HistoryUpdater historyUpdater);
 
   /** As {@link #installRow} for each entry. */
-  default void installRows(List<Entry> entries, HistoryUpdater historyUpdater) {
-    entries.forEach(entry -> installRow(entry, historyUpdater));
+  default void installRows(Payload payload, HistoryUpdater historyUpdater) {
+    payload.getEntries().forEach(entry -> installRow(entry, historyUpdater));
   }
 
   /** Returns true while too many installed rows wait for the disk to accept more. */

@@ -1,5 +1,7 @@
 package dev.currant.server.command;
 
+import dev.currant.server.request.BatchWriteRequest;
+
 import dev.currant.protocol.Limits;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.request.BlockingTasks;
@@ -101,6 +103,17 @@ final class KeyCommands {
     }
     KeyLimits.checkKeyCount((endIndex - firstIndex) / step);
     optionParser.parseOptions(session, endIndex, true);
+    for (int index = firstIndex; index < endIndex; index += step) {
+      KeyLimits.getKeyLength(arguments, index);
+    }
+    if (type == CommandType.CMSET && settings.tagged && settings.options.bulk) {
+      BatchWriteRequest batched =
+          new BatchWriteRequest(
+              session.connection.getReplies(), dispatcher, session.keyOrder, settings);
+      if (batched.tryAddRows(arguments, firstIndex, endIndex)) {
+        return batched;
+      }
+    }
     WriteRequest.Format format =
         switch (type) {
           case CSET, CDEL -> WriteRequest.Format.VERSION;
@@ -112,7 +125,6 @@ final class KeyCommands {
         new WriteRequest(
             session.connection.getReplies(), dispatcher, session.keyOrder, settings, format);
     for (int index = firstIndex; index < endIndex; index += step) {
-      KeyLimits.getKeyLength(arguments, index);
       request.addKey(arguments.copyBytes(index), hasValues ? arguments.copyBytes(index + 1) : null);
     }
     return request;

@@ -150,11 +150,6 @@ public final class Dispatcher {
     thread.getEventLoop().execute(task);
   }
 
-  /** Returns whether the I/O thread stalled after the request can have been sent. */
-  boolean wasPausedSince(RequestSettings settings, long nowNanos) {
-    return thread.getStallDetector().countStalls(nowNanos) != settings.stallCount;
-  }
-
   void attemptOperation(Operation operation, long nowNanos) {
     RequestSettings settings = operation.request.settings;
     if (rejectLateOperation(operation, nowNanos)) {
@@ -179,8 +174,10 @@ public final class Dispatcher {
     }
   }
 
-  private boolean rejectLateOperation(Operation operation, long nowNanos) {
-    if (operation.write && wasPausedSince(operation.request.settings, nowNanos)) {
+  boolean rejectLateOperation(Operation operation, long nowNanos) {
+    if (operation.write
+        && thread.getStallDetector().countStalls(nowNanos)
+            != operation.request.settings.stallCount) {
       String detail = "node " + nodeId + " was paused, and the write may have waited meanwhile";
       operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
       return true;
@@ -273,10 +270,10 @@ public final class Dispatcher {
     @Override
     public void onSuccess(Long version) {
       executeTask(
-          () -> {
-            mergeSessionClock(operation.request.settings.token, replica);
-            operation.completeOperation(Outcome.createWrite(version));
-          });
+              () -> {
+                mergeSessionClock(operation.request.settings.token, replica);
+                operation.completeOperation(Outcome.createWrite(version));
+              });
     }
 
     @Override

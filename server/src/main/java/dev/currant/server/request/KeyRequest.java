@@ -74,6 +74,15 @@ abstract class KeyRequest extends PendingReply {
   @Override
   protected final void startRequest() {
     unfinishedCount = operations.size();
+    startOperations();
+  }
+
+  /** Makes the reply also wait for operations that are not in {@link #operations}. */
+  final void addUnfinishedOperations(int operationCount) {
+    unfinishedCount += operationCount;
+  }
+
+  void startOperations() {
     KeyOrder order =
         connectionOrder == null && needsOrder() ? new KeyOrder(dispatcher) : connectionOrder;
     if (operations.size() > 1) {

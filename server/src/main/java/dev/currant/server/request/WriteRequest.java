@@ -87,6 +87,15 @@ public final class WriteRequest extends KeyRequest {
     }
   }
 
+  /** Writes one key's item of a {@code CMSET} reply. */
+  static void writeItem(RespWriter writer, Outcome outcome) {
+    if (outcome.errorCode == null) {
+      writer.writeVersion(outcome.version);
+    } else {
+      writer.writeError(outcome.errorCode, outcome.errorDetail);
+    }
+  }
+
   private void writeSuccess(RespWriter writer, int existingKeyCount) {
     switch (format) {
       case STATUS -> writer.writeStatus("OK");
@@ -95,12 +104,7 @@ public final class WriteRequest extends KeyRequest {
         writer.writeArrayHeader(2);
         writer.writeArrayHeader(operations.size());
         for (Operation operation : operations) {
-          Outcome outcome = operation.getOutcome();
-          if (outcome.errorCode == null) {
-            writer.writeVersion(outcome.version);
-          } else {
-            writer.writeError(outcome.errorCode, outcome.errorDetail);
-          }
+writeItem(writer, operation.getOutcome());
         }
         writer.writeToken(settings.token);
       }

@@ -43,7 +43,7 @@ public final class RequestHandler {
   private final RequestOptions options = new RequestOptions();
   private final ReadResult result = new ReadResult();
   private final List<Exchange> batchedWrites = new ArrayList<>();
-  private RowBatch batchedRows = new RowBatch();
+  private RowBatch batchedRows = new RowBatch(0);
 
   RequestHandler(Shard shard, ProcessScheduler scheduler, Replica replica, RowStore rowStore) {
     this.context = shard.getContext();
@@ -158,7 +158,7 @@ public final class RequestHandler {
             callbacks.forEach(callback -> callback.onFailure(code, message));
           }
         });
-    batchedRows = new RowBatch();
+    batchedRows = new RowBatch(0);
     batchedWrites.clear();
   }
 

@@ -1,5 +1,7 @@
 package dev.currant.simulation.storage;
 
+import dev.currant.core.spi.Payload;
+
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.RecoveredState;
@@ -48,10 +50,10 @@ public final class Disk {
               .formatted(
                   batch.clock(), batch.visibleThrough(), lastBatch.clock(), getVisibleThrough()));
     }
-    for (Entry entry : batch.pendingEntries()) {
+    for (Entry entry : listEntries(batch.pendingEntries())) {
       pendingEntries.putLast(new EntryId(entry), new LoggedEntry(entry, batch.clock()));
     }
-    for (Entry entry : batch.savedEntries()) {
+    for (Entry entry : listEntries(batch.savedEntries())) {
       savedRows.mergeRow(entry);
       pendingEntries.remove(new EntryId(entry));
     }
@@ -99,7 +101,7 @@ public final class Disk {
     List<Entry> entries = new ArrayList<>();
     for (LogBatch batch : batchesWithSavedEntries) {
       if (batch.clock() > sinceClock) {
-        entries.addAll(batch.savedEntries());
+        entries.addAll(listEntries(batch.savedEntries()));
       }
     }
     return entries;
@@ -109,6 +111,10 @@ public final class Disk {
   public boolean holdsVersion(int keyIndex, long version) {
     return savedRows.getVersion(keyIndex) >= version
         || pendingEntries.containsKey(new EntryId(keyIndex, version));
+  }
+
+  private static List<Entry> listEntries(List<? extends Payload> payloads) {
+    return payloads.stream().flatMap(payload -> payload.getEntries().stream()).toList();
   }
 
   RowTable copySavedRows() {

@@ -1,5 +1,11 @@
 package dev.currant.storage.io;
 
+import dev.currant.core.spi.RowBatch;
+
+import dev.currant.core.spi.EntryBatch;
+
+import dev.currant.core.spi.Payload;
+
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Limits;
 import java.nio.ByteBuffer;
@@ -9,18 +15,42 @@ import java.util.List;
 /** An entry in the log and on the wire: key length, value length or -1, version, key, value. */
 public final class EntryCodec {
   private static final int HEADER_BYTES = Short.BYTES + Integer.BYTES + Long.BYTES;
-  private static final int TOMBSTONE_LENGTH = -1;
+  private static final int TOMBSTONE_LENGTH = RowBatch.TOMBSTONE_LENGTH;
 
   private EntryCodec() {}
 
-  public static int computeSize(List<Entry> entries) {
+  public static int computeSize(List<? extends Payload> payloads) {
     int sizeBytes = 0;
-    for (Entry entry : entries) {
-      byte[] value = entry.getValue();
-      int valueBytes = value == null ? 0 : value.length;
-      sizeBytes = Math.addExact(sizeBytes, HEADER_BYTES + entry.getKey().length + valueBytes);
+    for (Payload payload : payloads) {
+      int dataBytes =
+          switch (payload) {
+            case Entry entry -> entry.getKey().length + (entry.getValue() == null ? 0 : entry.getValue().length);
+            case EntryBatch batch -> batch.getRows().getDataBytes();
+          };
+      sizeBytes = Math.addExact(sizeBytes, HEADER_BYTES * payload.getEntryCount() + dataBytes);
     }
     return sizeBytes;
+  }
+
+  /** Writes each entry of each payload. */
+  public static void writeEntries(List<? extends Payload> payloads, ByteBuffer target) {
+    for (Payload payload : payloads) {
+      switch (payload) {
+        case Entry entry -> writeEntry(entry, target);
+        case EntryBatch batch -> writeBatch(batch, target);
+      }
+    }
+  }
+
+  private static void writeBatch(EntryBatch batch, ByteBuffer target) {
+    RowBatch rows = batch.getRows();
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      int keyLength = rows.getKeyLength(index);
+      int valueLength = rows.getValueLength(index);
+      target.putShort((short) keyLength).putInt(valueLength);
+      target.putLong(EntryBatch.computeRowVersion(batch.getVersion(), index));
+      target.put(rows.getBytes(), rows.getKeyOffset(index), keyLength + Math.max(0, valueLength));
+    }
   }
 
   public static void writeEntry(Entry entry, ByteBuffer target) {

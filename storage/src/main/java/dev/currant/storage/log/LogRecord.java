@@ -38,13 +38,9 @@ record LogRecord(ByteBuffer bytes) {
   /** Fills {@code target} from its start, and flips it. */
   static void encodeBatch(LogBatch batch, long salt, ByteBuffer target) {
     target.clear().position(HEADER_BYTES);
-    for (Entry entry : batch.pendingEntries()) {
-      EntryCodec.writeEntry(entry, target);
-    }
+EntryCodec.writeEntries(batch.pendingEntries(), target);
     target.putInt(PENDING_BYTES_OFFSET, target.position() - HEADER_BYTES);
-    for (Entry entry : batch.savedEntries()) {
-      EntryCodec.writeEntry(entry, target);
-    }
+EntryCodec.writeEntries(batch.savedEntries(), target);
     int sizeBytes = target.position();
     target
         .putLong(0, salt)

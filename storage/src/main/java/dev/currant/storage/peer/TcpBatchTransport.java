@@ -69,7 +69,7 @@ final class TcpBatchTransport implements BatchTransport, AutoCloseable {
   @Override
   public synchronized void close() {
     connections.close();
-    Transfer wakeUp = new Transfer(0, new RowBatch(), 0);
+    Transfer wakeUp = new Transfer(0, new RowBatch(0), 0);
     for (BlockingQueue<Transfer> queue : queueByPeer.values()) {
       queue.clear();
       queue.addAll(Collections.nCopies(CONNECTIONS_PER_PEER, wakeUp));

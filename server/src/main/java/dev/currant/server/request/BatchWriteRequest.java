@@ -1,0 +1,187 @@
+package dev.currant.server.request;
+
+import dev.currant.server.resp.Arguments;
+
+import dev.currant.server.resp.RespWriter;
+
+import dev.currant.server.io.ReplyQueue;
+
+import dev.currant.protocol.Versions;
+
+import dev.currant.protocol.Slots;
+
+import dev.currant.protocol.ErrorCode;
+
+import dev.currant.core.api.RequestOptions;
+
+import dev.currant.core.api.RequestCallback;
+
+import dev.currant.core.spi.EntryBatch;
+
+import dev.currant.core.spi.Entry;
+
+import dev.currant.core.spi.RowBatch;
+
+import java.util.ArrayList;
+
+import java.util.Objects;
+
+import java.util.List;
+
+/**
+ * A tagged {@code CMSET} with {@code BULK} whose keys this node stores. The local replica
+ * coordinates its rows in batches; those that it refuses are attempted singly, like any write.
+ */
+public final class BatchWriteRequest extends KeyRequest {
+  private static final byte[] NO_KEY = {};
+
+  private final Dispatcher dispatcher;
+  private final List<Batch> batches = new ArrayList<>(1);
+
+  public BatchWriteRequest(
+      ReplyQueue queue, Dispatcher dispatcher, KeyOrder order, RequestSettings settings) {
+    super(queue, dispatcher, order, settings);
+    this.dispatcher = dispatcher;
+  }
+
+  /** Copies the pairs of key and value, or returns false if another shard stores a key. */
+  public boolean tryAddRows(Arguments arguments, int firstIndex, int endIndex) {
+    Batch batch = addBatch(arguments, firstIndex, endIndex);
+    byte[] buffer = arguments.getBuffer();
+    for (int index = firstIndex; index < endIndex; index += 2) {
+      int keyOffset = arguments.getOffset(index);
+      int keyLength = arguments.getLength(index);
+      int slot = Slots.computeSlot(buffer, keyOffset, keyLength);
+      if (!dispatcher.ownsSlot(slot)) {
+        return false;
+      }
+      int valueOffset = arguments.getOffset(index + 1);
+      int valueLength = arguments.getLength(index + 1);
+      while (!batch.rows.tryAddRow(
+          buffer, keyOffset, keyLength, buffer, valueOffset, valueLength, slot)) {
+        batch = addBatch(arguments, index, endIndex);
+      }
+    }
+    return true;
+  }
+
+  private Batch addBatch(Arguments arguments, int firstIndex, int endIndex) {
+    int expectedBytes = 0;
+    int batchEndIndex = Math.min(endIndex, firstIndex + 2 * RowBatch.MAX_ROW_COUNT);
+    for (int index = firstIndex; index < batchEndIndex; index += 2) {
+      expectedBytes +=
+          RowBatch.ROW_HEADER_BYTES + arguments.getLength(index) + arguments.getLength(index + 1);
+    }
+    Batch batch = new Batch(new RowBatch(expectedBytes));
+    batches.add(batch);
+    operations.add(batch.operation);
+    return batch;
+  }
+
+  @Override
+  boolean isPlainSet() {
+    return false;
+  }
+
+  @Override
+  boolean needsOrder() {
+    return false;
+  }
+
+  @Override
+  protected long getSizeBytes() {
+    return super.getSizeBytes()
+        + batches.stream().mapToLong(batch -> batch.rows.getSizeBytes()).sum();
+  }
+
+  @Override
+  void startOperations() {
+    batches.forEach(Batch::submitRows);
+  }
+
+  @Override
+  protected void writeReply(RespWriter writer) {
+    writer.writeArrayHeader(2);
+    writer.writeArrayHeader(batches.stream().mapToInt(batch -> batch.rows.getRowCount()).sum());
+    batches.forEach(batch -> batch.writeItems(writer));
+    writer.writeToken(settings.token);
+  }
+
+  /** Its callback methods run on any thread. */
+  private final class Batch implements RequestCallback<Long> {
+    final RowBatch rows;
+
+    /** Stands for the whole batch; its outcome has the batch's version. */
+    final Operation operation = new Operation(BatchWriteRequest.this, NO_KEY, 0, true, null);
+
+    /** One for each row if they are attempted singly, else empty. */
+    private final List<Operation> rowOperations = new ArrayList<>();
+
+    Batch(RowBatch rows) {
+      this.rows = rows;
+    }
+
+    void submitRows() {
+      long nowNanos = System.nanoTime();
+      operation.deadlineNanos = settings.computeDeadlineNanos(nowNanos);
+      LocalReplicaView replica = dispatcher.getServingView();
+      if (replica == null) {
+        attemptRowsSingly();
+      } else if (!dispatcher.rejectLateOperation(operation, nowNanos)) {
+        operation.coordinator = replica;
+        RequestOptions options = dispatcher.copyOptions(settings, operation.deadlineNanos - nowNanos);
+        replica.instance().replica().submitBatch(rows, options, this);
+      }
+    }
+
+    @Override
+    public void onSuccess(Long batchVersion) {
+      dispatcher.executeTask(
+          () -> {
+            dispatcher.mergeSessionClock(
+                settings.token, Objects.requireNonNull(operation.coordinator));
+            operation.completeOperation(Outcome.createWrite(batchVersion));
+          });
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      dispatcher.executeTask(
+          () -> {
+            if (code == ErrorCode.UNAVAILABLE) {
+              dispatcher.beginBatch();
+              attemptRowsSingly();
+            } else {
+              operation.completeOperation(Outcome.createFailure(code, message));
+            }
+          });
+    }
+
+    private void attemptRowsSingly() {
+      addUnfinishedOperations(rows.getRowCount());
+      for (int index = 0; index < rows.getRowCount(); index++) {
+        Entry row = rows.createEntry(index, Versions.NEVER_WRITTEN);
+        Operation write =
+            new Operation(
+                BatchWriteRequest.this, row.getKey(), row.getSlot(), true, row.getValue());
+        write.deadlineNanos = operation.deadlineNanos;
+        rowOperations.add(write);
+        dispatcher.attemptOperation(write, System.nanoTime());
+      }
+      operation.completeOperation(Outcome.createWrite(Versions.NEVER_WRITTEN));
+    }
+
+    void writeItems(RespWriter writer) {
+      Outcome outcome = operation.getOutcome();
+      for (int index = 0; index < rows.getRowCount(); index++) {
+        if (!rowOperations.isEmpty()) {
+          WriteRequest.writeItem(writer, rowOperations.get(index).getOutcome());
+        } else if (outcome.isFailure()) {
+          WriteRequest.writeItem(writer, outcome);
+        } else {
+          writer.writeVersion(EntryBatch.computeRowVersion(outcome.version, index));
+        }
+      }
+    }
+  }
+}
