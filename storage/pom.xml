@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.currant</groupId>
       <artifactId>currant-core</artifactId>
     </dependency>

@@ -52,6 +52,9 @@ public final class BulkPacer {
   /** The mean would count every descheduled thread, which a lower rate does not help. */
   private final RecentQuantile[] medianDelayByPeer;
 
+  /** One replica with a stalled disk must not stop bulk writes. */
+  private final WriteThrottle pauseThrottle = new WriteThrottle();
+
   private final BulkRate rate = new BulkRate();
   private final LongSupplier readCountSupplier;
   private long lastReadCount;
@@ -99,7 +102,7 @@ public final class BulkPacer {
   boolean tryAdmitWrite(int sizeBytes, boolean staged, long nowNanos) {
     if (local.environment.rowStore().needsBulkPause()
         || hasPeerStatus(PeerStatus::pausesBulk, nowNanos)) {
-      return false;
+      return pauseThrottle.tryAdmitWrite(sizeBytes, nowNanos);
     }
     boolean admitted = budget.tryTakeTokens(staged ? sizeBytes / STAGED_COST_DIVISOR : sizeBytes);
     limited |= !admitted;

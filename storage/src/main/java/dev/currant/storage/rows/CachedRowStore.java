@@ -1,5 +1,11 @@
 package dev.currant.storage.rows;
 
+import dev.currant.core.spi.RowBatch;
+
+import dev.currant.core.spi.EntryBatch;
+
+import dev.currant.core.spi.Payload;
+
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
@@ -23,6 +29,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   private final RowCache cache;
   private final UnwrittenRows unwrittenRows;
   private final Consumer<Entry> diskWriter;
+  private final RowPrefetcher installPrefetcher;
   private final RowLoader loader;
   private final RowScanner scanner;
   private final CacheWarmer warmer;
@@ -36,6 +43,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     cache = new RowCache(cacheBytes, hugePages, database.readNumber(Metadata.MAX_VERSION));
     unwrittenRows = new UnwrittenRows(database);
     diskWriter = unwrittenRows::addRow;
+    installPrefetcher = cache.createPrefetcher();
     loader = new RowLoader(cache, unwrittenRows, database);
     scanner = new RowScanner(database, unwrittenRows);
     warmer = new CacheWarmer(cache, scanner, threads);
@@ -54,9 +62,28 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     cache.installRow(entry, historyUpdater, diskWriter);
   }
 
+  /** Called on the replica thread only, which owns {@link #installPrefetcher}. */
+  @Override
+  public void installRows(Payload payload, HistoryUpdater historyUpdater) {
+    if (payload instanceof EntryBatch batch) {
+      RowBatch rows = batch.getRows();
+      for (int index = 0; index < rows.getRowCount(); index++) {
+        installPrefetcher.addKey(
+            rows.getBytes(), rows.getKeyOffset(index), rows.getKeyLength(index));
+      }
+      installPrefetcher.prefetchRows();
+    }
+    RowStore.super.installRows(payload, historyUpdater);
+  }
+
   @Override
   public boolean isBacklogged() {
     return unwrittenRows.isBacklogged();
+  }
+
+  @Override
+  public boolean needsBulkPause() {
+    return unwrittenRows.needsBulkPause();
   }
 
   @Override

@@ -1,5 +1,11 @@
 package dev.currant.storage.rows;
 
+import org.rocksdb.SstFileWriter;
+
+import org.rocksdb.EnvOptions;
+
+import org.rocksdb.MutableColumnFamilyOptions;
+
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -13,6 +19,13 @@ import org.rocksdb.WriteOptions;
 final class RocksSettings implements AutoCloseable {
   private static final long MEBIBYTE = 1 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final long FILE_BYTES_PER_SYNC = 4 * MEBIBYTE;
+
+  // Level 0 is compacted at this many files, or at the size of the base level.
+  private static final int LEVEL_0_FILE_COUNT = 4;
+  private static final long BASE_LEVEL_BYTES = 1024 * MEBIBYTE;
+  private static final int LOADING_LEVEL_0_FILE_COUNT = 100;
+  private static final long LOADING_BASE_LEVEL_BYTES = 2048 * MEBIBYTE;
 
   /** Snapshot files land in level 0 by the hundred, but do not overlap each other. */
   private static final int LEVEL_0_SLOWDOWN_FILE_COUNT = 400;
@@ -32,7 +45,7 @@ final class RocksSettings implements AutoCloseable {
         .setWriteBufferSize(128 * MEBIBYTE)
         .setArenaBlockSize(MEBIBYTE)
         .setMaxWriteBufferNumber(3)
-        .setMaxBytesForLevelBase(1024 * MEBIBYTE)
+        .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT).setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
         .setTargetFileSizeBase(128 * MEBIBYTE)
         .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
         .setLevel0StopWritesTrigger(2 * LEVEL_0_SLOWDOWN_FILE_COUNT)
@@ -58,6 +71,21 @@ final class RocksSettings implements AutoCloseable {
 
   Options getOptions() {
     return options;
+  }
+
+  SstFileWriter createFileWriter() {
+    try (EnvOptions envOptions = new EnvOptions()) {
+      envOptions.setBytesPerSync(FILE_BYTES_PER_SYNC);
+      return new SstFileWriter(envOptions, options);
+    }
+  }
+
+  /** A load's files are small, and each compaction of level 0 rewrites the whole next level. */
+  static MutableColumnFamilyOptions createCompactionOptions(boolean loading) {
+    return MutableColumnFamilyOptions.builder()
+        .setLevel0FileNumCompactionTrigger(loading ? LOADING_LEVEL_0_FILE_COUNT : LEVEL_0_FILE_COUNT)
+        .setMaxBytesForLevelBase(loading ? LOADING_BASE_LEVEL_BYTES : BASE_LEVEL_BYTES)
+        .build();
   }
 
   WriteOptions getWriteOptions() {

@@ -38,23 +38,23 @@ public final class RowCodec {
     return (long) buffer.getChar() << 32 | Integer.toUnsignedLong(buffer.getInt());
   }
 
-  static long computePosition(int slot, byte[] key) {
+  static long computePosition(int slot, byte[] keyBuffer, int keyOffset, int keyLength) {
     CRC32C checksum = new CRC32C();
-    checksum.update(key);
+    checksum.update(keyBuffer, keyOffset, keyLength);
     return getSlotPosition(slot) | checksum.getValue();
   }
 
-  static byte[] encodeKey(long position, byte[] key) {
-    return startKey(position, key.length).put(key).array();
+  static byte[] encodeKey(long position, byte[] keyBuffer, int keyOffset, int keyLength) {
+    return startKey(position, keyLength).put(keyBuffer, keyOffset, keyLength).array();
   }
 
-  static byte[] encodeValue(Entry entry) {
-    byte[] value = entry.getValue();
+  /** A negative {@code valueLength} makes a tombstone. */
+  static byte[] encodeValue(long version, byte[] valueBuffer, int valueOffset, int valueLength) {
     ByteBuffer buffer =
-        ByteBuffer.allocate(value == null ? Long.BYTES : VALUE_OFFSET + value.length);
-    buffer.putLong(entry.getVersion());
-    if (value != null) {
-      buffer.put((byte) 1).put(value);
+        ByteBuffer.allocate(valueLength < 0 ? Long.BYTES : VALUE_OFFSET + valueLength);
+    buffer.putLong(version);
+    if (valueLength >= 0) {
+      buffer.put((byte) 1).put(valueBuffer, valueOffset, valueLength);
     }
     return buffer.array();
   }

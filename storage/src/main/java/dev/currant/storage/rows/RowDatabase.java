@@ -1,5 +1,7 @@
 package dev.currant.storage.rows;
 
+import org.rocksdb.MutableColumnFamilyOptions;
+
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Versions;
 import dev.currant.storage.io.DurableFiles;
@@ -34,12 +36,11 @@ public final class RowDatabase implements AutoCloseable {
   }
 
   /** A use of native handles. */
-  private interface Operation {
+  interface Operation {
     void runOperation() throws RocksDBException, IOException;
   }
 
-  /** A position times this fits in a {@code long}. */
-  private static final int MAX_BATCH_ROW_COUNT = 1 << 17;
+  private static final String LEVEL_0_FILES_PROPERTY = "rocksdb.num-files-at-level0";
 
   private final Path directory;
   private final RocksSettings settings;
@@ -85,19 +86,34 @@ public final class RowDatabase implements AutoCloseable {
 
   /** Returns an entry with version 0 for a key that was never written. */
   Entry readRow(int slot, byte[] key) throws IOException {
-    byte[] storedValue = readValue(RowCodec.encodeKey(RowCodec.computePosition(slot, key), key));
+    long position = RowCodec.computePosition(slot, key, 0, key.length);
+    byte[] storedValue = readValue(RowCodec.encodeKey(position, key, 0, key.length));
     return storedValue == null
         ? new Entry(key, null, Versions.NEVER_WRITTEN)
         : RowCodec.decodeEntry(key, storedValue, storedValue.length);
   }
 
-  /** Writes {@code entries} in bounded batches, each in position order for faster insertion. */
-  void writeRows(List<Entry> entries) throws IOException {
-    for (int start = 0; start < entries.size(); start += MAX_BATCH_ROW_COUNT) {
-      List<Entry> rows =
-          entries.subList(start, Math.min(entries.size(), start + MAX_BATCH_ROW_COUNT));
-      runOperation(() -> writeBatch(rows));
-    }
+  Path getDirectory() {
+    return directory;
+  }
+
+  RocksSettings getSettings() {
+    return settings;
+  }
+
+  /** Call it within {@link #runOperation}. */
+  void writeBatch(WriteBatch batch) throws RocksDBException {
+    database.write(settings.getWriteOptions(), batch);
+  }
+
+  void setOptions(MutableColumnFamilyOptions options) throws IOException {
+    runOperation(() -> database.setOptions(options));
+  }
+
+  long getLevel0FileCount() throws IOException {
+    long[] count = {0};
+    runOperation(() -> count[0] = Long.parseLong(database.getProperty(LEVEL_0_FILES_PROPERTY)));
+    return count[0];
   }
 
   /**
@@ -233,7 +249,7 @@ public final class RowDatabase implements AutoCloseable {
     }
   }
 
-  private void runOperation(Operation operation) throws IOException {
+  void runOperation(Operation operation) throws IOException {
     requireOpen();
     closeLock.readLock().lock();
     try {
@@ -247,28 +263,6 @@ public final class RowDatabase implements AutoCloseable {
       throw converted;
     } finally {
       closeLock.readLock().unlock();
-    }
-  }
-
-  private void writeBatch(List<Entry> entries) throws RocksDBException {
-    long[] positionsAndIndexes = new long[entries.size()];
-    long maxVersion = 0;
-    for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
-      long position = RowCodec.computePosition(entry.getSlot(), entry.getKey());
-      positionsAndIndexes[index] = position * MAX_BATCH_ROW_COUNT + index;
-      maxVersion = Math.max(maxVersion, entry.getVersion());
-    }
-    Arrays.sort(positionsAndIndexes);
-    try (WriteBatch batch = new WriteBatch()) {
-      for (long positionAndIndex : positionsAndIndexes) {
-        Entry entry = entries.get((int) (positionAndIndex % MAX_BATCH_ROW_COUNT));
-        batch.merge(
-            RowCodec.encodeKey(positionAndIndex / MAX_BATCH_ROW_COUNT, entry.getKey()),
-            RowCodec.encodeValue(entry));
-      }
-      batch.merge(Metadata.MAX_VERSION.getStoredKey(), encodeLong(maxVersion));
-      database.write(settings.getWriteOptions(), batch);
     }
   }
 
@@ -290,7 +284,7 @@ public final class RowDatabase implements AutoCloseable {
     }
   }
 
-  private static byte[] encodeLong(long value) {
+  static byte[] encodeLong(long value) {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 

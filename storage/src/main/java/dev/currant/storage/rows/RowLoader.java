@@ -84,7 +84,7 @@ final class RowLoader implements AutoCloseable {
     int slot = Slots.computeSlot(key);
     long sequence = cache.getChangeSequence();
     // In this order, a row that moves to the database between the two reads is seen.
-    Entry unwritten = unwrittenRows.findRow(slot, key);
+    Entry unwritten = unwrittenRows.findRow(key);
     Entry stored = database.readRow(slot, key);
     diskReadCount.increment();
     Entry entry =

@@ -11,17 +11,13 @@ import org.rocksdb.SstFileWriter;
  * before the database.
  */
 public final class SnapshotFileWriter implements AutoCloseable {
-  private static final int BYTES_PER_SYNC = 4 << 20;
 
   private final Path path;
   private final SstFileWriter writer;
 
   SnapshotFileWriter(RocksSettings settings, Path path) throws IOException {
     this.path = path;
-    try (EnvOptions envOptions = new EnvOptions()) {
-      envOptions.setBytesPerSync(BYTES_PER_SYNC);
-      writer = new SstFileWriter(envOptions, settings.getOptions());
-    }
+    writer = settings.createFileWriter();
     try {
       writer.open(path.toString());
     } catch (RocksDBException error) {

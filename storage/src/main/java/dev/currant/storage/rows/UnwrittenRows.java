@@ -1,56 +1,87 @@
 package dev.currant.storage.rows;
 
-import dev.currant.core.spi.Entry;
-import dev.currant.storage.cache.KeyHash;
-import dev.currant.storage.io.StorageThreads;
-import java.io.IOException;
-import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+import java.util.concurrent.CopyOnWriteArrayList;
+
+import java.util.ArrayList;
+
+import java.util.List;
+
+import java.security.SecureRandom;
+
+import java.io.IOException;
+
+import dev.currant.storage.io.StorageThreads;
+
+import dev.currant.storage.cache.KeyHash;
+
+import dev.currant.core.spi.Entry;
+
 import org.jspecify.annotations.Nullable;
 
 /**
- * Installed rows that are not yet in the database; only the highest version of each key is kept. A
- * row leaves only after the database has it. Thread-safe.
+ * Installed rows that are not yet in the database. A row leaves only after the database has it.
+ * Thread-safe.
  */
 final class UnwrittenRows {
-  private static final long BACKLOG_BYTES = 64L << 20;
+  /** One buffer fills while each writer has one. */
+  private static final long BULK_PAUSE_BYTES = 96L << 20;
+
+  private static final long BACKLOG_BYTES = 144L << 20;
+  private static final int WRITER_COUNT = 2;
 
   /** A hot key reaches the database at most once per interval. */
   private static final long WRITE_INTERVAL_NANOS = 100_000_000;
 
-  private final RowDatabase database;
+  /** A buffer that grows faster than this is left to fill, and so becomes one sorted file. */
+  private static final double LOADING_BYTES_PER_NANO = 20e6 / 1e9;
+
+  /** One buffer, and the lock under which it is written. */
+  private static final class Generation {
+    final RowBuffer rows = new RowBuffer();
+    final ReentrantLock writeLock = new ReentrantLock();
+    final long startNanos = System.nanoTime();
+  }
+
+  private final RowWriter writer;
   private final long hashSeed = new SecureRandom().nextLong();
-  private final Stripe[] stripes =
-      new Stripe[Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)];
+  private final List<Generation> generations = new CopyOnWriteArrayList<>();
   private final AtomicLong sizeBytes = new AtomicLong();
 
-  UnwrittenRows(RowDatabase database) {
-    this.database = database;
-    Arrays.setAll(stripes, _ -> new Stripe());
+  /** The last of {@link #generations}, unless that one is sealed. Guarded by this. */
+  private @Nullable Generation filling;
+
+  UnwrittenRows(RowDatabase database) throws IOException {
+    this.writer = new RowWriter(database);
   }
 
-  void addRow(Entry entry) {
-    RowKey key = createKey(entry.getKey());
-    sizeBytes.addAndGet(entry.getSizeBytes());
-    getStripe(entry.getSlot())
-        .rows
-        .merge(
-            key,
-            entry,
-            (previous, added) -> {
-              boolean isNewer = added.getVersion() > previous.getVersion();
-              sizeBytes.addAndGet(-(isNewer ? previous : added).getSizeBytes());
-              return isNewer ? added : previous;
-            });
+  synchronized void addRow(Entry entry) {
+    if (filling == null) {
+      filling = new Generation();
+      generations.add(filling);
+    }
+    int addedBytes = filling.rows.addRow(entry, hashKey(entry.getKey()));
+    if (addedBytes > 0) {
+      sizeBytes.addAndGet(addedBytes);
+    }
+    if (filling.rows.isFull()) {
+      filling = null;
+    }
   }
 
-  @Nullable Entry findRow(int slot, byte[] key) {
-    return getStripe(slot).rows.get(createKey(key));
+  @Nullable Entry findRow(byte[] key) {
+    int keyHash = hashKey(key);
+    Entry highest = null;
+    for (Generation generation : generations) {
+      Entry row = generation.rows.findRow(key, keyHash);
+      if (row != null && (highest == null || row.getVersion() > highest.getVersion())) {
+        highest = row;
+      }
+    }
+    return highest;
   }
 
   long getSizeBytes() {
@@ -61,85 +92,65 @@ final class UnwrittenRows {
     return sizeBytes.get() > BACKLOG_BYTES;
   }
 
+  boolean needsBulkPause() {
+    return sizeBytes.get() > BULK_PAUSE_BYTES || writer.isCompactionBehind();
+  }
+
   void startWriters(StorageThreads threads) {
-    for (Stripe stripe : stripes) {
-      threads.startThread("row-writer", () -> runWriteLoop(stripe, threads));
+    for (int count = 0; count < WRITER_COUNT; count++) {
+      threads.startThread("row-writer", () -> runWriteLoop(threads));
     }
   }
 
   /** Returns once the database has every row added before the call, or a higher version. */
   void writeRows() throws IOException {
-    for (Stripe stripe : stripes) {
-      writeStripe(stripe);
+    for (Generation generation : listSealedGenerations(true)) {
+      generation.writeLock.lock();
+      writeAndUnlock(generation);
     }
   }
 
-  private void runWriteLoop(Stripe stripe, StorageThreads threads) throws IOException {
-    long startNanos;
+  private void runWriteLoop(StorageThreads threads) throws IOException {
+    boolean wroteRows;
     do {
-      startNanos = System.nanoTime();
-      writeStripe(stripe);
-    } while (threads.sleepUnlessStopping(startNanos + WRITE_INTERVAL_NANOS - System.nanoTime()));
-  }
-
-  private void writeStripe(Stripe stripe) throws IOException {
-    stripe.writeLock.lock();
-    try {
-      if (sizeBytes.get() == 0) {
-        return;
-      }
-      List<RowKey> keys = new ArrayList<>();
-      List<Entry> entries = new ArrayList<>();
-      stripe.rows.forEach(
-          (key, entry) -> {
-            keys.add(key);
-            entries.add(entry);
-          });
-      database.writeRows(entries);
-      long removedBytes = 0;
-      for (int index = 0; index < keys.size(); index++) {
-        if (stripe.rows.remove(keys.get(index), entries.get(index))) {
-          removedBytes += entries.get(index).getSizeBytes();
+      wroteRows = false;
+      for (Generation generation : listSealedGenerations(false)) {
+        if (generation.writeLock.tryLock()) {
+          writeAndUnlock(generation);
+          wroteRows = true;
         }
       }
-      sizeBytes.addAndGet(-removedBytes);
+      writer.adjustCompaction();
+    } while (threads.sleepUnlessStopping(wroteRows ? 0 : WRITE_INTERVAL_NANOS));
+  }
+
+  /** First seals the buffer that is filling, if that is due or {@code forced}. */
+  private synchronized List<Generation> listSealedGenerations(boolean forced) {
+    if (filling != null) {
+      long ageNanos = System.nanoTime() - filling.startNanos;
+      boolean loading = filling.rows.getSizeBytes() > LOADING_BYTES_PER_NANO * ageNanos;
+      if (forced || (ageNanos >= WRITE_INTERVAL_NANOS && !loading)) {
+        filling = null;
+      }
+    }
+    List<Generation> sealed = new ArrayList<>(generations);
+    sealed.remove(filling);
+    return sealed;
+  }
+
+  private void writeAndUnlock(Generation generation) throws IOException {
+    try {
+      if (generations.contains(generation)) {
+        writer.writeRows(generation.rows);
+        generations.remove(generation);
+        sizeBytes.addAndGet(-generation.rows.getSizeBytes());
+      }
     } finally {
-      stripe.writeLock.unlock();
+      generation.writeLock.unlock();
     }
   }
 
-  /** Whole slots keep the rows of one batch adjacent in the memtable. */
-  private Stripe getStripe(int slot) {
-    return stripes[slot % stripes.length];
-  }
-
-  private RowKey createKey(byte[] key) {
-    return new RowKey(key, (int) KeyHash.hashBytes(hashSeed, key, 0, key.length));
-  }
-
-  /** The rows of one writer thread. */
-  private static final class Stripe {
-    final ConcurrentHashMap<RowKey, Entry> rows = new ConcurrentHashMap<>();
-    final ReentrantLock writeLock = new ReentrantLock(true);
-  }
-
-  private static final class RowKey {
-    private final byte[] bytes;
-    private final int hash;
-
-    RowKey(byte[] bytes, int hash) {
-      this.bytes = bytes;
-      this.hash = hash;
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof RowKey otherKey && Arrays.equals(bytes, otherKey.bytes);
-    }
-
-    @Override
-    public int hashCode() {
-      return hash;
-    }
+  private int hashKey(byte[] key) {
+    return (int) KeyHash.hashBytes(hashSeed, key, 0, key.length);
   }
 }

@@ -1,0 +1,97 @@
+package dev.currant.storage.rows;
+
+import org.rocksdb.WriteBatch;
+
+import org.rocksdb.SstFileWriter;
+
+import org.rocksdb.RocksDBException;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+import java.util.List;
+
+import java.nio.file.Path;
+
+import java.nio.file.Files;
+
+import java.io.IOException;
+
+import dev.currant.storage.io.DurableFiles;
+
+/**
+ * Writes a buffer to the database: a small one into the memtable, and a large one as a sorted file,
+ * which costs a third of an insertion and a flush. Thread-safe. See journal/bulk-writes.md.
+ */
+final class RowWriter {
+  private static final long MIN_FILE_BYTES = 4 << 20;
+  private static final String FILE_SUFFIX = ".sorted";
+
+  /** Each of them costs a cache miss one more filter lookup, and RocksDB stalls at 400. */
+  private static final int MAX_LEVEL_0_FILE_COUNT = 200;
+
+  /** A load counts as over after this long without a sorted file. */
+  private static final long LOAD_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private final RowDatabase database;
+  private final AtomicLong fileCount = new AtomicLong();
+  private volatile long lastFileNanos = System.nanoTime() - LOAD_TIMEOUT_NANOS;
+  private volatile boolean compactionBehind;
+
+  /** Guarded by this. */
+  private boolean loading;
+
+  RowWriter(RowDatabase database) throws IOException {
+    this.database = database;
+    for (Path leftover : DurableFiles.listFiles(database.getDirectory(), FILE_SUFFIX)) {
+      Files.delete(leftover);
+    }
+  }
+
+  void writeRows(RowBuffer rows) throws IOException {
+    if (rows.getSizeBytes() < MIN_FILE_BYTES) {
+      database.runOperation(() -> writeMemtable(rows));
+      return;
+    }
+    Path path = database.getDirectory().resolve(fileCount.getAndIncrement() + FILE_SUFFIX);
+    database.runOperation(() -> writeFile(rows, path));
+    database.ingestFiles(List.of(path));
+    lastFileNanos = System.nanoTime();
+  }
+
+  boolean isCompactionBehind() {
+    return compactionBehind;
+  }
+
+  /** Call it regularly. During a load, level 0 is compacted in larger steps. */
+  synchronized void adjustCompaction() throws IOException {
+    if (loading != System.nanoTime() - lastFileNanos < LOAD_TIMEOUT_NANOS) {
+      loading = !loading;
+      database.setOptions(RocksSettings.createCompactionOptions(loading));
+    }
+    compactionBehind =
+        (loading || compactionBehind) && database.getLevel0FileCount() > MAX_LEVEL_0_FILE_COUNT;
+  }
+
+  private void writeMemtable(RowBuffer rows) throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      visitRowsAndMaxVersion(rows, batch::merge);
+      database.writeBatch(batch);
+    }
+  }
+
+  private void writeFile(RowBuffer rows, Path path) throws RocksDBException {
+    try (SstFileWriter writer = database.getSettings().createFileWriter()) {
+      writer.open(path.toString());
+      visitRowsAndMaxVersion(rows, writer::merge);
+      writer.finish();
+    }
+  }
+
+  /** The metadata sorts after every row, and so becomes durable together with them. */
+  private static void visitRowsAndMaxVersion(RowBuffer rows, RowBuffer.RowSink sink)
+      throws RocksDBException {
+    rows.visitSortedRows(sink);
+    sink.acceptRow(
+        Metadata.MAX_VERSION.getStoredKey(), RowDatabase.encodeLong(rows.getMaxVersion()));
+  }
+}
