@@ -1,20 +1,18 @@
 package dev.currant.core;
 
-import dev.currant.core.wire.StagedRecord;
-
-import dev.currant.core.wire.BatchReference;
-
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
+import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HoldRecord;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.Section;
+import dev.currant.core.wire.StagedRecord;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamRecord;
 import dev.currant.core.wire.Watermark;
@@ -137,8 +135,10 @@ final class PacketReceiver {
   private void applyRecord(Peer peer, StreamRecord record, long nowNanos) {
     switch (record) {
       case EntryRecord entry -> parts.stagedBatches.receiveRecord(peer, entry, nowNanos);
-      case BatchReference reference -> parts.stagedBatches.receiveReference(peer, reference, nowNanos);
-      case StagedRecord staged -> peer.getIncoming().recordStagedBatch(staged.stagingId(), nowNanos);
+      case BatchReference reference ->
+          parts.stagedBatches.receiveReference(peer, reference, nowNanos);
+      case StagedRecord staged ->
+          peer.getIncoming().recordStagedBatch(staged.stagingId(), nowNanos);
       case HoldRecord hold -> peer.getIncoming().requestedHolds.applyRecord(hold);
     }
   }

@@ -1,12 +1,11 @@
 package dev.currant.core;
 
-import dev.currant.core.wire.Section;
-
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.HoldPromise;
+import dev.currant.core.wire.Section;
 import dev.currant.core.wire.Watermark;
 import java.util.Arrays;
 
@@ -88,7 +87,11 @@ final class PacketSender {
               parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos))
           .writeTo(peer.writer);
     }
-peer.createStatus(idleDetector.isLocalIdle(), parts.bulkPacer.hasLocalReads(nowNanos), parts.replicator.getAckDelayNanos()).writeTo(peer.writer);
+    peer.createStatus(
+            idleDetector.isLocalIdle(),
+            parts.bulkPacer.hasLocalReads(nowNanos),
+            parts.replicator.getAckDelayNanos())
+        .writeTo(peer.writer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);
     if (peer.getIncoming().isBroken()) {
       peer.writer

@@ -1,9 +1,5 @@
 package dev.currant.core;
 
-import dev.currant.core.replication.BulkPacer;
-
-import dev.currant.core.replication.StagedBatches;
-
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.gate.Gate;
@@ -16,11 +12,13 @@ import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.BulkPacer;
 import dev.currant.core.replication.CatchUp;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.GroupCommit;
 import dev.currant.core.replication.Recovery;
 import dev.currant.core.replication.Replicator;
+import dev.currant.core.replication.StagedBatches;
 import dev.currant.core.replication.WriteCoordinator;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
@@ -69,8 +67,7 @@ final class ReplicaParts {
     waitingReads = new WaitingReads(local, peers, table, gate, quorumReads);
     readers = new ReaderFactory(local, table, gate, waitingReads, estimator);
     bulkPacer = new BulkPacer(local, peers, readers::getTotalAnswerCount);
-    writes =
-new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer);
+    writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer);
     idleDetector = new IdleDetector(local, peers, readers, waitingReads);
   }
 }

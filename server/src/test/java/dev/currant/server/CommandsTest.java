@@ -167,6 +167,25 @@ final class CommandsTest {
   }
 
   @Test
+  void taggedBulkCommandGivesEachRowItsOwnVersionAcrossBatches() throws IOException {
+    List<String> command = new ArrayList<>(List.of("TAG", "7", "CMSET", "300"));
+    for (int index = 0; index < 300; index++) {
+      command.add(cluster.findKey("row" + index + ":", 0));
+      command.add(index == 100 ? "v".repeat(200_000) : "value" + index);
+    }
+    command.addAll(List.of("BULK", "DEADLINE", "30000"));
+
+    List<Object> reply = client.getList(command.toArray(String[]::new));
+
+    List<Object> versions = castList(castList(reply.get(1)).get(0));
+    assertThat(versions).hasSize(300).doesNotHaveDuplicates();
+    for (int index = 0; index < 300; index++) {
+      assertThat(client.getList("CGET", command.get(4 + 2 * index)))
+          .startsWith(command.get(5 + 2 * index), versions.get(index));
+    }
+  }
+
+  @Test
   void explanationIsLocalAndNamesTheOwnerOtherwise() throws IOException {
     String key = cluster.findKey("explained", 0);
     Object version = client.getList("CSET", key, "value").get(0);

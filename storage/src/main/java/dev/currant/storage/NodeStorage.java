@@ -1,7 +1,6 @@
 package dev.currant.storage;
 
 import dev.currant.core.spi.BatchTransport;
-
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaLog;

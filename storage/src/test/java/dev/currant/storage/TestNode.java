@@ -1,11 +1,5 @@
 package dev.currant.storage;
 
-import java.util.concurrent.ConcurrentHashMap;
-
-import java.util.Map;
-
-import dev.currant.core.spi.RowBatch;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +7,7 @@ import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.log.FileFlusher;
 import dev.currant.storage.peer.PeerNetwork;
@@ -24,7 +19,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,7 +1,5 @@
 package dev.currant.core.hold;
 
-import dev.currant.core.spi.Payload;
-
 import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.api.AckHold;
@@ -9,14 +7,13 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestedHolds;
-import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The promises that this replica makes about its votes, and the maturity that keeps them.

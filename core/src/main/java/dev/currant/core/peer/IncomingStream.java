@@ -1,11 +1,10 @@
 package dev.currant.core.peer;
 
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-
 import dev.currant.core.stream.StreamReceiver;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package dev.currant.core.peer;
 
-import dev.currant.core.wire.BatchReference;
-
 import static dev.currant.core.time.Times.DISTANT_PAST;
 import static dev.currant.core.time.Times.MILLISECOND;
 
@@ -12,6 +10,7 @@ import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;

@@ -1,11 +1,9 @@
 package dev.currant.core.peer;
 
-import dev.currant.core.spi.Payload;
-
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.wire.HoldRecord;
 import java.util.BitSet;
-import java.util.List;
 
 /** The keys that a peer has asked this replica to hold, through one stream. */
 public final class RequestedHolds {

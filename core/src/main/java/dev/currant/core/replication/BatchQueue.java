@@ -1,18 +1,13 @@
 package dev.currant.core.replication;
 
-import java.util.ArrayDeque;
-
-import dev.currant.core.peer.PeerSet;
-
-import dev.currant.core.peer.Peer;
-
-import dev.currant.core.peer.LocalReplica;
-
-import org.jspecify.annotations.Nullable;
-
+import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 
-import static dev.currant.core.time.Times.MILLISECOND;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that wait for their stamp. It sends their rows to the peers first, and releases a
@@ -39,7 +34,12 @@ final class BatchQueue {
     this.peers = peers;
   }
 
-  void addBatch(WriteRequest write) {
+  /** A batch whose timeout is too short for one more round trip does not wait for the peers. */
+  void addBatch(WriteRequest write, long nowNanos) {
+    long maxWaitNanos = (write.deadlineNanos - write.submitNanos) / 4;
+    boolean hasTime = 2 * getLongestRoundTripNanos(nowNanos) < maxWaitNanos;
+    write.stagingId = local.environment.random().nextLong();
+    write.stagingEndNanos = write.submitNanos + (hasTime ? maxWaitNanos : 0);
     unsentBatches.add(write);
   }
 
@@ -48,16 +48,10 @@ final class BatchQueue {
     if (unsentBatches.isEmpty()) {
       return;
     }
-    long roundTripNanos = 0;
-    for (Peer peer : peers) {
-      if (peer.isReachable(nowNanos)) {
-        roundTripNanos = Math.max(roundTripNanos, peer.getRoundTripNanos());
-      }
-    }
     double maxBytes =
         Math.min(
             local.config.streamBufferBytes() / 2.0,
-            bytesPerSecond * (roundTripNanos + SEND_AHEAD_NANOS) / SECOND);
+            bytesPerSecond * (getLongestRoundTripNanos(nowNanos) + SEND_AHEAD_NANOS) / SECOND);
     while (!unsentBatches.isEmpty() && sentBytes < maxBytes) {
       sendBatch(unsentBatches.remove(), nowNanos);
     }
@@ -87,10 +81,18 @@ final class BatchQueue {
     return true;
   }
 
+  private long getLongestRoundTripNanos(long nowNanos) {
+    long roundTripNanos = 0;
+    for (Peer peer : peers) {
+      if (peer.isReachable(nowNanos)) {
+        roundTripNanos = Math.max(roundTripNanos, peer.getRoundTripNanos());
+      }
+    }
+    return roundTripNanos;
+  }
+
   private void sendBatch(WriteRequest write, long nowNanos) {
-    write.stagingId = local.environment.random().nextLong();
-    write.stagingEndNanos =
-        nowNanos + Math.min(MAX_STAGING_NANOS, (write.deadlineNanos - write.submitNanos) / 4);
+    write.stagingEndNanos = Math.min(write.stagingEndNanos, nowNanos + MAX_STAGING_NANOS);
     sentBatches.add(write);
     sentBytes += write.sizeBytes;
     for (Peer peer : peers) {

@@ -1,30 +1,19 @@
 package dev.currant.core.replication;
 
-import java.util.function.Predicate;
-
-import java.util.function.LongSupplier;
-
-import java.util.Arrays;
-
-import dev.currant.core.wire.PeerStatus;
-
-import dev.currant.core.time.RecentQuantile;
-
-import dev.currant.core.time.WindowedMaximum;
-
-import dev.currant.core.time.TokenBucket;
-
-import dev.currant.core.time.Times;
-
-import dev.currant.core.stream.StreamSender;
-
-import dev.currant.core.peer.PeerSet;
-
-import dev.currant.core.peer.Peer;
+import static dev.currant.core.time.Times.SECOND;
 
 import dev.currant.core.peer.LocalReplica;
-
-import static dev.currant.core.time.Times.SECOND;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.stream.StreamSender;
+import dev.currant.core.time.RecentQuantile;
+import dev.currant.core.time.Times;
+import dev.currant.core.time.TokenBucket;
+import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.PeerStatus;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Gives bulk writes the rate at which no queue forms. A queue in a link, a stream or either replica
@@ -113,7 +102,10 @@ public final class BulkPacer {
   private static long measureDelayNanos(Peer peer, long nowNanos) {
     StreamSender sender = peer.getOutgoing();
     long echoDelayNanos = nowNanos - peer.pacer.getEchoNanos();
-    if (sender == null || !peer.isReachableVoter(nowNanos) || peer.isIdle() || echoDelayNanos >= 10 * SECOND) {
+    if (sender == null
+        || !peer.isReachableVoter(nowNanos)
+        || peer.isIdle()
+        || echoDelayNanos >= 10 * SECOND) {
       return Times.DISTANT_FUTURE;
     }
     return echoDelayNanos

@@ -1,6 +1,5 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;

@@ -1,11 +1,10 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.spi.Payload;
-
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.Times;
 import java.util.ArrayDeque;

@@ -1,11 +1,10 @@
 package dev.currant.core.replication;
 
-import dev.currant.protocol.Slots;
-
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -90,9 +90,9 @@ final class PendingByKey {
         entries.put(entry, next);
       } else {
         BitSet slots = new BitSet(Slots.SLOT_COUNT);
-for (int index = 0; index < next.getPayload().getEntryCount(); index++) {
- slots.set(next.getPayload().getEntrySlot(index));
-}
+        for (int index = 0; index < next.getPayload().getEntryCount(); index++) {
+          slots.set(next.getPayload().getEntrySlot(index));
+        }
         slotsByBatch.put(next, slots);
       }
     }

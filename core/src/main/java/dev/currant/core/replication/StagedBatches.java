@@ -1,32 +1,20 @@
 package dev.currant.core.replication;
 
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-
-import java.util.concurrent.atomic.AtomicLong;
-
-import dev.currant.core.wire.StagedRecord;
-
-import dev.currant.core.wire.BatchReference;
-
-import dev.currant.core.wire.EntryRecord;
-
-import dev.currant.core.spi.EntryBatch;
-
-import dev.currant.core.spi.RowBatch;
-
-import dev.currant.core.peer.PeerSet;
-
-import dev.currant.core.peer.Peer;
+import static dev.currant.core.time.Times.SECOND;
 
 import dev.currant.core.peer.LocalReplica;
-
-import org.slf4j.LoggerFactory;
-
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.RowBatch;
+import dev.currant.core.wire.BatchReference;
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.StagedRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
-
-import static dev.currant.core.time.Times.SECOND;
+import org.slf4j.LoggerFactory;
 
 /**
  * The rows that peers have sent ahead of their stamps. They are neither durable nor visible: they
@@ -60,8 +48,7 @@ public final class StagedBatches {
   /** Includes the rows that wait for the replica thread. */
   private final AtomicLong sizeBytes = new AtomicLong();
 
-  public StagedBatches(
-      LocalReplica local, PeerSet peers, EntryTable table, Replicator replicator) {
+  public StagedBatches(LocalReplica local, PeerSet peers, EntryTable table, Replicator replicator) {
     this.local = local;
     this.peers = peers;
     this.table = table;

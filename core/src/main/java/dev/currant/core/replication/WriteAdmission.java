@@ -1,7 +1,5 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.time.Times;
-
 import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.peer.Peer;
@@ -57,7 +55,7 @@ final class WriteAdmission {
       return true;
     }
     if (write.content instanceof WriteRequest.Batch) {
-      batches.addBatch(write);
+      batches.addBatch(write, nowNanos);
     } else {
       (write.bulk ? bulkWrites : ordinaryWrites).add(write);
     }
@@ -114,8 +112,7 @@ final class WriteAdmission {
     }
     WriteRequest batch = batches.peekFirst();
     if (batch != null) {
-      boolean wasSent = batch.stagingEndNanos != Times.DISTANT_FUTURE;
-      boolean staged = wasSent && batches.isStaged(batch, nowNanos);
+      boolean staged = batches.isStaged(batch, nowNanos);
       boolean ready = staged || nowNanos >= batch.stagingEndNanos;
       progressed |= admitBulkWrite(batch, batches::removeFirst, allowed && ready, staged, nowNanos);
     }

@@ -20,7 +20,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,11 +79,7 @@ public final class WriteCoordinator {
     this.inbox = new WriteInbox(local, this::receiveWrite);
     this.admission =
         new WriteAdmission(
-            peers,
-            table,
-            commit,
-            bulkPacer, new BatchQueue(local, peers),
-            this::resumeQueuedWrite);
+            peers, table, commit, bulkPacer, new BatchQueue(local, peers), this::resumeQueuedWrite);
 
     this.lastActivityNanos = local.getNowNanos();
   }

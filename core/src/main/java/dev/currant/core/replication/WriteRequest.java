@@ -1,7 +1,5 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.time.Times;
-
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
@@ -36,10 +34,10 @@ final class WriteRequest {
 
   boolean stamped;
 
-  /** For a batch whose rows were sent ahead: their id, and until when it waits for them. */
+  /** For a batch: the id of its rows, and until when it waits for the peers to hold them. */
   long stagingId;
 
-  long stagingEndNanos = Times.DISTANT_FUTURE;
+  long stagingEndNanos;
 
   private final AtomicLong admittedBytes;
 
@@ -62,8 +60,7 @@ final class WriteRequest {
         OVERHEAD_BYTES
             + switch (content) {
               case SingleRow row -> row.key.length + (row.value == null ? 0 : row.value.length);
-              case Batch batch ->
-                  batch.rows.getSizeBytes();
+              case Batch batch -> batch.rows.getSizeBytes();
             };
     this.callback = callback;
   }

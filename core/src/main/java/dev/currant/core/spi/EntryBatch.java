@@ -1,12 +1,9 @@
 package dev.currant.core.spi;
 
-import java.util.Objects;
-
-import java.util.AbstractList;
-
 import dev.currant.protocol.Versions;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A stamped {@link RowBatch}. Its rows have the coordinator's next versions after the batch's own,
@@ -49,7 +46,8 @@ public final class EntryBatch implements Payload {
     return new AbstractList<>() {
       @Override
       public Entry get(int index) {
-        return rows.createEntry(Objects.checkIndex(index, size()), computeRowVersion(version, index));
+        return rows.createEntry(
+            Objects.checkIndex(index, size()), computeRowVersion(version, index));
       }
 
       @Override

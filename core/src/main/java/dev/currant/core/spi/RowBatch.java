@@ -1,14 +1,10 @@
 package dev.currant.core.spi;
 
-import dev.currant.protocol.Slots;
-
 import dev.currant.protocol.Limits;
-
-import org.jspecify.annotations.Nullable;
-
+import dev.currant.protocol.Slots;
 import java.nio.ByteBuffer;
-
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and deletes that have no versions yet, in one array: objects for each row would cost the

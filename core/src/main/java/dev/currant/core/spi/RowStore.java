@@ -1,6 +1,5 @@
 package dev.currant.core.spi;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -39,10 +39,10 @@ public record PeerStatus(
   private static final byte IDLE_STATE = 2;
 
   public void writeTo(PacketWriter writer) {
- int state = voting ? (idle ? IDLE_STATE : 1) : 0;
+    int state = voting ? (idle ? IDLE_STATE : 1) : 0;
     writer
         .beginSection(Section.STATUS, 1 + 8 * Long.BYTES)
-.put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
+        .put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
         .putLong(shardOffsetNanos)
         .putLong(wallOffsetNanos)
         .putLong(echoNanos)
@@ -54,13 +54,13 @@ public record PeerStatus(
   }
 
   public static PeerStatus decodeFrom(ByteBuffer buffer) {
-int flags = buffer.get();
+    int flags = buffer.get();
     int state = flags & STATE_MASK;
     return new PeerStatus(
         state != 0,
         state == IDLE_STATE,
-(flags & HAS_READS) != 0,
-(flags & PAUSES_BULK) != 0,
+        (flags & HAS_READS) != 0,
+        (flags & PAUSES_BULK) != 0,
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

@@ -129,7 +129,11 @@ final class LinkSimulation {
     Watermark reached = receiver.takeReachedWatermark();
     watermarkSendNanos = reached == null ? watermarkSendNanos : reached.sendNanos();
     PeerStatus status =
-new PeerStatus(true, false, false, false,
+        new PeerStatus(
+            true,
+            false,
+            false,
+            false,
             0,
             0,
             receivedHeader.sendNanos,

@@ -55,7 +55,8 @@ class StreamTest {
       sender.sealSegment();
       long nowNanos = round * MILLISECOND;
       pacer.recordDelivery(
-new PeerStatus(true, false, false, false, 0, 0, nowNanos - 2 * MILLISECOND, 0, 0, 0, 0, 0),
+          new PeerStatus(
+              true, false, false, false, 0, 0, nowNanos - 2 * MILLISECOND, 0, 0, 0, 0, 0),
           MILLISECOND,
           nowNanos);
       sender.sendSegments(writer, nowNanos);

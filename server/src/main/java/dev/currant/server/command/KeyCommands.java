@@ -1,9 +1,8 @@
 package dev.currant.server.command;
 
-import dev.currant.server.request.BatchWriteRequest;
-
 import dev.currant.protocol.Limits;
 import dev.currant.server.io.PendingReply;
+import dev.currant.server.request.BatchWriteRequest;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.ExplainRequest;

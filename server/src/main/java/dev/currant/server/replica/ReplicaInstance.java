@@ -1,10 +1,9 @@
 package dev.currant.server.replica;
 
-import dev.currant.core.spi.RowBatch;
-
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.storage.NodeStorage;
 import dev.currant.storage.peer.ReplicaAccess;
 import java.util.List;
@@ -44,6 +43,9 @@ public record ReplicaInstance(
   @Override
   public boolean isSaturated() {
     return saturationSignal.getAsBoolean();
+  }
+
+  @Override
   public void stageBatch(long stagingId, RowBatch rows) {
     replica.stageBatch(stagingId, rows);
   }

@@ -1,32 +1,19 @@
 package dev.currant.server.request;
 
-import dev.currant.server.resp.Arguments;
-
-import dev.currant.server.resp.RespWriter;
-
-import dev.currant.server.io.ReplyQueue;
-
-import dev.currant.protocol.Versions;
-
-import dev.currant.protocol.Slots;
-
-import dev.currant.protocol.ErrorCode;
-
-import dev.currant.core.api.RequestOptions;
-
 import dev.currant.core.api.RequestCallback;
-
-import dev.currant.core.spi.EntryBatch;
-
+import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
-
+import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.RowBatch;
-
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
+import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.resp.Arguments;
+import dev.currant.server.resp.RespWriter;
 import java.util.ArrayList;
-
-import java.util.Objects;
-
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A tagged {@code CMSET} with {@code BULK} whose keys this node stores. The local replica
@@ -129,7 +116,8 @@ public final class BatchWriteRequest extends KeyRequest {
         attemptRowsSingly();
       } else if (!dispatcher.rejectLateOperation(operation, nowNanos)) {
         operation.coordinator = replica;
-        RequestOptions options = dispatcher.copyOptions(settings, operation.deadlineNanos - nowNanos);
+        RequestOptions options =
+            dispatcher.copyOptions(settings, operation.deadlineNanos - nowNanos);
         replica.instance().replica().submitBatch(rows, options, this);
       }
     }

@@ -270,10 +270,10 @@ public final class Dispatcher {
     @Override
     public void onSuccess(Long version) {
       executeTask(
-              () -> {
-                mergeSessionClock(operation.request.settings.token, replica);
-                operation.completeOperation(Outcome.createWrite(version));
-              });
+          () -> {
+            mergeSessionClock(operation.request.settings.token, replica);
+            operation.completeOperation(Outcome.createWrite(version));
+          });
     }
 
     @Override

@@ -104,7 +104,7 @@ public final class WriteRequest extends KeyRequest {
         writer.writeArrayHeader(2);
         writer.writeArrayHeader(operations.size());
         for (Operation operation : operations) {
-writeItem(writer, operation.getOutcome());
+          writeItem(writer, operation.getOutcome());
         }
         writer.writeToken(settings.token);
       }

@@ -1,14 +1,12 @@
 package dev.currant.simulation.node;
 
-import dev.currant.simulation.runtime.Durations;
-
-import dev.currant.core.spi.RowBatch;
-
 import dev.currant.core.ReplicaNode;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.core.spi.RowBatch;
+import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;

@@ -1,9 +1,8 @@
 package dev.currant.simulation.storage;
 
-import dev.currant.core.spi.Payload;
-
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RecoveredState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,12 +1,9 @@
 package dev.currant.storage.io;
 
-import dev.currant.core.spi.RowBatch;
-
-import dev.currant.core.spi.EntryBatch;
-
-import dev.currant.core.spi.Payload;
-
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,7 +21,8 @@ public final class EntryCodec {
     for (Payload payload : payloads) {
       int dataBytes =
           switch (payload) {
-            case Entry entry -> entry.getKey().length + (entry.getValue() == null ? 0 : entry.getValue().length);
+            case Entry entry ->
+                entry.getKey().length + (entry.getValue() == null ? 0 : entry.getValue().length);
             case EntryBatch batch -> batch.getRows().getDataBytes();
           };
       sizeBytes = Math.addExact(sizeBytes, HEADER_BYTES * payload.getEntryCount() + dataBytes);

@@ -1,6 +1,5 @@
 package dev.currant.storage.log;
 
-import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.storage.io.EntryCodec;
 import java.nio.ByteBuffer;
@@ -38,9 +37,9 @@ record LogRecord(ByteBuffer bytes) {
   /** Fills {@code target} from its start, and flips it. */
   static void encodeBatch(LogBatch batch, long salt, ByteBuffer target) {
     target.clear().position(HEADER_BYTES);
-EntryCodec.writeEntries(batch.pendingEntries(), target);
+    EntryCodec.writeEntries(batch.pendingEntries(), target);
     target.putInt(PENDING_BYTES_OFFSET, target.position() - HEADER_BYTES);
-EntryCodec.writeEntries(batch.savedEntries(), target);
+    EntryCodec.writeEntries(batch.savedEntries(), target);
     int sizeBytes = target.position();
     target
         .putLong(0, salt)

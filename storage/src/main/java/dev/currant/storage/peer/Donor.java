@@ -1,8 +1,7 @@
 package dev.currant.storage.peer;
 
-import dev.currant.core.spi.RowBatch;
-
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.Slots;
 import dev.currant.storage.io.EntryCodec;
 import dev.currant.storage.log.LogReplay;

@@ -1,7 +1,6 @@
 package dev.currant.storage.peer;
 
 import dev.currant.core.spi.BatchTransport;
-
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.StorageThreads;

@@ -1,8 +1,7 @@
 package dev.currant.storage.peer;
 
-import dev.currant.core.spi.RowBatch;
-
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowBatch;
 import java.util.List;
 
 /** What the donor and drift repair need from the running replica. Called on any thread. */

@@ -1,30 +1,18 @@
 package dev.currant.storage.peer;
 
-import java.util.concurrent.LinkedBlockingQueue;
-
-import java.util.concurrent.BlockingQueue;
-
-import java.util.Collections;
-
-import java.util.HashMap;
-
-import java.util.Map;
-
-import java.nio.ByteBuffer;
-
-import java.io.IOException;
-
-import dev.currant.storage.io.StorageThreads;
-
-import dev.currant.core.spi.RowBatch;
-
 import dev.currant.core.spi.BatchTransport;
-
-import org.slf4j.LoggerFactory;
-
-import org.slf4j.Logger;
-
+import dev.currant.core.spi.RowBatch;
+import dev.currant.storage.io.StorageThreads;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends batches over connections that exist only while there are batches. Thread-safe. */
 final class TcpBatchTransport implements BatchTransport, AutoCloseable {

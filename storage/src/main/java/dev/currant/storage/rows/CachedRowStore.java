@@ -1,13 +1,10 @@
 package dev.currant.storage.rows;
 
-import dev.currant.core.spi.RowBatch;
-
-import dev.currant.core.spi.EntryBatch;
-
-import dev.currant.core.spi.Payload;
-
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowBatch;
 import dev.currant.core.spi.RowStore;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
 import dev.currant.storage.cache.RowCache;

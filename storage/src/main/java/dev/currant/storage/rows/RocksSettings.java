@@ -1,18 +1,15 @@
 package dev.currant.storage.rows;
 
-import org.rocksdb.SstFileWriter;
-
-import org.rocksdb.EnvOptions;
-
-import org.rocksdb.MutableColumnFamilyOptions;
-
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksObject;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteOptions;
 
 /** The native option objects of one database. See journal/row-store.md for the choices. */
@@ -45,7 +42,8 @@ final class RocksSettings implements AutoCloseable {
         .setWriteBufferSize(128 * MEBIBYTE)
         .setArenaBlockSize(MEBIBYTE)
         .setMaxWriteBufferNumber(3)
-        .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT).setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
+        .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
+        .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
         .setTargetFileSizeBase(128 * MEBIBYTE)
         .setLevel0SlowdownWritesTrigger(LEVEL_0_SLOWDOWN_FILE_COUNT)
         .setLevel0StopWritesTrigger(2 * LEVEL_0_SLOWDOWN_FILE_COUNT)
@@ -83,7 +81,8 @@ final class RocksSettings implements AutoCloseable {
   /** A load's files are small, and each compaction of level 0 rewrites the whole next level. */
   static MutableColumnFamilyOptions createCompactionOptions(boolean loading) {
     return MutableColumnFamilyOptions.builder()
-        .setLevel0FileNumCompactionTrigger(loading ? LOADING_LEVEL_0_FILE_COUNT : LEVEL_0_FILE_COUNT)
+        .setLevel0FileNumCompactionTrigger(
+            loading ? LOADING_LEVEL_0_FILE_COUNT : LEVEL_0_FILE_COUNT)
         .setMaxBytesForLevelBase(loading ? LOADING_BASE_LEVEL_BYTES : BASE_LEVEL_BYTES)
         .build();
   }

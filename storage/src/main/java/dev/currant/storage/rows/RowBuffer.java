@@ -1,22 +1,15 @@
 package dev.currant.storage.rows;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-
-import it.unimi.dsi.fastutil.ints.IntArrays;
-
-import org.rocksdb.RocksDBException;
-
-import java.util.concurrent.atomic.AtomicIntegerArray;
-
-import java.util.Arrays;
-
-import java.nio.ByteBuffer;
-
-import dev.currant.core.spi.Entry;
-
 import static dev.currant.core.spi.RowBatch.TOMBSTONE_LENGTH;
 
+import dev.currant.core.spi.Entry;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
  * Copies of rows in large arrays, which cost the garbage collector nothing, with a hash index. One
@@ -104,8 +97,7 @@ final class RowBuffer {
     int address = newestAddressByBucket.get(keyHash & (BUCKET_COUNT - 1));
     for (; address != 0; address = getChunk(address).getInt(getOffset(address))) {
       int keyOffset = getOffset(address) + KEY_OFFSET;
-      if (Arrays.equals(
-              getBytes(address), keyOffset, getValueOffset(address), key, 0, key.length)
+      if (Arrays.equals(getBytes(address), keyOffset, getValueOffset(address), key, 0, key.length)
           && (highest == 0 || getVersion(address) > getVersion(highest))) {
         highest = address;
       }

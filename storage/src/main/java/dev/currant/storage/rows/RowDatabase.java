@@ -1,7 +1,5 @@
 package dev.currant.storage.rows;
 
-import org.rocksdb.MutableColumnFamilyOptions;
-
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Versions;
 import dev.currant.storage.io.DurableFiles;
@@ -9,13 +7,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;

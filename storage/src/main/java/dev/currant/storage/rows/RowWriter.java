@@ -1,22 +1,14 @@
 package dev.currant.storage.rows;
 
-import org.rocksdb.WriteBatch;
-
-import org.rocksdb.SstFileWriter;
-
-import org.rocksdb.RocksDBException;
-
-import java.util.concurrent.atomic.AtomicLong;
-
-import java.util.List;
-
-import java.nio.file.Path;
-
-import java.nio.file.Files;
-
-import java.io.IOException;
-
 import dev.currant.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
 
 /**
  * Writes a buffer to the database: a small one into the memtable, and a large one as a sorted file,

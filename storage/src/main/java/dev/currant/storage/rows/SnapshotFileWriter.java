@@ -2,7 +2,6 @@ package dev.currant.storage.rows;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 

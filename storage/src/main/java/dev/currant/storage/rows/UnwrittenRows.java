@@ -1,25 +1,15 @@
 package dev.currant.storage.rows;
 
-import java.util.concurrent.locks.ReentrantLock;
-
-import java.util.concurrent.atomic.AtomicLong;
-
-import java.util.concurrent.CopyOnWriteArrayList;
-
-import java.util.ArrayList;
-
-import java.util.List;
-
-import java.security.SecureRandom;
-
-import java.io.IOException;
-
-import dev.currant.storage.io.StorageThreads;
-
-import dev.currant.storage.cache.KeyHash;
-
 import dev.currant.core.spi.Entry;
-
+import dev.currant.storage.cache.KeyHash;
+import dev.currant.storage.io.StorageThreads;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
