@@ -6,32 +6,20 @@ import dev.currant.core.spi.Row;
 import dev.currant.history.Operation;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
-import dev.currant.history.WriteRecord;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.Versions;
-import dev.currant.simulation.node.Request;
+import dev.currant.simulation.client.RecordedCall;
 import dev.currant.simulation.runtime.MachineClock;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One request without a session, to the node of the client's own region. */
-final class TrafficCall implements Request {
+final class TrafficCall extends RecordedCall {
   private static final int MIN_VALUE_BYTES = 100;
   private static final int MAX_VALUE_BYTES = 300;
 
   final Flow flow;
-  final int keyIndex;
-  final int regionIndex;
-  final long sentNanos;
-  private final boolean isWrite;
   private final Consumer<TrafficCall> replyListener;
-
-  /** The id of this write, or of the write whose value this read returned. */
-  int writeId = ReadRecord.MISSING_VALUE;
-
-  double confidence;
 
   /** The key's highest acknowledged version when this read was sent. */
   long acknowledgedVersion;
@@ -42,11 +30,6 @@ final class TrafficCall implements Request {
   /** 0 while the call is open. */
   long receivedNanos;
 
-  long version;
-  ReadPath path = ReadPath.QUORUM;
-  @Nullable ErrorCode errorCode;
-  private double statedConfidence;
-
   TrafficCall(
       Flow flow,
       boolean isWrite,
@@ -54,22 +37,10 @@ final class TrafficCall implements Request {
       int regionIndex,
       long sentNanos,
       Consumer<TrafficCall> replyListener) {
+    super(isWrite, keyIndex, regionIndex);
     this.flow = flow;
-    this.isWrite = isWrite;
-    this.keyIndex = keyIndex;
-    this.regionIndex = regionIndex;
     this.sentNanos = sentNanos;
     this.replyListener = replyListener;
-  }
-
-  @Override
-  public boolean isWrite() {
-    return isWrite;
-  }
-
-  @Override
-  public int getKeyIndex() {
-    return keyIndex;
   }
 
   @Override
@@ -89,6 +60,7 @@ final class TrafficCall implements Request {
 
   @Override
   public void replyToRead(ReadResult result, long sessionClock) {
+    setReadResult(result);
     Row row = result.row;
     if (row.valueLength != Row.NO_VALUE) {
       int storedId = ByteBuffer.wrap(row.valueBuffer).getInt();
@@ -97,8 +69,6 @@ final class TrafficCall implements Request {
     }
     // The history starts with the run, so a row of the catalog counts as never written.
     version = row.version < MachineClock.EPOCH_NANOS ? Versions.NEVER_WRITTEN : row.version;
-    path = result.path;
-    statedConfidence = result.confidence;
     replyListener.accept(this);
   }
 
@@ -114,33 +84,8 @@ final class TrafficCall implements Request {
     replyListener.accept(this);
   }
 
-  /** Adds this completed call to {@code history}, unless it is a failed read. */
   void recordOperation(OperationBuffer history) {
-    int session = Operation.NO_SESSION;
-    if (isWrite) {
-      WriteRecord.Outcome outcome = WriteRecord.Outcome.ACKNOWLEDGED;
-      if (errorCode != null) {
-        boolean mayAppear = errorCode == ErrorCode.UNKNOWN;
-        outcome = mayAppear ? WriteRecord.Outcome.UNKNOWN : WriteRecord.Outcome.REJECTED;
-      }
-      history.addWrite(
-          new WriteRecord(
-              sentNanos, receivedNanos, keyIndex, session, writeId, false, outcome, version));
-    } else if (errorCode == null) {
-      history.addRead(
-          new ReadRecord(
-              sentNanos,
-              receivedNanos,
-              keyIndex,
-              session,
-              regionIndex,
-              ReadRecord.Mode.DYNAMIC,
-              confidence,
-              writeId,
-              version,
-              statedConfidence,
-              path));
-    }
+    addRecord(history, receivedNanos, Operation.NO_SESSION, false);
   }
 
   private static int computeValueBytes(int writeId) {
