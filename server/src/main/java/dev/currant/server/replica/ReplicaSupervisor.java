@@ -6,22 +6,17 @@ import dev.currant.core.api.ReplicaState;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.ReplicaEnvironment;
-import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
-import dev.currant.server.config.Topology;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.security.ClusterSecret;
 import dev.currant.server.security.PeerTls;
 import dev.currant.storage.DirectoryRefusedException;
 import dev.currant.storage.NodeStorage;
 import dev.currant.storage.peer.PeerNetwork;
-import dev.currant.storage.peer.PeerSockets;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +24,6 @@ import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +42,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 100;
   private static final long MIN_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 5_000;
-  private static final long RESOLVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final String CATCHING_UP = "catching up";
   private static final List<String> READ_COUNTERS =
       List.of("reads_watermark", "reads_estimate", "reads_quorum", "reads_failed");
@@ -56,15 +49,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final EventLoop eventLoop;
   private final List<IoThread> ioThreads;
   private final boolean yieldsWhenSaturated;
-  private final PeerSocket socket;
-  private final @Nullable PacketProtection protection;
-  private final PeerSockets bulkSockets;
-
-  /** Live lists by replica index, which the sockets read. The supervisor's thread changes them. */
-  private final List<String> peerIds;
-
-  private final List<InetSocketAddress> peerAddresses;
-
+  private final NodeConfig config;
+  private final PeerLinks links;
   private final Clock clock = new SystemClock();
   private final Thread thread = new Thread(this::superviseReplicas, "currant-supervisor");
   private final CountDownLatch closeRequested = new CountDownLatch(1);
@@ -76,10 +62,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private volatile @Nullable ReplicaInstance instance;
   private volatile String outageReason = "opening the data directory";
   private volatile int restartCount;
-  private volatile NodeConfig latestConfig;
-
-  /** The configuration whose members the sockets use. Owned by the supervisor's thread. */
-  private NodeConfig config;
 
   /** Binds the peer datagram port. */
   public ReplicaSupervisor(
@@ -90,19 +72,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
       @Nullable PeerTls tls)
       throws IOException {
     this.config = config;
-    this.latestConfig = config;
     this.eventLoop = eventLoop;
     this.ioThreads = ioThreads;
     this.yieldsWhenSaturated = config.getSettings().getBoolean(Setting.YIELD_WHEN_SATURATED);
-    this.peerIds =
-        new CopyOnWriteArrayList<>(
-            Collections.nCopies(config.getReplicaConfig().replicaCount(), ""));
-    this.peerAddresses =
-        new CopyOnWriteArrayList<>(
-            Collections.nCopies(peerIds.size(), config.getPeerListenAddress()));
-    this.bulkSockets = tls == null ? PeerSockets.PLAIN : tls.createBulkSockets(peerIds);
-    this.protection = secret == null ? null : new PacketProtection(secret, config);
-    this.socket = new PeerSocket(eventLoop, config.getPeerListenAddress(), protection);
+    this.links = new PeerLinks(config, eventLoop, secret, tls);
     READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
   }
 
@@ -130,12 +103,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   /** The supervisor's thread applies the change at its next check. */
   public void updateMembers(NodeConfig changed) {
-    latestConfig = changed;
+    links.setLatestConfig(changed);
   }
 
   /** Returns one bit per peer that sent nothing since the last call; 0 without a cluster secret. */
   public int takeSilentPeerMask() {
-    return protection == null ? 0 : protection.takeSilentPeerMask();
+    return links.takeSilentPeerMask();
   }
 
   public Executor getReplicaThread() {
@@ -150,7 +123,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
-    socket.close();
+    links.socket.close();
   }
 
   /** Returns the replica's and the storage's {@code INFO} fields. Replica thread only. */
@@ -168,7 +141,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       long count = retiredCounters.getOrDefault(name, 0L) + getCounter(status, name);
       status.put(name, Long.toString(count));
     }
-    socket.describeStatus(status);
+    links.socket.describeStatus(status);
     status.put("replica_restarts", Integer.toString(restartCount));
     return status;
   }
@@ -215,7 +188,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     ReplicaLoop loop =
         new ReplicaLoop(
             eventLoop,
-            socket,
+            links.socket,
             clock,
             new PollBatching(config.getReplicaConfig().heartbeatNanos(), this::isSaturated),
             cause -> failure.compareAndSet(null, cause));
@@ -233,20 +206,15 @@ public final class ReplicaSupervisor implements AutoCloseable {
   }
 
   private Replica startReplica(NodeStorage storage, ReplicaLoop loop) throws IOException {
-    adoptLatestMembers();
-    PeerNetwork network =
-        new PeerNetwork(
-            config.getReplicaConfig().replicaIndex(),
-            peerAddresses,
-            config.getReplicaConfig().shardFingerprint(),
-            bulkSockets);
+    links.adoptLatestMembers();
+    PeerNetwork network = links.createNetwork();
     CatchUpSource catchUpSource = storage.createCatchUpSource(network);
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
             clock,
             new SplittableRandom(new SecureRandom().nextLong()),
             loop,
-            socket,
+            links.socket,
             storage.createBatchTransport(network),
             storage.getLog(),
             storage.getRowStore(),
@@ -291,7 +259,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
       throws IOException {
     ReplicaState loggedState = null;
     long startNanos = System.nanoTime();
-    long resolvedNanos = startNanos;
     while (!awaitClose(CHECK_INTERVAL_MILLIS)) {
       ReplicaState state = replica.getState();
       Throwable cause = failure.get();
@@ -302,12 +269,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
       } else if (state == ReplicaState.STOPPED) {
         throw new IOException("it stopped itself and needs a new incarnation");
       }
-      if (!getMembers(latestConfig).equals(getMembers(config))) {
+      if (links.hasNewMembers()) {
         // What it has caught up on from the replaced node says nothing about the successor's votes.
         if (state == ReplicaState.RECOVERING) {
           throw new IOException("a peer was replaced, so recovery starts again");
         }
-        adoptLatestMembers();
+        links.adoptLatestMembers();
       }
       if (state != ReplicaState.SERVING) {
         String wait =
@@ -324,10 +291,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         LOG.info("node {} is {} {}", config.getNode().id(), state, detail);
         loggedState = state;
       }
-      if (System.nanoTime() - resolvedNanos > RESOLVE_INTERVAL_NANOS) {
-        updatePeerAddresses();
-        resolvedNanos = System.nanoTime();
-      }
+      links.resolveAddressesIfDue();
     }
   }
 
@@ -351,33 +315,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
     for (IoThread ioThread : ioThreads) {
       ioThread.getEventLoop().submit(() -> {}).awaitUninterruptibly();
     }
-  }
-
-  /** The keys change first, so that no transfer from a new node is credited to the old one. */
-  private void adoptLatestMembers() {
-    NodeConfig adopted = latestConfig;
-    if (protection != null) {
-      eventLoop.submit(() -> protection.updateMembers(adopted)).syncUninterruptibly();
-    }
-    config = adopted;
-    updatePeerAddresses();
-  }
-
-  private static List<Topology.Node> getMembers(NodeConfig config) {
-    return config.getTopology().getReplicas(config.getNode().shard());
-  }
-
-  private void updatePeerAddresses() {
-    List<Topology.Node> replicas = getMembers(config);
-    for (int index = 0; index < replicas.size(); index++) {
-      Topology.Node node = replicas.get(index);
-      Address address = node.getPeerAddress(config.getNode().region());
-      peerIds.set(index, node.id());
-      if (!node.equals(config.getNode())) {
-        peerAddresses.set(index, new InetSocketAddress(address.host(), address.port()));
-      }
-    }
-    socket.setPeerAddresses(List.copyOf(peerAddresses));
   }
 
   private boolean awaitClose(long timeoutMillis) {

@@ -1,0 +1,130 @@
+package dev.currant.server.replica;
+
+import dev.currant.server.config.Address;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Topology;
+import dev.currant.server.security.ClusterSecret;
+import dev.currant.server.security.PeerTls;
+import dev.currant.storage.peer.PeerNetwork;
+import dev.currant.storage.peer.PeerSockets;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sockets, keys and addresses by which a node reaches the other members of its shard. They
+ * outlive its replicas. Owned by the supervisor's thread, except where noted.
+ */
+final class PeerLinks {
+  private static final long RESOLVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Owned by the replica thread. */
+  final PeerSocket socket;
+
+  private final EventLoop replicaLoop;
+  private final @Nullable PacketProtection protection;
+  private final PeerSockets bulkSockets;
+
+  /** Live lists by replica index, which the sockets read. */
+  private final List<String> peerIds;
+
+  private final List<InetSocketAddress> peerAddresses;
+
+  private volatile NodeConfig latestConfig;
+
+  /** The configuration whose members the sockets use. */
+  private NodeConfig config;
+
+  private long resolvedNanos;
+
+  /** Binds the peer datagram port. */
+  PeerLinks(
+      NodeConfig config,
+      EventLoop replicaLoop,
+      @Nullable ClusterSecret secret,
+      @Nullable PeerTls tls)
+      throws IOException {
+    this.config = config;
+    this.latestConfig = config;
+    this.replicaLoop = replicaLoop;
+    this.peerIds =
+        new CopyOnWriteArrayList<>(
+            Collections.nCopies(config.getReplicaConfig().replicaCount(), ""));
+    this.peerAddresses =
+        new CopyOnWriteArrayList<>(
+            Collections.nCopies(peerIds.size(), config.getPeerListenAddress()));
+    this.bulkSockets = tls == null ? PeerSockets.PLAIN : tls.createBulkSockets(peerIds);
+    this.protection = secret == null ? null : new PacketProtection(secret, config);
+    this.socket = new PeerSocket(replicaLoop, config.getPeerListenAddress(), protection);
+  }
+
+  /** Takes effect at {@link #adoptLatestMembers}. Thread-safe. */
+  void setLatestConfig(NodeConfig changed) {
+    latestConfig = changed;
+  }
+
+  /** Thread-safe. */
+  int takeSilentPeerMask() {
+    return protection == null ? 0 : protection.takeSilentPeerMask();
+  }
+
+  PeerNetwork createNetwork() {
+    return new PeerNetwork(
+        config.getReplicaConfig().replicaIndex(),
+        peerAddresses,
+        config.getReplicaConfig().shardFingerprint(),
+        bulkSockets);
+  }
+
+  boolean hasNewMembers() {
+    return !getMembers(latestConfig).equals(getMembers(config));
+  }
+
+  /** The keys change first, so that no transfer from a new node is credited to the old one. */
+  void adoptLatestMembers() {
+    NodeConfig adopted = latestConfig;
+    if (protection != null) {
+      replicaLoop.submit(() -> protection.updateMembers(adopted)).syncUninterruptibly();
+    }
+    config = adopted;
+    resolveAddresses();
+  }
+
+  void resolveAddressesIfDue() {
+    if (System.nanoTime() - resolvedNanos > RESOLVE_INTERVAL_NANOS) {
+      resolveAddresses();
+    }
+  }
+
+  /** A failed lookup keeps the name's last address, so that a DNS outage cuts no link. */
+  static InetSocketAddress selectAddress(InetSocketAddress previous, InetSocketAddress latest) {
+    boolean isSameName =
+        previous.getHostString().equals(latest.getHostString())
+            && previous.getPort() == latest.getPort();
+    return latest.isUnresolved() && isSameName ? previous : latest;
+  }
+
+  private void resolveAddresses() {
+    List<Topology.Node> replicas = getMembers(config);
+    for (int index = 0; index < replicas.size(); index++) {
+      Topology.Node node = replicas.get(index);
+      Address address = node.getPeerAddress(config.getNode().region());
+      peerIds.set(index, node.id());
+      if (!node.equals(config.getNode())) {
+        InetSocketAddress latest = new InetSocketAddress(address.host(), address.port());
+        peerAddresses.set(index, selectAddress(peerAddresses.get(index), latest));
+      }
+    }
+    socket.setPeerAddresses(List.copyOf(peerAddresses));
+    resolvedNanos = System.nanoTime();
+  }
+
+  private static List<Topology.Node> getMembers(NodeConfig config) {
+    return config.getTopology().getReplicas(config.getNode().shard());
+  }
+}
