@@ -64,7 +64,10 @@ public enum Setting {
       "127.0.0.1",
       createText("a host name or an IP address"),
       "The interface of `metrics_port`, which has neither a password nor TLS."),
-  /** Shows hot keys on dashboards. Enable it where keys are not sensitive (journal/metrics.md). */
+  /**
+   * Gains the names of hot keys on dashboards. Off because the port has no password. Turn it on
+   * where keys are not sensitive. See journal/metrics.md.
+   */
   METRICS_SHOW_KEYS(
       "false",
       createBoolean(),
