@@ -23,7 +23,7 @@ final class Connection {
   final FailureDetector detector = new FailureDetector();
   final InFlightTable inFlight;
   final RequestSender sender;
-  final SendBatcher batcher = new SendBatcher();
+  final SendBatcher batcher;
 
   private final Node node;
   private final MonotonicClock clock;
@@ -42,6 +42,7 @@ final class Connection {
     }
     ClientConfig config = loop.context.config;
     this.node = node;
+    this.batcher = new SendBatcher(loop.context.topology.shards.size());
     this.address = address;
     this.clock = loop.context.clock;
     this.openedNanos = clock.getNanos();

@@ -17,11 +17,20 @@ final class SendBatcher {
   /** A longer round trip is distance rather than cost per packet, and a hold only adds to it. */
   static final long MAX_ROUND_TRIP_NANOS = 4 * NANOS_PER_MILLI;
 
+  /** With more shards, the client's own host is the limit, and the interval doubles. */
+  static final int MAX_SHORT_INTERVAL_SHARD_COUNT = 16;
+
+  private final int intervalFactor;
+
   /** The minimum over the connection's life, so that congestion never passes for distance. */
   private long shortestRoundTripNanos = NEVER;
 
   private long nextSendNanos;
   private boolean holding;
+
+  SendBatcher(int shardCount) {
+    intervalFactor = shardCount > MAX_SHORT_INTERVAL_SHARD_COUNT ? 2 : 1;
+  }
 
   /** Returns whether the queued requests must wait until {@link #getHoldEndNanos}. */
   boolean holdRequests(long nowNanos) {
@@ -44,7 +53,8 @@ final class SendBatcher {
   void recordSend(long standingDelayNanos, long nowNanos) {
     if (shortestRoundTripNanos < MAX_ROUND_TRIP_NANOS) {
       long intervalNanos =
-          Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1));
+          Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1))
+              * intervalFactor;
       intervalNanos =
           Math.max(
               intervalNanos,

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SendBatcherTest {
   private static final long SEND_NANOS = (1 << 30) - 1;
 
-  private final SendBatcher batcher = new SendBatcher();
+  private final SendBatcher batcher = new SendBatcher(1);
 
   @ParameterizedTest
   @CsvSource({"100000, 262144", "1500000, 2097152"})
@@ -25,8 +25,18 @@ class SendBatcherTest {
   }
 
   @Test
+  void doublesIntervalForManyShards() {
+    SendBatcher wideBatcher = new SendBatcher(SendBatcher.MAX_SHORT_INTERVAL_SHARD_COUNT + 1);
+    wideBatcher.recordRoundTrip(800_000);
+    wideBatcher.recordSend(0, SEND_NANOS);
+    assertThat(wideBatcher.holdRequests(SEND_NANOS)).isTrue();
+    assertThat(wideBatcher.getHoldEndNanos())
+        .isEqualTo(SEND_NANOS + 2 * SendBatcher.MAX_INTERVAL_NANOS);
+  }
+
+  @Test
   void endsHoldsOfAllConnectionsTogether() {
-    SendBatcher other = new SendBatcher();
+    SendBatcher other = new SendBatcher(1);
     batcher.recordRoundTrip(800_000);
     other.recordRoundTrip(1_300_000);
     batcher.recordSend(0, SEND_NANOS + 100_000);
