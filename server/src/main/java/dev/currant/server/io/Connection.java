@@ -13,6 +13,8 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final Authentication authentication = new Authentication();
 
   private @Nullable Socket directSocket;
+  private @Nullable Future<?> deferredFlush;
   private boolean directInputEnded;
   private boolean encrypted;
   private boolean resp3;
@@ -59,7 +62,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.writer = thread.getWriter();
     this.backlog = new InputBacklog(thread.resources.bufferBudget);
     this.output = new SocketOutput(channel, thread, this::observeProgress, this::evictConnection);
-    this.replies = new ReplyQueue(writer, thread.resources.requestBudget, this::scheduleFlush);
+    this.replies =
+        new ReplyQueue(
+            writer,
+            thread.resources.requestBudget,
+            this::scheduleFlush,
+            this::scheduleDeferredFlush);
     lastReadNanos = System.nanoTime();
     // A connection that is accepted right after a stall may have been opened during it.
     long stallCount = thread.getStallDetector().countStalls(lastReadNanos);
@@ -139,7 +147,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     try {
       receives.copyReceivedBytes(index, thread.inputBuffer);
       receiveInput(byteCount);
-      output.sendBytes(writer);
+      sendImmediateReplies();
       observeSocketRead(byteCount);
     } catch (RuntimeException | Error failure) {
       channel.pipeline().fireExceptionCaught(failure);
@@ -195,7 +203,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     } finally {
       data.release();
     }
-    output.sendBytes(writer);
+    sendImmediateReplies();
     if (!encrypted) {
       observeSocketRead(byteCount);
       startDirectIo();
@@ -242,6 +250,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       parser.rejectIncompleteCommand();
     }
     executeBacklog(lastReadNanos);
+  }
+
+  private void sendImmediateReplies() {
+    if (writer.getSize() > 0) {
+      replies.appendDeferredReplies(lastReadNanos);
+      cancelDeferredFlush();
+    }
+    output.sendBytes(writer);
   }
 
   private void executeBacklog(long nowNanos) {
@@ -330,9 +346,27 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Bounds the wait of deferred replies, in case no immediate reply follows. */
+  private void scheduleDeferredFlush() {
+    if (deferredFlush == null) {
+      deferredFlush =
+          channel
+              .eventLoop()
+              .schedule(this::flushReplies, ReplyCadence.MAX_GAP_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void cancelDeferredFlush() {
+    if (deferredFlush != null) {
+      deferredFlush.cancel(false);
+      deferredFlush = null;
+    }
+  }
+
   /** Also runs after the channel has closed, to release the memory of completed requests. */
   private void flushReplies() {
     flushScheduled = false;
+    cancelDeferredFlush();
     try {
       while (replies.writeNextReply()) {
         sendFullChunks();

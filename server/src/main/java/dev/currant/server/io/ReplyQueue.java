@@ -27,18 +27,25 @@ public final class ReplyQueue {
   private final RespWriter writer;
   private final MemoryBudget budget;
   private final Runnable flushRequester;
+  private final Runnable deferredFlushRequester;
   private final ArrayDeque<PendingReply> untaggedReplies = new ArrayDeque<>(1);
   private final ArrayDeque<PendingReply> completedTaggedReplies = new ArrayDeque<>(1);
+  private final ReplyCadence cadence = new ReplyCadence();
   private final PipelineWindow window = new PipelineWindow();
   private final SequencedSet<PendingReply> taggedReads = new LinkedHashSet<>();
   private long taggedReadBytes;
   private long untaggedBytes;
   private long taggedBytes;
 
-  ReplyQueue(RespWriter writer, MemoryBudget budget, Runnable flushRequester) {
+  ReplyQueue(
+      RespWriter writer,
+      MemoryBudget budget,
+      Runnable flushRequester,
+      Runnable deferredFlushRequester) {
     this.writer = writer;
     this.budget = budget;
     this.flushRequester = flushRequester;
+    this.deferredFlushRequester = deferredFlushRequester;
   }
 
   /** Takes a whole reply that the writer holds from {@code start} on. */
@@ -124,8 +131,23 @@ public final class ReplyQueue {
     reply.complete = true;
     if (reply.tagged) {
       completedTaggedReplies.add(reply);
+      if (!reply.isRead() && cadence.shouldDeferReply(reply.queuedNanos, System.nanoTime())) {
+        deferredFlushRequester.run();
+        return;
+      }
     }
     flushRequester.run();
+  }
+
+  /** Appends the completed tagged replies to the immediate replies that the writer holds. */
+  void appendDeferredReplies(long nowNanos) {
+    cadence.recordImmediateReply(nowNanos);
+    while (!completedTaggedReplies.isEmpty() && writer.getSize() < SocketOutput.CHUNK_BYTES / 2) {
+      var _ = writeNextReply();
+    }
+    if (!completedTaggedReplies.isEmpty()) {
+      flushRequester.run();
+    }
   }
 
   boolean tryChargeBytes(PendingReply reply, long byteCount) {

@@ -3,12 +3,48 @@ package dev.currant.server.io;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.server.resp.RespWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ReplyQueueTest {
+  private static final long FUTURE_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final List<String> flushRequests = new ArrayList<>();
   private final ReplyQueue queue =
-      new ReplyQueue(new RespWriter(), new MemoryBudget(64 << 20), () -> {});
+      new ReplyQueue(
+          new RespWriter(),
+          new MemoryBudget(64 << 20),
+          () -> flushRequests.add("immediate"),
+          () -> flushRequests.add("deferred"));
+
+  @Test
+  void slowWriteReplySharesNextImmediateReplyOfBusyConnection() {
+    // A time in the future keeps the connection busy however slowly this test runs.
+    long busyNanos = System.nanoTime() + FUTURE_NANOS;
+    for (int count = 0; count <= ReplyCadence.MIN_SHORT_GAP_COUNT; count++) {
+      queue.appendDeferredReplies(busyNanos);
+    }
+    completeRequest(false, ReplyCadence.MIN_REQUEST_NANOS);
+    assertThat(flushRequests).containsExactly("deferred");
+    queue.appendDeferredReplies(busyNanos);
+    assertThat(queue.isEmpty()).isTrue();
+
+    completeRequest(true, ReplyCadence.MIN_REQUEST_NANOS);
+    completeRequest(false, -FUTURE_NANOS);
+    assertThat(flushRequests).containsExactly("deferred", "immediate", "immediate");
+  }
+
+  @Test
+  void slowWriteReplyLeavesAtOnceWithoutRegularReads() {
+    long nowNanos = System.nanoTime() + FUTURE_NANOS;
+    for (int count = 0; count <= ReplyCadence.MIN_SHORT_GAP_COUNT; count++) {
+      queue.appendDeferredReplies(nowNanos + count * ReplyCadence.MAX_GAP_NANOS);
+    }
+    completeRequest(false, ReplyCadence.MIN_REQUEST_NANOS);
+    assertThat(flushRequests).containsExactly("immediate");
+  }
 
   @Test
   void manyStalledReadsPauseTheConnectionUntilTheOldestIsAnswered() {
@@ -23,6 +59,12 @@ class ReplyQueueTest {
     oldestRead.completeReply();
     assertThat(queue.writeNextReply()).isTrue();
     assertThat(queue.isFull()).isFalse();
+  }
+
+  private void completeRequest(boolean read, long ageNanos) {
+    PendingReply reply = addTaggedRequest(read);
+    reply.queuedNanos -= ageNanos;
+    reply.completeReply();
   }
 
   private PendingReply addTaggedRequest(boolean read) {
