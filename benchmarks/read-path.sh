@@ -105,13 +105,13 @@ measure_small_cache() {
   grep -E '^(cache_(rows|disk_reads)|reads_watermark)' < <(read_info)
 }
 
-# The rows are twice the cache, and each pass rewrites all of them with values of another size.
+# The rows exceed the cache, and each pass rewrites all of them with values of another size.
 measure_soak() {
   export CURRANT_NODE_JAVA_OPTIONS='-Xms512m -Xmx512m'
   start_cluster 1 --set cache_size_mb=256 --set log_retention_mb=128
-  local end_seconds=$((SECONDS + 60 * ${MINUTES:-30})) value_sizes=(200 100 300) pass
+  local end_seconds=$((SECONDS + 60 * ${MINUTES:-30})) value_sizes=(400 250 600) pass
   for ((pass = 0; SECONDS < end_seconds; pass++)); do
-    dataset=(--keys "${KEYS:-2000000}" --value-bytes "${value_sizes[pass % 3]}")
+    dataset=(--keys "${KEYS:-1000000}" --value-bytes "${value_sizes[pass % 3]}")
     run_driver 1 15 --load --distribution zipf MGET GET CMGET
     echo "$SECONDS s: $(grep -E '^(VmHWM|VmRSS)' "/proc/$node_pid/status" | xargs)" \
       "$(grep -E '^cache_(rows|used_bytes)' < <(read_info) | xargs)"

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
@@ -32,18 +33,22 @@ public record RespDriver(
         workload, () -> distribution.createReadSampler(dataset.getKeyCount()), duration);
   }
 
-  /** Stores every key. */
+  /** Stores every key, with a shorter pipeline after the server has refused writes. */
   public Measurement loadDataset() throws IOException, InterruptedException {
     int pipelineDepth = Math.clamp((128 << 10) / dataset.getMaxValueBytes(), 1, 256);
-    return scanKeys(new RespWorkload(RespCommand.SET, 1, pipelineDepth, 32, List.of()));
+    return scanKeys(
+        attempt ->
+            new RespWorkload(
+                RespCommand.SET, 1, Math.max(1, pipelineDepth >> (2 * attempt)), 32, List.of()));
   }
 
   /** Reads and checks every key, which also fills the server's cache. */
   public Measurement readDataset() throws IOException, InterruptedException {
-    return scanKeys(new RespWorkload(RespCommand.MGET, 20, 4, 16, List.of()));
+    return scanKeys(_ -> new RespWorkload(RespCommand.MGET, 20, 4, 16, List.of()));
   }
 
-  private Measurement scanKeys(RespWorkload workload) throws IOException, InterruptedException {
+  private Measurement scanKeys(IntFunction<RespWorkload> workloadOfAttempt)
+      throws IOException, InterruptedException {
     for (int attempt = 0; attempt < MAX_SCAN_ATTEMPTS; attempt++) {
       AtomicLong nextIndex = new AtomicLong();
       IntSupplier keys =
@@ -51,13 +56,15 @@ public record RespDriver(
             long index = nextIndex.getAndIncrement();
             return index < dataset.getKeyCount() ? (int) index : -1;
           };
-      Measurement measurement = runWorkload(workload, () -> keys, SCAN_TIMEOUT);
+      Measurement measurement =
+          runWorkload(workloadOfAttempt.apply(attempt), () -> keys, SCAN_TIMEOUT);
       if (measurement.errorCount() == 0 && measurement.itemCount() >= dataset.getKeyCount()) {
         return measurement;
       }
     }
     throw new IOException(
-        "%s of all keys had errors in each of %d attempts".formatted(workload, MAX_SCAN_ATTEMPTS));
+        "%s of all keys had errors in each of %d attempts"
+            .formatted(workloadOfAttempt.apply(0), MAX_SCAN_ATTEMPTS));
   }
 
   private Measurement runWorkload(
