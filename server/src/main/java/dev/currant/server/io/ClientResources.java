@@ -1,11 +1,17 @@
 package dev.currant.server.io;
 
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The limits and counters that all client connections of a node share. Thread-safe. */
 public final class ClientResources {
+  private static final int MAX_LARGE_SEND_QUEUE_COUNT = 128;
+
+  /** One permit for each connection whose socket may hold several MiB of unsent bytes. */
+  final Semaphore largeSendQueues = new Semaphore(MAX_LARGE_SEND_QUEUE_COUNT);
+
   /** Unparsed input and unsent output. */
   public final MemoryBudget bufferBudget;
 

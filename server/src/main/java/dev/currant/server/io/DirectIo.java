@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectIo {
   /** A reply this large does not wait for others: its system call is a small part of its cost. */
-  private static final int IMMEDIATE_SEND_BYTES = 32 << 10;
+  static final int MAX_QUEUED_SEND_BYTES = 32 << 10;
 
   private final boolean ringEnabled;
   private final IntObjectHashMap<Connection> connectionsByDescriptor = new IntObjectHashMap<>();
@@ -88,16 +88,16 @@ final class DirectIo {
   }
 
   /**
-   * Copies at most {@link SocketOutput#CHUNK_BYTES} to be sent before this thread's next poll or
+   * Copies less than {@link #MAX_QUEUED_SEND_BYTES} to be sent before this thread's next poll or
    * task. {@code output} must have no other send queued.
    */
-  void queueSend(SocketOutput output, Socket socket, byte[] source, int offset, int length) {
+  void queueSend(SocketOutput output, Socket socket, byte[] source, int length) {
     if (!sends.hasRoom(length)) {
       flushSends();
     }
-    sends.addSend(socket, source, offset, length);
+    sends.addSend(socket, source, length);
     queuedOutputs.add(output);
-    if (!executingInput || length >= IMMEDIATE_SEND_BYTES) {
+    if (!executingInput) {
       flushSends();
     }
   }

@@ -29,7 +29,7 @@ final class IoUring implements AutoCloseable {
   private static final int SETUP_FLAGS = (1 << 7) | (1 << 12) | (1 << 13);
 
   private static final long ENTER_GETEVENTS = 1;
-  private static final int MSG_DONTWAIT_NOSIGNAL = 0x40 | 0x4000;
+  static final int MSG_DONTWAIT_NOSIGNAL = 0x40 | 0x4000;
   private static final long PROT_READ_WRITE = 3;
   private static final long MAP_SHARED = 1;
   private static final long SUBMISSIONS_MAP_OFFSET = 0x1000_0000;

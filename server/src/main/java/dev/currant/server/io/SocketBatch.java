@@ -43,8 +43,8 @@ final class SocketBatch {
     sockets.add(socket);
   }
 
-  void addSend(Socket socket, byte[] source, int offset, int length) {
-    MemorySegment.copy(source, offset, buffer, JAVA_BYTE, offsets[sockets.size()], length);
+  void addSend(Socket socket, byte[] source, int length) {
+    MemorySegment.copy(source, 0, buffer, JAVA_BYTE, offsets[sockets.size()], length);
     addReceive(socket, length);
   }
 

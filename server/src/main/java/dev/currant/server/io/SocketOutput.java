@@ -3,8 +3,10 @@ package dev.currant.server.io;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.Socket;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a connection's replies and counts the bytes that its socket has not yet accepted. */
@@ -12,13 +14,18 @@ final class SocketOutput {
   /** A large reply is sent in chunks, so that a slow reader's progress shows. */
   static final int CHUNK_BYTES = 128 << 10;
 
+  /** Pages of large values take a third less CPU time if the kernel accepts them whole. */
+  private static final long LARGE_KERNEL_UNSENT_BYTES = 4 << 20;
+
   private final Channel channel;
+  private final Semaphore largeSendQueues;
   private final MemoryBudget budget;
   private final Runnable progressListener;
   private final Runnable overflowListener;
   private final DirectIo directIo;
   private @Nullable Socket directSocket;
   private boolean sendQueued;
+  private boolean hasLargeSendQueue;
   private long unsentBytes;
 
   SocketOutput(
@@ -26,6 +33,7 @@ final class SocketOutput {
     this.channel = channel;
     this.budget = thread.resources.bufferBudget;
     this.directIo = thread.directIo;
+    this.largeSendQueues = thread.resources.largeSendQueues;
     this.overflowListener = overflowListener;
     this.progressListener = progressListener;
   }
@@ -50,20 +58,25 @@ final class SocketOutput {
 
   /** Sends and clears the bytes of {@code writer}. */
   void sendBytes(RespWriter writer) {
-    for (int offset = 0; offset < writer.getSize(); offset += CHUNK_BYTES) {
-      if (sendQueued) {
-        directIo.flushSends();
-      }
-      if (!channel.isActive()) {
-        break;
-      }
-      int length = Math.min(CHUNK_BYTES, writer.getSize() - offset);
-      if (directSocket != null && unsentBytes == 0) {
+    int size = writer.getSize();
+    if (size > 0 && sendQueued) {
+      directIo.flushSends();
+    }
+    int offset = 0;
+    if (size > 0 && directSocket != null && unsentBytes == 0 && channel.isActive()) {
+      if (size < DirectIo.MAX_QUEUED_SEND_BYTES) {
         sendQueued = true;
-        directIo.queueSend(this, directSocket, writer.getBuffer(), offset, length);
+        directIo.queueSend(this, directSocket, writer.getBuffer(), size);
+        offset = size;
       } else {
-        writeChunk(ByteBuffer.wrap(writer.getBuffer(), offset, length));
+        offset = ArraySender.sendBytes(directSocket, writer.getBuffer(), size);
+        if (offset < size) {
+          enlargeSendQueue();
+        }
       }
+    }
+    for (; offset < size && channel.isActive(); offset += CHUNK_BYTES) {
+      writeChunk(ByteBuffer.wrap(writer.getBuffer(), offset, Math.min(CHUNK_BYTES, size - offset)));
     }
     writer.clearBytes();
   }
@@ -73,6 +86,14 @@ final class SocketOutput {
     sendQueued = false;
     if (sends.getResult(index) < sends.getLength(index) && channel.isActive()) {
       writeChunk(sends.getUnsentBytes(index));
+    }
+  }
+
+  private void enlargeSendQueue() {
+    if (!hasLargeSendQueue && channel.isActive() && largeSendQueues.tryAcquire()) {
+      hasLargeSendQueue = true;
+      var _ = channel.closeFuture().addListener(_ -> largeSendQueues.release());
+      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, LARGE_KERNEL_UNSENT_BYTES);
     }
   }
 
