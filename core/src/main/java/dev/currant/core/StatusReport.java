@@ -29,6 +29,9 @@ final class StatusReport {
     status.put("audit_overdrawn", parts.estimator.isAuditOverdrawn() ? "1" : "0");
     status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
     status.put("pending_entries", Integer.toString(parts.table.getPendingCount()));
+    status.put(
+        "bulk_limit_mb_per_s",
+        Long.toString(Math.round(parts.bulkPacer.getStagedBytesPerSecond() / 1e6)));
     status.put("gap_ms", Times.formatMillis(nowNanos - parts.gate.getHorizonNanos()));
     status.put("shard_idle", parts.idleDetector.isShardIdle() ? "1" : "0");
     status.put("held_key_buckets", Integer.toString(parts.heldKeys.getHeldBucketCount()));

@@ -83,7 +83,8 @@ public final class BulkPacer {
     budget.refillTokens(rate.getBytesPerSecond(), nowNanos);
   }
 
-  double getStagedBytesPerSecond() {
+  /** Returns the current limit for batches. */
+  public double getStagedBytesPerSecond() {
     return STAGED_COST_DIVISOR * rate.getBytesPerSecond();
   }
 

@@ -7,8 +7,8 @@ import dev.currant.core.time.Times;
 
 /**
  * The rate of bulk writes. Without reads it stays at the edge of a queue. Beside reads it has a
- * ceiling that falls with each queue and rises so slowly that one forms about twice a minute. Owned
- * by the replica thread. See journal/bulk-writes.md.
+ * ceiling that falls when a queue recurs, and then rises so slowly that one forms about twice a
+ * minute. Owned by the replica thread. See journal/bulk-writes.md.
  */
 final class BulkRate {
   static final long INTERVAL_NANOS = 50 * MILLISECOND;
@@ -16,6 +16,7 @@ final class BulkRate {
   private static final double MIN_BYTES_PER_SECOND = 2e6;
   private static final double INITIAL_BYTES_PER_SECOND = 8e6;
   private static final long MAX_QUEUE_NANOS = 4 * MILLISECOND;
+  private static final long MAX_QUEUE_WITHOUT_READS_NANOS = 10 * MILLISECOND;
   private static final long LONG_QUEUE_NANOS = 15 * MILLISECOND;
 
   /** The rate grows slowly within this share of the rate that last formed a queue. */
@@ -30,12 +31,19 @@ final class BulkRate {
 
   private static final long CEILING_MEMORY_NANOS = 60 * SECOND;
 
+  /**
+   * A single queue may be a stall. It counts if it recurs within this time, or at the same rate.
+   */
+  private static final long RECURRENCE_NANOS = 2 * SECOND;
+
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double ceilingBytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private double previousCeilingBytesPerSecond;
   private double capacityBytesPerSecond;
   private long capacityNanos = Times.DISTANT_PAST;
   private long ceilingLoweredNanos = Times.DISTANT_PAST;
   private long previousQueueNanos;
+  private boolean queued;
 
   double getBytesPerSecond() {
     return bytesPerSecond;
@@ -43,10 +51,15 @@ final class BulkRate {
 
   /** Ends an interval. {@code limited} says whether a bulk write waited for the rate in it. */
   void adjustRate(long queueNanos, boolean limited, boolean hasReads, long nowNanos) {
-    if (queueNanos > MAX_QUEUE_NANOS) {
-      lowerRate(queueNanos, nowNanos);
+    boolean wasQueued = queued;
+    queued = queueNanos > (hasReads ? MAX_QUEUE_NANOS : MAX_QUEUE_WITHOUT_READS_NANOS);
+    if (queued) {
+      if (!wasQueued && limited) {
+        recordCapacity(hasReads, nowNanos);
+      }
+      lowerRate(queueNanos);
     } else if (limited) {
-      raiseRate(nowNanos);
+      raiseRate(hasReads, nowNanos);
     } else {
       bytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, 0.95 * bytesPerSecond);
     }
@@ -57,18 +70,23 @@ final class BulkRate {
     previousQueueNanos = queueNanos;
   }
 
-  private void lowerRate(long queueNanos, long nowNanos) {
-    if (previousQueueNanos <= MAX_QUEUE_NANOS) {
-      if (nowNanos - ceilingLoweredNanos >= SECOND) {
-        ceilingLoweredNanos = nowNanos;
-        ceilingBytesPerSecond =
-            Math.max(
-                MIN_CEILING_BYTES_PER_SECOND,
-                0.8 * Math.min(bytesPerSecond, ceilingBytesPerSecond));
-      }
-      capacityBytesPerSecond = bytesPerSecond;
-      capacityNanos = nowNanos;
+  private void recordCapacity(boolean hasReads, long nowNanos) {
+    long ceilingAgeNanos = nowNanos - ceilingLoweredNanos;
+    boolean recurs =
+        nowNanos - capacityNanos < RECURRENCE_NANOS
+            || (ceilingAgeNanos < CEILING_MEMORY_NANOS
+                && bytesPerSecond > 0.95 * previousCeilingBytesPerSecond);
+    if (hasReads && recurs && ceilingAgeNanos >= SECOND) {
+      ceilingLoweredNanos = nowNanos;
+      previousCeilingBytesPerSecond = Math.min(bytesPerSecond, ceilingBytesPerSecond);
+      ceilingBytesPerSecond =
+          Math.max(MIN_CEILING_BYTES_PER_SECOND, 0.8 * previousCeilingBytesPerSecond);
     }
+    capacityBytesPerSecond = bytesPerSecond;
+    capacityNanos = nowNanos;
+  }
+
+  private void lowerRate(long queueNanos) {
     // A queue that is already draining needs no further reduction.
     if (queueNanos > 0.8 * previousQueueNanos) {
       double factor = queueNanos > LONG_QUEUE_NANOS ? 0.8 : 0.92;
@@ -76,10 +94,11 @@ final class BulkRate {
     }
   }
 
-  private void raiseRate(long nowNanos) {
+  private void raiseRate(boolean hasReads, long nowNanos) {
     long calmNanos = nowNanos - capacityNanos;
-    if (bytesPerSecond >= ceilingBytesPerSecond) {
-      ceilingBytesPerSecond *= calmNanos < CEILING_MEMORY_NANOS ? 1.0004 : 1.005;
+    if (hasReads && bytesPerSecond >= ceilingBytesPerSecond) {
+      ceilingBytesPerSecond *=
+          nowNanos - ceilingLoweredNanos < CEILING_MEMORY_NANOS ? 1.0004 : 1.008;
     }
     boolean nearCapacity =
         calmNanos < CAPACITY_MEMORY_NANOS

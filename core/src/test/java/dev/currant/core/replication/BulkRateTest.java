@@ -3,6 +3,7 @@ package dev.currant.core.replication;
 import static dev.currant.core.time.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,6 +25,19 @@ class BulkRateTest {
     Outcome outcome = runLoad(capacityBytesPerSecond, true);
     assertThat(outcome.delayedShare()).isLessThan(0.01);
     assertThat(outcome.utilization()).isGreaterThan(0.7);
+  }
+
+  @Test
+  void isolatedStallsDoNotHoldTheRateDown() {
+    BulkRate rate = new BulkRate();
+    double initialBytesPerSecond = rate.getBytesPerSecond();
+
+    for (int index = 0; index < 400; index++) {
+      long queueNanos = index % 100 == 10 ? SECOND / 100 : 0;
+      rate.adjustRate(queueNanos, true, true, index * BulkRate.INTERVAL_NANOS);
+    }
+
+    assertThat(rate.getBytesPerSecond()).isGreaterThan(4 * initialBytesPerSecond);
   }
 
   private static Outcome runLoad(double capacityBytesPerSecond, boolean hasReads) {

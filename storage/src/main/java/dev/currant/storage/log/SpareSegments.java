@@ -25,11 +25,15 @@ final class SpareSegments {
   private static final long SHRINK_NANOS = 300_000_000_000L;
   private static final int ZERO_BYTES_PER_FLUSH = 256 << 10;
 
+  /** If a segment of the largest size fills this fast, zeros would double the disk's load. */
+  private static final long BULK_LOAD_NANOS = 1_000_000_000L;
+
   private final Path directory;
   private final long maxSizeBytes;
   private final AtomicReference<@Nullable Path> spare = new AtomicReference<>();
   private final AtomicReference<@Nullable Path> retired = new AtomicReference<>();
   private volatile long sizeBytes = MIN_SIZE_BYTES;
+  private volatile boolean bulkLoading;
   private long lastTakeNanos = System.nanoTime();
   private long fileCount;
 
@@ -50,6 +54,7 @@ final class SpareSegments {
   @Nullable Path takeSpare() {
     Path path = spare.getAndSet(null);
     long nowNanos = System.nanoTime();
+    bulkLoading = sizeBytes == maxSizeBytes && nowNanos - lastTakeNanos < BULK_LOAD_NANOS;
     if (nowNanos - lastTakeNanos < GROWTH_NANOS) {
       sizeBytes = Math.min(maxSizeBytes, sizeBytes * 4);
     } else if (nowNanos - lastTakeNanos > SHRINK_NANOS) {
@@ -80,13 +85,15 @@ final class SpareSegments {
     }
   }
 
+  /** During a bulk load, the file is sparse. */
   private Path writeZeroedFile() throws IOException {
     Path path = directory.resolve("spare-" + fileCount++ + DurableFiles.TEMPORARY_SUFFIX);
     ByteBuffer zeros = ByteBuffer.allocate(ZERO_BYTES_PER_FLUSH);
     long endOffset = sizeBytes;
     try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING)) {
       // Small flushes keep this file from delaying a batch behind one large write.
-      for (long offset = 0; offset < endOffset; offset += ZERO_BYTES_PER_FLUSH) {
+      long startOffset = bulkLoading ? Math.max(0, endOffset - ZERO_BYTES_PER_FLUSH) : 0;
+      for (long offset = startOffset; offset < endOffset; offset += ZERO_BYTES_PER_FLUSH) {
         DurableFiles.writeFully(channel, zeros.clear(), offset);
         channel.force(false);
       }
