@@ -77,3 +77,10 @@ start, 16 s of which were the transfer. Every promise held over 120 million read
 The recovered node's p99 fell from 32-66 ms to 8.7 ms. The likely cause is that the warmer no longer takes page faults under a partition's lock; that was not isolated.
 The run still missed `fault_read_p99_ms`, during the load rather than the catch-up. That led to the ceiling on bulk writes, with which the scenario passes at
 6 million keys. At 50 million it would take about 30 minutes, and was not repeated.
+
+## With the wait for the row cache
+
+The whole scenario again, with the bulk ceiling and `max_cache_fill_wait_ms=30000` (17fc034, seed 5322984362822838093, 12 vCPUs, on which builds also ran; default cache).
+The load took 1,250 s. The replica served 29 s after its start, but `PONG` came after 59.1 s, since the cache was not full within the 30 s. That leaves no margin, so the default is
+20 s. Read p99 over the whole outage was 6.3 and 6.4 ms at the donors and 71.2 ms in `c`; the donors' worst 10-second windows, 23 and 37 ms, were during the load. The recovered node had 11.9 ms in its worst window.
+Every promise held over 135 million reads, the digests agreed, and no node exceeded 9.7 GB. The estimator took 1.3% and 1.4% of the donors' time for reads during the transfer (86 and 164 samples, without `DebugNonSafepoints`).

@@ -40,7 +40,7 @@ Two guesses were left: compilation and the cold cache. A wall-clock profile of t
 | --- | --- |
 | The node took requests while its warm-up ran, so [the promise check](promise-check.md) lost writes after each start. Forwarding them would have run on the same busy JVM. | The client port opens after the warm-up. The replica catches up and votes meanwhile. A refused connection costs a client nothing. |
 | In the first 1.4 s, 25 to 55% of the loader threads' samples were in `mprotect`, and up to 65% waited for a `malloc` lock, as did the I/O and replica threads, for 30 ms at a time. RocksDB's block cache grew glibc's arenas 8 KiB at a time. Each `mprotect` needs the memory map lock, which the cache's `MADV_POPULATE_WRITE` probably held. | No block cache. It held only data blocks, whose rows are unrelated, behind a row cache. The loader threads start with the storage, not on an I/O thread. |
-| The cache was filled for 2 s after the first `PONG`, and for 80 s [on two cores](scale.md). | `max_cache_fill_wait_ms` is 30 s by default. It had been off because a whole shard would wait; now such a node is [degraded](client-failover.md#a-node-that-hears-no-peer), and the Java client uses it if no replica is ready. |
+| The cache was filled for 2 s after the first `PONG`, and for 80 s [on two cores](scale.md). | `max_cache_fill_wait_ms` is [20 s](catch-up-at-scale.md#with-the-wait-for-the-row-cache) by default. It had been off because a whole shard would wait; now such a node is [degraded](client-failover.md#a-node-that-hears-no-peer), and the Java client uses it if no replica is ready. |
 | Only 85 classes were loaded or methods deoptimized in the first 4 s, so missing code paths were a small part. | The warm-up also has a hot key, cache misses and values of 64 KiB. |
 
 Region `c`'s read p99 in ms, in the half seconds after the one in which its reads returned to the restarted node. `fresh-node --warm-up-s 8`, one row per run:

@@ -160,7 +160,7 @@ public enum Setting {
       "After SIGTERM, how long the node keeps serving while it reports that it is not ready."),
   /** With a cold cache, the misses of a region's whole load can saturate a small node. */
   MAX_CACHE_FILL_WAIT_MS(
-      "30000",
+      "20000",
       createInteger(0, 3_600_000),
       "After a start or a snapshot, how long `PING` may reply `LOADING` while the row cache fills. "),
   WARM_UP(
