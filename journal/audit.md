@@ -1,0 +1,61 @@
+# An audit of the caveats, the libraries' contracts and the design
+
+A model that wrote none of the product read it at 490cc4c. It read the gate, clocks, recovery, the log, RocksDB's use, the sockets, RESP,
+security, membership and the import. It did not read the estimator, the stream, the row cache, most of the write path or most of the client, nor what was committed later.
+
+## Faults found and fixed
+
+| fault | how it showed | fix |
+| --- | --- | --- |
+| **Stale reads at confidence 1 while NTP slews a clock** | `clock_gettime(2)` and `chrony.conf(5)` against the assumed 100 ppm; then 12 of 576 simulated runs | [The rise is charged](clocks-and-versions.md#ntp-slews-the-monotonic-clock). 18,000 seeds, which now draw slews, passed. |
+| **A DNS outage took every shard down** | `InetSocketAddress` turns a failed lookup into an unresolved address, which replaced the good one. Three processes with `-Djdk.net.hosts.file`, emptied for 45 s: `UNAVAILABLE` before the fix, `OK` after. | `PeerLinks` keeps the last address of a name. |
+| Every user of a host could read the rows | Only the systemd unit set a umask. | New data directories have mode 0700. |
+| Only the last of several new directories was flushed | `Files.createDirectories`, read | Each is. |
+| An export followed a link at `NAME.partial`, and could truncate a file that another run had just committed | Read; the link has a test | No links, and the name is checked after the lock. |
+| A node killed while it extracted RocksDB's library left 17 MB in `/tmp` | Found there | The next start deletes copies older than 10 minutes. |
+| A library that cannot be loaded ended the supervisor's thread, and the node stayed `LOADING` | Read; not reproduced | It is a start failure that names `noexec`. |
+| `./currant test` did not say that it skipped tests | `valkey-benchmark` was missing | It names the missing programs. |
+
+## Checked without a finding
+
+| subject | source | what was checked |
+| --- | --- | --- |
+| RocksDB | `options.h`, `db_impl`, `max.cc` at 11.9 (the build uses 11.8.1) | Without a WAL, a flush and an ingestion wait for unordered writes, so a checkpoint is never ahead of its rows. `max` compares bytes, and versions are big-endian. Iterators are not point-in-time, which one comment claimed and no caller needs. |
+| Netty | Sources of 4.2.21; for epoll and TLS, of 4.2.8 | The task quantum, `recvAddress`'s results, `recvmmsg`'s slicing. A send error drops one datagram. A write error closes a channel without `exceptionCaught`, so it cannot clear another connection's bytes in the shared writer. |
+| RESP | Valkey from conda-forge: 62 inputs, each in RESP2 and RESP3 | 10 inputs differ beyond an error's text. Currant refuses `RESET`, `*-1`, `SCAN TYPE hash`, a quote inside an inline word and `AUTH default x` without a password; accepts any client name or `SETINFO` field and the length `04`; goes on after unbalanced quotes; and says `NOPROTO` to `HELLO x`. None gives a wrong value. |
+| File calls | Read against the JDK's contracts, from memory | Flush, rename, directory flush in that order; a failed flush withdraws the marker; no storage thread is interrupted. |
+| The datagram handshake | Read | A key depends on 128 random bits of the sender, and its counter restarts only with a new key. A session is adopted once, after its tag is verified. Type and direction are under the MAC, so nothing can be reflected. A replayed challenge names an old session. The labels of derived keys cannot collide. |
+| `WatermarkExpiry`, `ClockConfirmation` | Read | A dead or a far peer delays a confirmation by at most its last promise. |
+| Replacement at 3 of 5 | [A new test](node-replacement.md#independent-review) | No wrong answer. The new node can reopen several times beside an uninformed peer. |
+
+## Caveats that remain under default settings
+
+| caveat | why it stays |
+| --- | --- |
+| A hypervisor stops a guest's clocks, and a client without `CLOCK` reads before the first fresh packet. | No clock of the guest shows it. |
+| Two nodes' clocks stop together, and a third's link slows by the same time at the same moment. | Found on paper only. It lasts until that peer's next measurement. |
+| A memory snapshot that is resumed twice repeats nonces. | It also rolls back votes, so it is outside the fault model. Random nonces would need a new datagram format. |
+| An old data directory and its old marker return together, within one boot, after the node ran with another marker. | The peers would have to store each other's incarnations, which changes the log's format. |
+| A second run of a finished import overwrites later writes. | That is what an import is asked to do. |
+| Lettuce and ioredis resend writes. | The node cannot tell a resent write from a new one. |
+| A missing RocksDB manifest is recognized by an English error text. | In another locale the node would fail to start instead of fetching again. Nothing is lost. |
+
+## Design
+
+A cached read passes `Connection`, `CommandExecutor`, `ReadCommands` and `GatedReader` on one thread. A write passes `Dispatcher`,
+`WriteCoordinator`, `GroupCommit` and the log. Neither turns back, and `ArchitectureTest` keeps the packages acyclic.
+
+| candidate | outcome |
+| --- | --- |
+| `ReplicaSupervisor` also kept members, keys and addresses | Split into `PeerLinks`, which exposed the DNS fault. |
+| The simulation's `Call` and `TrafficCall` | Share `RecordedCall`. A seed's trace is byte for byte the same. |
+| `WaitingReads` and `DeferredReads` | Kept. They run on different threads, and the second exists to [keep work off the first](overload.md). |
+| The accessors of `CassandraCluster` and `CurrantCluster` | Kept: two one-line methods each. |
+| `Connection` (365 lines), `Peer`, `Replicator`, `LocalCluster` | Over 300 lines, and not split, because other changes to them were in progress. No method is over 70 lines. |
+| Unused code | Two methods deleted. Two more are public API. |
+
+## The suite on two cores
+
+`taskset -c 30-31 ./currant test` in a fresh clone of 490cc4c took 21 minutes, with other work on the same two cores. One test failed: the
+negative control of `DistributedBenchTest` found 40 stale reads of the 50 that it requires, because reads ran later than the 23 ms for which they
+could be stale. Its links are now longer, which makes that over 100 ms. The limit is unchanged, and it passed on those cores.
