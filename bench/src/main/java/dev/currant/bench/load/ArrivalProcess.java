@@ -13,8 +13,8 @@ final class ArrivalProcess {
   private final SplittableRandom random;
   private final LongConsumer action;
 
-  /** The time since the start, without the gaps between bursts. */
-  private double activeSeconds;
+  /** The time that the arrivals so far would take at the full rate and without gaps. */
+  private double fullRateSeconds;
 
   private long nextArrivalNanos;
 
@@ -44,7 +44,11 @@ final class ArrivalProcess {
   }
 
   private void drawNextArrival() {
-    activeSeconds += random.nextExponential() / ratePerSecond;
+    fullRateSeconds += random.nextExponential() / ratePerSecond;
+    double activeSeconds =
+        2 * fullRateSeconds < timing.rampSeconds()
+            ? Math.sqrt(2 * fullRateSeconds * timing.rampSeconds())
+            : fullRateSeconds + timing.rampSeconds() / 2;
     double seconds =
         timing.startSeconds()
             + activeSeconds

@@ -41,9 +41,16 @@ public record Traffic(
     BULK
   }
 
-  /** Active from start to end, in bursts of {@code burstSeconds} with gaps between them. */
+  /**
+   * Active from start to end, in bursts of {@code burstSeconds} with gaps between them. The rate
+   * rises linearly from 0 during the first {@code rampSeconds} of activity.
+   */
   public record Timing(
-      double startSeconds, double endSeconds, double burstSeconds, double gapSeconds) {}
+      double startSeconds,
+      double endSeconds,
+      double burstSeconds,
+      double gapSeconds,
+      double rampSeconds) {}
 
   /** Returns the share of one of {@code divisor} processes that send from the same region. */
   public Traffic divideRates(int divisor) {

@@ -88,14 +88,15 @@ final class TrafficParser {
     double startSeconds =
         ScenarioParser.parseStartSeconds(fields, isBulk ? 0 : -base.warmUpSeconds(), base);
     if (isBulk) {
-      return new Traffic.Timing(startSeconds, unbounded, unbounded, 0);
+      return new Traffic.Timing(startSeconds, unbounded, unbounded, 0, 0);
     }
     return new Traffic.Timing(
         startSeconds,
         Math.max(0, startSeconds)
             + fields.getNumber("duration_s", unbounded, 0.001, ScenarioParser.MAX_SECONDS),
         fields.getNumber("burst_s", unbounded, 0.001, ScenarioParser.MAX_SECONDS),
-        fields.getNumber("gap_s", 0, 0, ScenarioParser.MAX_SECONDS));
+        fields.getNumber("gap_s", 0, 0, ScenarioParser.MAX_SECONDS),
+        fields.getNumber("ramp_s", 0, 0, ScenarioParser.MAX_SECONDS));
   }
 
   private int parseFirstKeyIndex(Fields fields, int keyCount) {

@@ -11,8 +11,18 @@ import org.junit.jupiter.api.Test;
 class ArrivalProcessTest {
   @Test
   void arrivesAtItsRateOnlyDuringBursts() {
+    assertThat(countThousandsBySecond(new Traffic.Timing(2, 9, 1, 2, 0)))
+        .containsExactly(0, 0, 10, 0, 0, 10, 0, 0, 10, 0);
+  }
+
+  @Test
+  void reachesItsRateAtTheEndOfTheRamp() {
+    assertThat(countThousandsBySecond(new Traffic.Timing(2, 9, 100, 0, 5)))
+        .containsExactly(0, 0, 1, 3, 5, 7, 9, 10, 10, 0);
+  }
+
+  private static int[] countThousandsBySecond(Traffic.Timing timing) {
     int[] countsBySecond = new int[10];
-    var timing = new Traffic.Timing(2, 9, 1, 2);
     var process =
         new ArrivalProcess(
             timing,
@@ -23,7 +33,6 @@ class ArrivalProcessTest {
     while (process.getNextArrivalNanos() != Long.MAX_VALUE) {
       process.runNextArrival();
     }
-    assertThat(Arrays.stream(countsBySecond).map(count -> Math.round(count / 1000f)))
-        .containsExactly(0, 0, 10, 0, 0, 10, 0, 0, 10, 0);
+    return Arrays.stream(countsBySecond).map(count -> Math.round(count / 1000f)).toArray();
   }
 }
