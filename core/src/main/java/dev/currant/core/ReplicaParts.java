@@ -12,6 +12,7 @@ import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.BatchSplitter;
 import dev.currant.core.replication.BulkPacer;
 import dev.currant.core.replication.CatchUp;
 import dev.currant.core.replication.EntryTable;
@@ -36,6 +37,7 @@ final class ReplicaParts {
   final VoteHold hold;
   final Replicator replicator;
   final StagedBatches stagedBatches;
+  final BatchSplitter batchSplitter;
   final CatchUp catchUp;
   final Recovery recovery;
   final QuorumReads quorumReads;
@@ -60,6 +62,7 @@ final class ReplicaParts {
         new Replicator(
             local, peers, table, commit, hold, heldKeys, estimator, gate::getHorizonNanos);
     stagedBatches = new StagedBatches(local, peers, table, replicator);
+    batchSplitter = new BatchSplitter(peers, table, replicator);
     catchUp = new CatchUp(local, peers, replicator);
     recovery = new Recovery(local, peers, commit, replicator);
     quorumReads = new QuorumReads(local, peers, table, replicator);

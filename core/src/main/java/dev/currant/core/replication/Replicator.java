@@ -279,7 +279,7 @@ public final class Replicator {
     }
   }
 
-  private void updateEntry(InFlightEntry inFlight, boolean knownSaved) {
+  void updateEntry(InFlightEntry inFlight, boolean knownSaved) {
     makeVisibleIfSaved(inFlight, knownSaved);
     acknowledgeIfDue(inFlight);
   }
