@@ -4,7 +4,7 @@
 #   read-path.sh shapes       value sizes, pages, connections, quorum and forwarded reads; needs 6
 #   read-path.sh small-cache  one replica whose cache holds a tenth of the keys; needs 6
 #   read-path.sh soak         resident memory under writes, reads and eviction, for MINUTES (30)
-# KEYS replaces the number of keys, and BASE_PORT the first port.
+# KEYS replaces the number of keys, IO_THREADS a node's I/O threads, and BASE_PORT the first port.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source benchmarks/common.sh
@@ -16,16 +16,18 @@ trap './currant cluster stop --dir "$cluster" >/dev/null; rm -rf "$run_directory
 cluster=$run_directory/shard
 driver_cores=$(format_cores 0 ${#cores[@]})
 
-# Starts or restarts the cluster with $1 I/O threads per node; further arguments go to `cluster start`.
+# Starts or restarts the cluster for nodes of $1 cores, with their default I/O threads;
+# further arguments go to `cluster start`.
 start_cluster() {
   node_core_count=$1
   [[ ! -d $cluster ]] || ./currant cluster stop --dir "$cluster" >/dev/null
-  ./currant cluster start --dir "$cluster" --base-port "$PORT" --set "io_threads=$1" "${@:2}" >/dev/null
+  ./currant cluster start --dir "$cluster" --base-port "$PORT" \
+    --set "io_threads=${IO_THREADS:-$(($1 > 2 ? $1 - 1 : 1))}" "${@:2}" >/dev/null
   node_pid=$(pgrep -f "$cluster/a0/node.conf")
   driver_cores=$(format_cores 0 ${#cores[@]})
 }
 
-# Gives node a0 one core per I/O thread, the cluster's other processes two, and the driver the rest.
+# Gives node a0 its cores, the cluster's other processes two, and the driver the rest.
 pin_cluster() {
   for pid in $(pgrep -f "$cluster"); do
     pin_process "$pid" "$(format_cores "$node_core_count" 2)"

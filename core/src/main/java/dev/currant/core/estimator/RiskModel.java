@@ -71,20 +71,27 @@ public final class RiskModel {
     return samplingMask;
   }
 
-  /** Returns the longest gap below {@code gapNanos} behind which the read would pass, or 0. */
+  /**
+   * Returns a gap below {@code gapNanos} behind which the read would pass, or 0. It is the longest
+   * such gap if the risk grows with the gap, which only a change of the key's class can prevent.
+   */
   public long findToleratedGap(Row row, long clock, long gapNanos, double confidence) {
-    RowScorer scorer = new RowScorer().prepareReads(this, clock, 0, 0, confidence);
-    if (!scorer.passesExposureCap(row)) {
-      return 0;
-    }
-    for (int bucket = GapBuckets.findBucket(Math.min(gapNanos, maxGapNanos)); bucket > 0; ) {
-      long shorterNanos = GapBuckets.getUpperEdgeNanos(--bucket);
+    RowScorer scorer = new RowScorer();
+    int passedBucket = -1;
+    int refusedBucket = GapBuckets.findBucket(Math.min(gapNanos, maxGapNanos));
+    // Most refused reads pass behind no gap, so the binary search starts with the shortest.
+    for (int bucket = 0;
+        refusedBucket - passedBucket > 1;
+        bucket = (passedBucket + refusedBucket) / 2) {
+      long shorterNanos = GapBuckets.getUpperEdgeNanos(bucket);
       scorer.prepareReads(this, clock, shorterNanos, shorterNanos, confidence);
-      if (scorer.scoreRead(row) != REFUSED) {
-        return shorterNanos;
+      if (scorer.scoreRead(row) == REFUSED) {
+        refusedBucket = bucket;
+      } else {
+        passedBucket = bucket;
       }
     }
-    return 0;
+    return passedBucket < 0 ? 0 : GapBuckets.getUpperEdgeNanos(passedBucket);
   }
 
   /** Returns the calibrated risk by class and bucket. The caller must not change it. */

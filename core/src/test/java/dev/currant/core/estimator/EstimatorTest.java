@@ -110,6 +110,21 @@ class EstimatorTest {
   }
 
   @Test
+  void toleratesTheLongestGapWithinTheRiskLimit() {
+    runTraffic(10 * SECOND, 0);
+    Row row = createColdRow();
+    for (int index = 60; index > 0; index--) {
+      writeRow(row, clock - index * 25L * SECOND + 24 * SECOND);
+    }
+    double rate = RiskModel.computeWriteRate(row, clock);
+    assertThat(RiskModel.computeRiskLimit(CONFIDENCE) / rate).isBetween(0.012, 0.016);
+
+    assertThat(model.findToleratedGap(row, clock, GAP, CONFIDENCE)).isEqualTo(12 * MILLISECOND);
+    readRow(row, true);
+    assertThat(model.findToleratedGap(row, clock, GAP, CONFIDENCE)).isZero();
+  }
+
+  @Test
   void refusesBehindUnusualGap() {
     runTraffic(3 * SECOND, 0);
     assertThat(prepareScorer(4 * GAP, 4 * GAP, 0.9).scoreRead(createColdRow()))

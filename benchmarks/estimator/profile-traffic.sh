@@ -1,0 +1,102 @@
+#!/usr/bin/env bash
+# Profiles the estimator on the near and the far node under one kind of traffic. See
+# docs/performance.md. Needs 6 cores.
+#   profile-traffic.sh mix POLICY       the standard mix at READS_PER_S, on nodes of one core
+#   profile-traffic.sh pages POLICY     only MGET, in closed loop, on the far node
+#   profile-traffic.sh catch-up POLICY  scenarios/catch-up.yaml, during its load and its recovery
+# KEYS replaces the number of keys, and BASE_PORT the first port.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+source benchmarks/common.sh
+read_cores
+
+[[ $# == 2 && $1 =~ ^(mix|pages|catch-up)$ ]] ||
+  { echo "usage: $0 mix | pages | catch-up ACK_HOLD_POLICY" >&2; exit 2; }
+readonly PORT=${BASE_PORT:-7400}
+run_directory=$(mktemp -d)
+cluster=$run_directory/cluster
+cluster_options=(--dir "$cluster" --base-port "$PORT" --set "ack_hold=$2")
+trap 'wait; ./currant cluster stop --dir "$cluster" &>/dev/null || true; rm -rf "$run_directory"' EXIT
+export CURRANT_NODE_JAVA_OPTIONS='-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints'
+
+find_node_pid() {
+  pgrep -f "$cluster/$1/node.conf"
+}
+
+# Profiles the nodes from $3 on together for $2 seconds, and labels the results with $1.
+profile_nodes() {
+  local node profile_pids=()
+  for node in "${@:3}"; do
+    echo "$1, $node: $(benchmarks/estimator/run profile "$(find_node_pid "$node")" "$2")" &
+    profile_pids+=($!)
+  done
+  wait "${profile_pids[@]}"
+}
+
+start_bench() {
+  ./currant bench "$@" "${cluster_options[@]}" >"$run_directory/output" 2>&1 &
+  bench_pid=$!
+}
+
+wait_for_output() {
+  until grep -qsE "$1" "$run_directory/output"; do
+    kill -0 "$bench_pid" 2>/dev/null || { cat "$run_directory/output" >&2; exit 1; }
+    sleep 0.5
+  done
+}
+
+# Gives each node one of the last three cores, and the other processes the rest.
+pin_cluster() {
+  other_cores=$(format_cores 0 $((${#cores[@]} - 3)))
+  local pid node node_count=0
+  for pid in $(pgrep -f "$cluster"); do pin_process "$pid" "$other_cores"; done
+  for node in a0 b0 c0; do pin_process "$(find_node_pid $node)" "${cores[-++node_count]}"; done
+}
+
+profile_mix() {
+  local reads_per_second=${READS_PER_S:-450000}
+  start_bench scenarios/standard.yaml --shards 1 --set io_threads=1 --keys "${KEYS:-5000000}" \
+    --reads-per-s "$reads_per_second" --writes-per-s $((reads_per_second * 3 / 100)) --duration-s 70
+  wait_for_output ' 10 s'
+  # Attaching the profiler makes the JVM compile again, which needs the other cores.
+  profile_nodes attach 1 a0 c0 >/dev/null
+  sleep 5
+  pin_cluster
+  for _ in 1 2 3; do profile_nodes mix 10 a0 c0; done
+}
+
+profile_pages() {
+  ./currant cluster start "${cluster_options[@]}" --set io_threads=1 --set cache_size_mb=2048 >/dev/null
+  local driver=(benchmarks/comparison/run resp --keys "${KEYS:-5000000}" --pid "$(find_node_pid c0)")
+  "${driver[@]}" --port "$PORT" --load >/dev/null
+  profile_nodes attach 1 c0 >/dev/null
+  driver+=(--port $((PORT + 8)))
+  "${driver[@]}" --read-all --duration-s 15 MGET >/dev/null
+  pin_cluster
+  for distribution in uniform zipf; do
+    taskset --cpu-list "$other_cores" "${driver[@]}" --distribution $distribution --duration-s 30 MGET &
+    sleep 8
+    for _ in 1 2 3; do profile_nodes "$distribution" 6 c0; done
+    wait
+  done
+}
+
+profile_catch_up() {
+  sed "s/keys: 50000000/keys: ${KEYS:-50000000}/; /compare_replicas/d" scenarios/catch-up.yaml \
+    >"$run_directory/catch-up.yaml"
+  start_bench "$run_directory/catch-up.yaml"
+  wait_for_output 'fault: kill'
+  sleep 4
+  profile_nodes load 10 a0 b0
+  until find_node_pid c0 >/dev/null || ! kill -0 "$bench_pid" 2>/dev/null; do sleep 0.2; done
+  sleep 4
+  profile_nodes catch-up 10 a0 b0 c0
+}
+
+# Builds the tools before anything is timed.
+benchmarks/estimator/run &>/dev/null || true
+"profile_${1/-/_}"
+if [[ -n ${bench_pid:-} ]]; then
+  wait "$bench_pid" || true
+  grep -E 'PASSED|FAILED|BROKEN' "$run_directory/output"
+fi
