@@ -2,15 +2,8 @@ package dev.currant.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.core.api.AckHold;
-import dev.currant.core.api.IdlePolicy;
-import dev.currant.core.api.ReadFanOut;
-import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.spi.CatchUpSource;
-import dev.currant.core.spi.Clock;
-import dev.currant.core.spi.RecoveredState;
-import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PacketHeader;
@@ -18,7 +11,6 @@ import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,35 +48,9 @@ class CatchUpBoundTest {
   }
 
   private static ReplicaParts createParts(CatchUpSource source) {
-    Clock clock =
-        new Clock() {
-          @Override
-          public long getMonotonicNanos() {
-            return 0;
-          }
-
-          @Override
-          public long getWallNanos() {
-            return 0;
-          }
-        };
     return new ReplicaParts(
-        new ReplicaConfig(
-            0,
-            3,
-            2,
-            1,
-            0,
-            AckHold.ALWAYS,
-            ReadFanOut.LAZY,
-            ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS,
-            ReplicaConfig.DEFAULT_HEARTBEAT_NANOS,
-            IdlePolicy.DEFAULT,
-            ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS,
-            ReplicaConfig.DEFAULT_MAX_HOLD_NANOS,
-            ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
-            ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES),
-        new ReplicaEnvironment(clock, new Random(1), Runnable::run, null, null, null, null, source),
-        new RecoveredState(0, 0, true, List.of()));
+        TestReplicas.createConfig(),
+        TestReplicas.createEnvironment(source),
+        TestReplicas.EMPTY_STATE);
   }
 }

@@ -5,6 +5,7 @@ import static dev.currant.core.time.Times.MILLISECOND;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.stream.StreamSender;
+import dev.currant.core.time.TimerQueue;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ final class WriteAdmission {
   /** Long enough for the burst of a client's pipelines, which rarely handle errors. */
   private static final long MAX_ORDINARY_WAIT_NANOS = 200 * MILLISECOND;
 
+  private final TimerQueue timers;
   private final PeerSet peers;
   private final EntryTable table;
   private final GroupCommit commit;
@@ -35,12 +37,14 @@ final class WriteAdmission {
   private final ArrayDeque<WriteRequest> bulkWrites = new ArrayDeque<>();
 
   WriteAdmission(
+      TimerQueue timers,
       PeerSet peers,
       EntryTable table,
       GroupCommit commit,
       BulkPacer bulkPacer,
       BatchQueue batches,
       Consumer<WriteRequest> consumer) {
+    this.timers = timers;
     this.peers = peers;
     this.table = table;
     this.commit = commit;
@@ -53,6 +57,12 @@ final class WriteAdmission {
   boolean admitOrQueueWrite(WriteRequest write, long nowNanos) {
     if (!write.bulk && ordinaryWrites.isEmpty() && !isBacklogged() && !isPeerBehind(nowNanos)) {
       return true;
+    }
+    if (write.bulk) {
+      // Writes with later deadlines may keep it from the head of its queue for many seconds.
+      write.queued = true;
+      timers.scheduleTimeout(
+          write.getHalfDeadlineNanos(), nowNanos, () -> !write.queued, write::refuseIfQueued);
     }
     if (write.content instanceof WriteRequest.Batch) {
       batches.addBatch(write, nowNanos);
@@ -123,7 +133,7 @@ final class WriteAdmission {
       WriteRequest write, Runnable dequeue, boolean allowed, boolean staged, long nowNanos) {
     if (isPastHalfDeadline(write, nowNanos)) {
       dequeue.run();
-      write.reportFailure(ErrorCode.BUSY, "the bulk write waited for half its deadline");
+      write.refuseIfQueued();
       return true;
     }
     if (!allowed
@@ -133,6 +143,7 @@ final class WriteAdmission {
       return false;
     }
     dequeue.run();
+    write.queued = false;
     consumer.accept(write);
     return true;
   }
@@ -154,7 +165,7 @@ final class WriteAdmission {
   }
 
   private static boolean isPastHalfDeadline(WriteRequest write, long nowNanos) {
-    return nowNanos - write.submitNanos > write.deadlineNanos - nowNanos;
+    return nowNanos >= write.getHalfDeadlineNanos();
   }
 
   private static void refuseFirstWrite(ArrayDeque<WriteRequest> writes, String reason) {

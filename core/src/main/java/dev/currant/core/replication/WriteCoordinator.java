@@ -79,7 +79,13 @@ public final class WriteCoordinator {
     this.inbox = new WriteInbox(local, this::receiveWrite);
     this.admission =
         new WriteAdmission(
-            peers, table, commit, bulkPacer, new BatchQueue(local, peers), this::resumeQueuedWrite);
+            local.timers,
+            peers,
+            table,
+            commit,
+            bulkPacer,
+            new BatchQueue(local, peers),
+            this::resumeQueuedWrite);
 
     this.lastActivityNanos = local.getNowNanos();
   }

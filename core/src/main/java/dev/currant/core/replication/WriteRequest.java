@@ -8,6 +8,7 @@ import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.ErrorCode;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,9 @@ final class WriteRequest {
 
   record Batch(RowBatch rows) implements Content {}
 
-  final Content content;
+  /** Null once stamped or expired in a queue, since timers keep this object until its deadline. */
+  @Nullable Content content;
+
   final int sizeBytes;
   final boolean bulk;
   final long submitNanos;
@@ -34,11 +37,15 @@ final class WriteRequest {
 
   boolean stamped;
 
+  /** Whether this bulk write waits for admission. */
+  boolean queued;
+
   /** For a batch: the id of its rows, and until when it waits for the peers to hold them. */
   long stagingId;
 
   long stagingEndNanos;
 
+  private final int rowCount;
   private final AtomicLong admittedBytes;
 
   private @Nullable RequestCallback<Long> callback;
@@ -50,6 +57,7 @@ final class WriteRequest {
       AtomicLong admittedBytes,
       RequestCallback<Long> callback) {
     this.content = content;
+    this.rowCount = content instanceof Batch batch ? batch.rows.getRowCount() : 1;
     this.bulk = options.bulk || content instanceof Batch;
     this.submitNanos = submitNanos;
     this.deadlineNanos = submitNanos + options.timeoutNanos;
@@ -66,7 +74,7 @@ final class WriteRequest {
   }
 
   int getRowCount() {
-    return content instanceof Batch batch ? batch.rows.getRowCount() : 1;
+    return rowCount;
   }
 
   /** Returns the key whose later writes must follow this one, or null for a batch. */
@@ -74,8 +82,11 @@ final class WriteRequest {
     return content instanceof SingleRow row ? ByteBuffer.wrap(row.key) : null;
   }
 
+  /** Moves the content into the result. */
   Payload createPayload(long version) {
-    return switch (content) {
+    Content rows = Objects.requireNonNull(content, "the content was released");
+    content = null;
+    return switch (rows) {
       case SingleRow row -> new Entry(row.key, row.value, version);
       case Batch batch -> new EntryBatch(batch.rows, stagingId, version);
     };
@@ -83,6 +94,17 @@ final class WriteRequest {
 
   int getPayloadBytes() {
     return sizeBytes - OVERHEAD_BYTES;
+  }
+
+  long getHalfDeadlineNanos() {
+    return submitNanos + (deadlineNanos - submitNanos) / 2;
+  }
+
+  void refuseIfQueued() {
+    if (queued) {
+      content = null;
+      reportFailure(ErrorCode.BUSY, "the bulk write waited for half its deadline");
+    }
   }
 
   void refuseIfUnstamped() {

@@ -1,0 +1,90 @@
+package dev.currant.core.replication;
+
+import static dev.currant.core.time.Times.MILLISECOND;
+import static dev.currant.core.time.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.TestReplicas;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.RowBatch;
+import dev.currant.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WriteAdmissionTest {
+  private static final byte[] KEY = {1};
+
+  private final List<String> outcomes = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bulkWriteBehindLaterDeadlineIsRefusedAtHalfItsOwn(boolean isBatch) {
+    LocalReplica local =
+        new LocalReplica(
+            TestReplicas.createConfig(),
+            TestReplicas.createEnvironment(null),
+            TestReplicas.EMPTY_STATE);
+    PeerSet peers = new PeerSet(local);
+    WriteAdmission admission =
+        new WriteAdmission(
+            local.timers,
+            peers,
+            new EntryTable(3, 2),
+            new GroupCommit(local, peers),
+            new BulkPacer(local, peers, () -> 0),
+            new BatchQueue(local, peers),
+            _ -> outcomes.add("admitted"));
+    WriteRequest second = createBulkWrite("second", isBatch, 2 * SECOND);
+    admission.admitOrQueueWrite(createBulkWrite("first", isBatch, 20 * SECOND), 0);
+    admission.admitOrQueueWrite(second, 0);
+
+    local.timers.runDueActions(SECOND - MILLISECOND);
+    assertThat(outcomes).isEmpty();
+    local.timers.runDueActions(SECOND);
+
+    assertThat(outcomes).containsExactly("second BUSY");
+    assertThat(second.content).as("rows that no longer count toward the limit").isNull();
+  }
+
+  /** A timer holds a write that waited for a round trip until its deadline, up to 60 s. */
+  @Test
+  void stampedWriteReleasesItsRows() {
+    WriteRequest write = createBulkWrite("write", true, SECOND);
+
+    assertThat(write.createPayload(8).getEntryCount()).isEqualTo(1);
+
+    assertThat(write.content).isNull();
+    assertThat(write.getRowCount()).isEqualTo(1);
+  }
+
+  private WriteRequest createBulkWrite(String name, boolean isBatch, long timeoutNanos) {
+    RowBatch rows = new RowBatch(0);
+    assertThat(rows.tryAddRow(KEY, KEY, 0)).isTrue();
+    RequestOptions options = new RequestOptions();
+    options.bulk = true;
+    options.timeoutNanos = timeoutNanos;
+    return new WriteRequest(
+        isBatch ? new WriteRequest.Batch(rows) : new WriteRequest.SingleRow(KEY, KEY),
+        options,
+        0,
+        new AtomicLong(),
+        new RequestCallback<>() {
+          @Override
+          public void onSuccess(Long version) {
+            outcomes.add(name + " saved");
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            outcomes.add(name + " " + code);
+          }
+        });
+  }
+}
