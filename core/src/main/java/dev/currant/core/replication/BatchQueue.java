@@ -6,6 +6,7 @@ import static dev.currant.core.time.Times.SECOND;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.time.Times;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,19 @@ final class BatchQueue {
   /** Lets the peers hear from each other too, so that they need not relay the rows. */
   private static final long ANNOUNCEMENT_MARGIN_NANOS = 5 * MILLISECOND;
 
+  /** After this many consecutive timeouts, TCP is too slow, as with CUBIC on a lossy link. */
+  private static final int MAX_TIMEOUT_COUNT = 32;
+
+  /** For this long, the stream alone then carries the rows. */
+  private static final long SUSPENSION_NANOS = 30 * SECOND;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final ArrayDeque<WriteRequest> unsentBatches = new ArrayDeque<>();
   private final ArrayDeque<WriteRequest> sentBatches = new ArrayDeque<>();
   private long sentBytes;
+  private int timeoutCount;
+  private long suspensionEndNanos = Times.DISTANT_PAST;
 
   BatchQueue(LocalReplica local, PeerSet peers) {
     this.local = local;
@@ -66,8 +75,21 @@ final class BatchQueue {
     if (sentBatches.isEmpty()) {
       return unsentBatches.remove();
     }
-    sentBytes -= sentBatches.element().sizeBytes;
-    return sentBatches.remove();
+    WriteRequest write = sentBatches.remove();
+    sentBytes -= write.sizeBytes;
+    countTimeout(write, local.getNowNanos());
+    return write;
+  }
+
+  private void countTimeout(WriteRequest write, long nowNanos) {
+    if (isStaged(write, nowNanos)) {
+      timeoutCount = 0;
+    } else if (write.stagingEndNanos > write.submitNanos
+        && nowNanos >= write.stagingEndNanos
+        && ++timeoutCount == MAX_TIMEOUT_COUNT) {
+      timeoutCount = 0;
+      suspensionEndNanos = nowNanos + SUSPENSION_NANOS;
+    }
   }
 
   /** Returns whether every reachable peer holds the rows of {@code write}. */
@@ -92,9 +114,13 @@ final class BatchQueue {
   }
 
   private void sendBatch(WriteRequest write, long nowNanos) {
-    write.stagingEndNanos = Math.min(write.stagingEndNanos, nowNanos + MAX_STAGING_NANOS);
     sentBatches.add(write);
     sentBytes += write.sizeBytes;
+    if (nowNanos < suspensionEndNanos || write.stagingEndNanos == write.submitNanos) {
+      write.stagingEndNanos = write.submitNanos;
+      return;
+    }
+    write.stagingEndNanos = Math.min(write.stagingEndNanos, nowNanos + MAX_STAGING_NANOS);
     for (Peer peer : peers) {
       if (peer.isReachable(nowNanos)
           && peer.acceptsBatches()
