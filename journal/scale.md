@@ -81,9 +81,9 @@ the compiler 0.3 to 0.4, and the thread that fills the cache got 0.1. Clients ke
 
 It was off by default, because after a whole shard restarts all three would wait. [It is now on](warm-up.md#separating-the-causes).
 
-## The full size
+## The full size, first attempt
 102 nodes with four cores, 12 load machines with six, a hub with two; 6e605c2 on the nodes. The dozen predicted a miss of 1 to 5 ms.
-`cluster status` took 2.4 s, against 2.6 s for 12 nodes. The catalog loaded in 360 s, 1.1 million rows/s. [The results](../docs/scale.md) are in the docs.
+`cluster status` took 2.4 s, against 2.6 s for 12 nodes. The catalog loaded in 360 s, 1.1 million rows/s. Read p50 was 7.7 / 11.8 / 8.3 ms and p99 52 / 110 / 50; 0.0013% of the requests failed.
 
 1. **No client could connect.** A client divided its 5 s among its seeds, 49 ms for each of 102, which is too little for TLS. A seed now gets
    at least a quarter of the remaining time. The price: a client gets past only about a dozen silent seeds.
@@ -100,18 +100,93 @@ It was off by default, because after a whole shard restarts all three would wait
    per region, so it does not show the worst one, and does not prove that the network explains the whole tail.
 
 The ten-minute run had seed 2, and the client of 34599b8. The run with failures had seed 4. **Its faults came 29 s later than declared**, by a mistake in
-starting them, so its report's conditions and fault limits mean nothing; the docs' table sums its half-second series over the real periods. A
+starting them, so its report's conditions and fault limits mean nothing; summed over the real periods, power loss on three nodes failed 151,000 item reads and the rebuild 16,000. A
 leftover timer also froze the hottest node of `a` for the last 6 s of the warm-up and 2 s more. The hub's clock bound reached 2.3 ms in both runs,
 probably because its probes share the load machines' busy tunnels.
 
 ### Steps
 1. Run `cluster configure` with `--set listen_host=0.0.0.0`, and copy the build and the files to every machine.
-2. Select CUBIC on the routes between load machines, their region's nodes and the hub. Start the nodes; check `cluster status`.
+2. Turn off idle polling. Select CUBIC on the routes between load machines, their region's nodes and the hub. Start the nodes; check `cluster status`.
 3. Start the hub and one load process per machine with `scenarios/valdria.yaml --seed 1`. Later runs add `--reuse-catalog 1`.
 4. Touching a 10 GiB heap took 15 to 60 s, so a fixed `--start-at` was missed twice. Read the start time from the hub's output, and schedule faults from it.
 
+## What limits the tail
+A small C program sent paced TCP requests on 34 connections, without Currant: 700 bytes out and 3,000 back per 2 ms, unless stated. Runs of 4 s.
+
+| machine and peers | load | round trip p99, ms |
+| --- | --- | --- |
+| 4 cores, 12 peers | 1,700 packets/s of 100 bytes | 4.8 |
+| | 17,000 packets/s, spread out; in bursts | 6.8; 5.5, with 15% less tunnel CPU |
+| | 11,000 packets/s and 137 MB/s | 5.5 |
+| | 17,000 packets/s beside three busy loops; at `nice 19` | 37; 25, with half a core of steal |
+| 2 cores, 2 peers | 4,000 packets/s, idle polling on; off | 22; 5.5 |
+| 8 cores, 34 peers (twelve machines) | 23,000 packets/s | 11-26, p50 4-12 |
+| | 17,000 | 7-23 |
+| | 8,500, twice as large | 6-10 on ten machines, and 16 on two with steal |
+
+Bytes do not matter. Three things do:
+1. **A machine near its core count is paused**, which looks like a CPU quota on the host. The guest's idle polling counts against it.
+2. **Packets to many peers.** With 12 peers, 17,000 packets/s were harmless, and I concluded that only CPU mattered. That was wrong:
+   with 34 peers, queues began at that rate. So a dozen machines again failed to predict a load machine.
+3. **Other work on the host.** Steal time on the eight-core machines was 0 to 1 core, and moved among them within minutes. Three were exchanged for the quietest of nine
+   fresh ones, and two of those had a third of a core of steal in the ten-minute run.
+
+### Nodes with two, three and four cores
+Twelve nodes with 2 million keys, region `a` on two cores, `b` on four and `c` on three; idle polling off; four clients per region. The regions also differ in their writes.
+
+| client | packets/s per node | read p99 on 2 / 3 / 4 cores, ms |
+| --- | --- | --- |
+| 300,000 reads/s in all, two I/O threads each | 9,000-12,500 | 87 / 19 / 15 |
+| 400,000, one I/O thread each; unaligned sends | 4,600 | 47 / 8.3 / 8.3 |
+| The same, aligned to 2.1 ms | 4,700 | 66 / 7.1 / 9.7 |
+| The same, aligned to 3.1 ms | about 4,100 | 27 / 8.0 / 9.3 |
+
+The first row was slower with less load: under 10,000 requests/s a thread does not pace, and so held nothing. Alignment showed no gain on four connections; it was kept for the
+tunnel CPU that bursts saved on 34. Two cores were 75% busy, half of it the tunnel, so the full size used three. Four would not have fit the budget.
+
+### Fewer packets at full size
+2 million reads/s. The runs differ in more than one thing and the hosts' noise changed between them, so only the packet counts can be credited to a change.
+
+| change | `ack_hold`, seconds | packets/s into a load machine | echo p99, ms | read p50 / p99 in the worst region |
+| --- | --- | --- | --- | --- |
+| Sends aligned to 2.1 ms (998eee8), just after loading | `always`, 30 | 24,000 | 21-62 | 9.1 / 69 |
+| A fixed 4.2 ms, and the probes of 7178922 | `adaptive`, 30 | 14,000 | 10-32 | 6.1 / 29 |
+| 4.2 ms above 16 shards (48a1835), write replies deferred (4f4016a) | `always`, 600 | 10,000; 15,000 with steal | 11-40 | 7.4 / 44 |
+
+The floor is 34 replies per 4.2 ms, 8,100 a second, and 1,100 from the hub and the echo. Write replies were 5,000 a second, one packet each. They now wait for the next read's reply,
+only if the write took 30 ms and the connection has had four reads in a row within 6 ms of each other, so a closed-loop writer never waits. A later acknowledgement cannot make a read stale. The
+expected cost is half an interval; write p50 was 65 / 70 / 78 ms, against 66 / 73 / 78 in the first attempt. A congested machine sends more packets, probably probes, failovers and hedges.
+
+**The tail did not follow the packets down.** In the ten-minute run, the median 10-second echo p99 was 14 ms with under 0.03 cores of steal (129 periods), 25 ms up to 0.2 (199) and 30 ms above (354).
+The quietest machine had 11 ms. Steal does not explain it all: one machine had 25 ms with 0.05 cores. Tried on three load machines each during the `off` run, without visible gain: `nice 15` for the load process,
+and idle polling back on. The load process's longest safepoint was 1.3 ms, on the one machine looked at.
+
+### Clocks
+A load process kept its best round trip, which under load is rarely fast in both directions. It now intersects the bounds of all samples (4f0dc3f), which assumes nothing more.
+The worst bound was 1.2 to 1.9 ms in eight full-size runs, against 2.3 before. The packet rate fell too, but the 1.9 was at the old one.
+
+### Memory
+One two-core machine had been lost, and the defaults were suspected. Resident memory was the cache in use plus 1.5 GiB, both with 1.1 GiB cached on 8 GiB and with 3 GiB cached on 12.
+A full default cache would so leave 2.3 GiB of 8, and 0.8 of 4 (computed, not run); nothing was changed. One machine was lost again, during the last run, in which no measured request failed. Twelve minutes earlier no node had been above 4.6 GiB of its 12, but
+the hosts held up to 86% for them, page cache included. The cause is unknown.
+
+## The full size, second attempt
+[The results](../docs/scale.md) are in the docs. All runs used one catalog (seed 1).
+
+| run | seed | code |
+| --- | --- | --- |
+| `adaptive` | 1792026017639425489 | e5e38ae, with the interval fixed at 4.2 ms |
+| `off`, then `CONFIDENCE 0` | 8526554137475115249 | The same, with a first version of the deferred replies |
+| Ten minutes; failures; 4 million; ramp; estimator profile | 2; 4; 5; 6; 7 | dfdbe3c with the changes of 48a1835 and 4f4016a |
+
+- The runs other than the ten minutes gave the load processes a heap of 6 or 7 GiB, to start sooner. The profile run had read p99 21 / 39 / 46 ms.
+- Every fault fell inside its declared period. The cut began 4.8 s after its period did.
+- One run was wasted: a client from e5e38ae on probes with `HEALTH`, which the older nodes lacked.
+- A load process fails reads for its first seconds, most of them on the hottest shards, whether or not the nodes were restarted. The warm-up hides it.
+- **The sale key** had a half-second p99 of about 20 to 70 ms, and 150 ms or more from 7 to 10.5 s into the sale, and again near its end. Its nodes' packets doubled, their compilers took 0.2 to 0.3 cores
+  meanwhile, and they had under one core idle. That the compiler caused it was not confirmed by a profile.
+- The ramp ended in the clients. `bench` gives a load process a third of its cores as I/O threads; with more, the nodes' limit might show.
+
 ### For the next attempt
-- Find the interval and the load per machine at which the echo stays under 7 ms, with 34 real peers, before paying for a catalog. A load machine's
-  packets are 34 per interval whatever its load, and a node's are one per load machine, so more machines alone may not help. Try 3 or 4 ms.
-- Not run: 4 million reads/s, the breaking rate, the other hold policies at full size, and `adaptive` on separate machines.
-- `bench` accepts at most 55 shards in three regions: the scenario's cluster must fit a local port range, and a request's shards a 64-bit mask.
+Use hosts on which a loaded echo has p99 under 6 ms. On these, even the bare network at 8,500 packets/s takes 6 to 10 ms, and a read also waits up to 4.2 ms to be sent. Not tried: fewer and larger
+nodes, which would cut a client's packets and the interval; and two-core nodes at full size.
