@@ -313,7 +313,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean canExecute() {
-    return !ignoringInput && !output.isFull() && !replies.isFull();
+    boolean draining = thread.getStallDetector().hasRecentStallAfter(drainedStallCount);
+    return !ignoringInput && !output.isFull() && !replies.isFull(draining);
   }
 
   private void setPaused(boolean nowPaused) {

@@ -22,6 +22,12 @@ public final class ReplyQueue {
    */
   private static final long MAX_STALLED_READ_BYTES = 1 << 20;
 
+  /**
+   * After a stall, new writes are refused until the socket is empty, and the reads ahead of them
+   * share more quorum reads if they wait together. See journal/promise-check.md.
+   */
+  private static final long MAX_DRAINING_READ_BYTES = 16 << 20;
+
   private static final long READ_STALL_NANOS = 100_000_000;
 
   private final RespWriter writer;
@@ -91,9 +97,13 @@ public final class ReplyQueue {
     return untaggedBytes == 0 && taggedBytes == 0;
   }
 
-  /** Returns true if the connection must not read further commands for now. */
-  boolean isFull() {
-    if (taggedReadBytes > MAX_STALLED_READ_BYTES
+  /**
+   * Returns true if the connection must not read further commands for now.
+   *
+   * @param draining whether the socket holds input from before a recent stall
+   */
+  boolean isFull(boolean draining) {
+    if (taggedReadBytes > (draining ? MAX_DRAINING_READ_BYTES : MAX_STALLED_READ_BYTES)
         && System.nanoTime() - taggedReads.getFirst().queuedNanos > READ_STALL_NANOS) {
       return true;
     }

@@ -12,7 +12,10 @@ public final class StallDetector {
   /** The thread polls its sockets between two ticks, so it then knows which have a backlog. */
   private static final int SETTLING_TICK_COUNT = 3;
 
+  private static final long RECENT_STALL_NANOS = 1_000_000_000;
+
   private final Runnable stallListener;
+  private long stallEndNanos;
   private long lastActiveNanos;
   private long stallCount;
   private int settlingTickCount;
@@ -26,6 +29,7 @@ public final class StallDetector {
   public long countStalls(long nowNanos) {
     if (nowNanos - lastActiveNanos > STALL_NANOS) {
       stallCount++;
+      stallEndNanos = nowNanos;
       settlingTickCount = SETTLING_TICK_COUNT;
       stallListener.run();
     }
@@ -36,6 +40,11 @@ public final class StallDetector {
   void observeTick(long nowNanos) {
     countStalls(nowNanos);
     settlingTickCount = Math.max(0, settlingTickCount - 1);
+  }
+
+  /** Returns whether the count exceeds {@code earlierCount}, and rose within the last second. */
+  boolean hasRecentStallAfter(long earlierCount) {
+    return stallCount > earlierCount && lastActiveNanos - stallEndNanos < RECENT_STALL_NANOS;
   }
 
   /** Returns true while a socket may hold input from the last stall that was not yet reported. */

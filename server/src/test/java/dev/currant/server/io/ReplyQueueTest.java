@@ -50,15 +50,16 @@ class ReplyQueueTest {
   void manyStalledReadsPauseTheConnectionUntilTheOldestIsAnswered() {
     PendingReply oldestRead = addTaggedRequest(true);
     oldestRead.queuedNanos -= TimeUnit.SECONDS.toNanos(1);
-    assertThat(queue.isFull()).isFalse();
+    assertThat(queue.isFull(false)).isFalse();
     addTaggedRequest(false);
-    assertThat(queue.isFull()).as("with a write in progress").isFalse();
+    assertThat(queue.isFull(false)).as("with a write in progress").isFalse();
     addTaggedRequest(true);
-    assertThat(queue.isFull()).isTrue();
+    assertThat(queue.isFull(false)).isTrue();
+    assertThat(queue.isFull(true)).as("while draining after a stall").isFalse();
 
     oldestRead.completeReply();
     assertThat(queue.writeNextReply()).isTrue();
-    assertThat(queue.isFull()).isFalse();
+    assertThat(queue.isFull(false)).isFalse();
   }
 
   private void completeRequest(boolean read, long ageNanos) {

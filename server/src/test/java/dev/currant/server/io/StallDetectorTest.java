@@ -16,4 +16,19 @@ class StallDetectorTest {
     detector.observeTick(RESUME_NANOS + 2 * StallDetector.TICK_NANOS);
     assertThat(detector.isSettling()).isFalse();
   }
+
+  @Test
+  void stallIsRecentForOneSecond() {
+    StallDetector detector = new StallDetector(0, () -> {});
+    assertThat(detector.hasRecentStallAfter(0)).isFalse();
+
+    for (long nanos = RESUME_NANOS; nanos < 2 * RESUME_NANOS; nanos += StallDetector.TICK_NANOS) {
+      detector.observeTick(nanos);
+      assertThat(detector.hasRecentStallAfter(0)).isTrue();
+      assertThat(detector.hasRecentStallAfter(1)).isFalse();
+    }
+    detector.observeTick(2 * RESUME_NANOS);
+
+    assertThat(detector.hasRecentStallAfter(0)).isFalse();
+  }
 }
