@@ -5,8 +5,10 @@ from collections.abc import Iterator
 
 from recorder import WRITE_COMMANDS
 from records import DEFAULT_DEADLINE_MS, OK, Interval, Request, Timeline
+from safety_checks import find_denial
 
 MINIMUM_SUCCESS_RATIO = 0.99
+REQUEST_KINDS = ("reads", "writes", "bulk writes")
 # Allows for the client's link, retransmissions on it, and scheduling delay.
 REPLY_GRACE_MS = 2000
 # From docs/commands.md: after a pause of 300 ms, a node refuses writes for 100 ms.
@@ -33,7 +35,7 @@ def is_node_reachable(request: Request, timeline: Timeline) -> bool:
 
 
 def is_quorum_reachable(request: Request, timeline: Timeline) -> bool:
-    """Whether W replicas of each shard served, and had a link to the node, for the whole request."""
+    """Whether W replicas of each shard served, and had a link to the node, throughout."""
     cuts = find_overlapping(timeline.cuts, request)
     not_serving = find_overlapping(timeline.not_serving, request)
     regions = [name for name in timeline.regions if is_connected(request.node_id[0], name, cuts)]
@@ -57,9 +59,10 @@ def is_documented_refusal(request: Request, timeline: Timeline) -> bool:
 
 
 def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Counter[str]]:
-    """Counts the replies to the requests that have to succeed, per phase, reads and writes apart.
+    """Counts the replies to the requests that have to succeed, per phase and kind.
 
-    LOCAL and a deadline below the default ask for errors, so these requests are left out.
+    LOCAL, a deadline below the default and a missing password ask for errors, so these requests
+    are left out.
     """
     outcomes: dict[str, Counter[str]] = defaultdict(Counter)
     for phase in timeline.phases:
@@ -68,11 +71,13 @@ def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Cou
                 phase.start_ns <= request.send_ns < phase.end_ns
                 and not request.is_local
                 and request.deadline_ms >= DEFAULT_DEADLINE_MS
+                and find_denial(request) is None
                 and not is_documented_refusal(request, timeline)
                 and is_node_reachable(request, timeline)
                 and is_quorum_reachable(request, timeline)
             ):
                 kind = "writes" if request.command in WRITE_COMMANDS else "reads"
+                kind = "bulk writes" if request.is_bulk else kind
                 outcomes[f"{phase.name} {kind}"][request.message or OK] += 1
     return outcomes
 

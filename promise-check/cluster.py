@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from connection import call_once
-from recorder import Node
+from recorder import Node, Route
 from records import Interval, Timeline
 from resp import ErrorReply
 
@@ -21,6 +21,13 @@ LAUNCHER_ENVIRONMENT = {"CURRANT_NODE_JAVA_OPTIONS": "-Xms512m -Xmx512m", **os.e
 RECOVERY_TIMEOUT_S = 60
 # From docs/deployment.md: a node keeps serving for this long after SIGTERM.
 DRAIN_DELAY_NS = 1_500_000_000
+SECRET_FILE_NAMES = {
+    "tls_ca_file": "ca.crt",
+    "tls_key_file": "ca.key",
+    "read_only_password_file": "read-only.password",
+    "client_password_file": "client.password",
+    "admin_password_file": "admin.password",
+}
 
 
 class ClusterError(Exception):
@@ -35,10 +42,10 @@ async def wait_until(description: str, predicate: Callable[[], Awaitable[bool]])
         await asyncio.sleep(0.03)
 
 
-async def run_launcher(*arguments: str) -> None:
+async def run_launcher(*arguments: str, launcher: Path = LAUNCHER) -> None:
     """Runs `./currant`. Cancelling the call kills the process."""
     process = await asyncio.create_subprocess_exec(
-        LAUNCHER,
+        launcher,
         *arguments,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
@@ -61,16 +68,32 @@ class Cluster:
         self.marker_directory = Path(tempfile.mkdtemp(prefix="currant-markers-", dir="/dev/shm"))
         self.timeline = Timeline(regions, write_quorum=len(regions) // 2 + 1)
         self.nodes: list[Node] = []
+        # The release that starts the cluster, and each node that is not in `upgraded_node_ids`.
+        self.initial_launcher = LAUNCHER
+        self.upgraded_node_ids: set[str] = set()
+        self._secrets_directory: Path | None = None
         self._down_since_ns: dict[str, int] = {}
         self._cut_since_ns: dict[str, int] = {}
 
-    async def run_command(self, *arguments: str) -> None:
-        await run_launcher("cluster", *arguments, f"--dir={self.directory}")
+    async def run_command(self, *arguments: str, launcher: Path | None = None) -> None:
+        await run_launcher(
+            "cluster",
+            *arguments,
+            f"--dir={self.directory}",
+            launcher=launcher or self.initial_launcher,
+        )
+
+    async def create_secrets(self) -> list[str]:
+        """Returns the settings that require TLS and a password of clients."""
+        directory = self._secrets_directory = self.directory.with_name("secrets")
+        await run_launcher("cluster", "secrets", f"--output-dir={directory}")
+        return [f"{setting}={directory / name}" for setting, name in SECRET_FILE_NAMES.items()]
 
     async def start_cluster(self, settings: list[str], *options: str) -> None:
         await self.run_command("start", *options, *self._build_setting_options(settings))
+        fields = ("id", "region", "shard", "slots", "addresses")
         self.nodes = [
-            Node(node["id"], node["region"], node["shard"], node["slots"], node["addresses"])
+            Node(*(node[name] for name in fields), self._secrets_directory)
             for node in self._read_nodes().values()
         ]
 
@@ -85,7 +108,7 @@ class Cluster:
 
     async def call_node(self, node_id: str, *arguments: str) -> Any:
         node = next(node for node in self.nodes if node.node_id == node_id)
-        return await call_once(node.addresses[node.region], list(arguments))
+        return await call_once(Route(node.region, node).get_endpoint(), list(arguments))
 
     def pause_node(self, node_id: str) -> None:
         self._down_since_ns.setdefault(node_id, time.monotonic_ns())
@@ -139,7 +162,8 @@ class Cluster:
         return list(by_name.values())
 
     async def _spawn_node(self, node_id: str) -> None:
-        await self.run_command("start-node", node_id)
+        launcher = LAUNCHER if node_id in self.upgraded_node_ids else None
+        await self.run_command("start-node", node_id, launcher=launcher)
 
     async def _wait_until_serving(self, node_id: str) -> None:
         start_ns = self._down_since_ns.pop(node_id)

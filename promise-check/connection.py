@@ -1,10 +1,14 @@
 """An asyncio RESP connection that timestamps replies and never resends a command."""
 
 import asyncio
+import functools
+import ssl
 import time
 from collections import deque
-from typing import Any, cast
+from pathlib import Path
+from typing import Any, NamedTuple, cast
 
+from records import ANONYMOUS, WRITER
 from resp import Argument, ErrorReply, IncompleteReplyError, decode_reply, encode_command
 
 # Outcomes that the client produces itself. A write with outcome LOST may still appear.
@@ -15,10 +19,23 @@ MISMATCHED = ErrorReply("MISMATCHED the connection delivered a reply that matche
 TimedReply = tuple[Any, int]
 
 
+class Endpoint(NamedTuple):
+    """With a `secrets_directory`, connections use TLS and the password of `role`."""
+
+    address: str
+    secrets_directory: Path | None = None
+    role: str = WRITER
+
+
+@functools.cache
+def create_tls_context(secrets_directory: Path) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=secrets_directory / "ca.crt")
+
+
 class Connection(asyncio.Protocol):
     """One TCP connection, for either tagged or untagged commands. It does not reconnect."""
 
-    def __init__(self, address: str, is_tagged: bool) -> None:
+    def __init__(self, endpoint: Endpoint, is_tagged: bool) -> None:
         self.is_closed = False
         self._is_tagged = is_tagged
         self._transport: asyncio.Transport | None = None
@@ -27,7 +44,11 @@ class Connection(asyncio.Protocol):
         self._next_tag = 0
         self._tagged_futures: dict[bytes, asyncio.Future[TimedReply]] = {}
         self._ordered_futures: deque[asyncio.Future[TimedReply]] = deque()
-        self._connect_task = asyncio.create_task(self._open_socket(address))
+        if endpoint.secrets_directory is not None and endpoint.role != ANONYMOUS:
+            password = (endpoint.secrets_directory / f"{endpoint.role}.password").read_text()
+            self._unsent_commands.append(encode_command(["AUTH", password.strip()]))
+            self._ordered_futures.append(asyncio.get_running_loop().create_future())
+        self._connect_task = asyncio.create_task(self._open_socket(endpoint))
 
     def send_command(self, arguments: list[Argument]) -> asyncio.Future[TimedReply]:
         """Returns a future of the reply and its arrival time on the monotonic clock."""
@@ -59,10 +80,13 @@ class Connection(asyncio.Protocol):
         self._tagged_futures.clear()
         self._ordered_futures.clear()
 
-    async def _open_socket(self, address: str) -> None:
-        host, port = address.rsplit(":", 1)
+    async def _open_socket(self, endpoint: Endpoint) -> None:
+        host, port = endpoint.address.rsplit(":", 1)
+        directory = endpoint.secrets_directory
+        context = None if directory is None else create_tls_context(directory)
         try:
-            await asyncio.get_running_loop().create_connection(lambda: self, host, int(port))
+            loop = asyncio.get_running_loop()
+            await loop.create_connection(lambda: self, host, int(port), ssl=context)
         except OSError:
             self.close_socket(NOT_SENT if self._transport is None else LOST)
 
@@ -84,7 +108,7 @@ class Connection(asyncio.Protocol):
         try:
             while offset < len(self._input):
                 reply, offset = decode_reply(self._input, offset)
-                if self._is_tagged:
+                if self._is_tagged and not self._ordered_futures:
                     tag, reply = reply
                     future = self._tagged_futures.pop(tag)
                 else:
@@ -98,9 +122,9 @@ class Connection(asyncio.Protocol):
         self._input = self._input[offset:]
 
 
-async def call_once(address: str, arguments: list[Argument], timeout_s: float = 5) -> Any:
+async def call_once(endpoint: Endpoint, arguments: list[Argument], timeout_s: float = 5) -> Any:
     """Returns the reply to one command on a new connection, or LOST after `timeout_s`."""
-    connection = Connection(address, is_tagged=False)
+    connection = Connection(endpoint, is_tagged=False)
     future = connection.send_command(arguments)
     await asyncio.wait([future], timeout=timeout_s)
     connection.close_socket()

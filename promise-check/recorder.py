@@ -3,16 +3,18 @@
 import asyncio
 import binascii
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, NamedTuple
 
-from connection import Connection, TimedReply
+from connection import Connection, Endpoint, TimedReply
 from records import (
     DEFAULT_CONFIDENCE,
     DEFAULT_DEADLINE_MS,
     MALFORMED,
     OK,
     PRESENT_VALUE_ID,
+    WRITER,
     History,
     Read,
     Request,
@@ -29,7 +31,7 @@ from replies import (
 )
 from resp import Argument, ErrorReply
 
-SET_COMMANDS = ("CSET", "SET", "MSET")
+SET_COMMANDS = ("CSET", "CMSET", "SET", "MSET")
 WRITE_COMMANDS = (*SET_COMMANDS, "CDEL", "DEL")
 
 
@@ -39,6 +41,7 @@ class Node(NamedTuple):
     shard: int
     slots: list[list[int]]
     addresses: dict[str, str]
+    secrets_directory: Path | None = None
 
 
 class Route(NamedTuple):
@@ -47,8 +50,8 @@ class Route(NamedTuple):
     client_region: str
     node: Node
 
-    def get_address(self) -> str:
-        return self.node.addresses[self.client_region]
+    def get_endpoint(self, role: str = WRITER) -> Endpoint:
+        return Endpoint(self.node.addresses[self.client_region], self.node.secrets_directory, role)
 
 
 @dataclass
@@ -64,6 +67,10 @@ class Command:
     tokens: tuple[bytes, ...] = ()
     session: str = ""
     step: int = 0
+    is_bulk: bool = False
+    role: str = WRITER
+    # Overrides `padding_size` for single keys.
+    padding_sizes: dict[str, int] = field(default_factory=dict)
 
 
 class Result(NamedTuple):
@@ -80,7 +87,7 @@ class Recorder:
         self.history = History()
         self._value_count = 0
         self._epoch_offset_ns = time.time_ns() - time.monotonic_ns()
-        self._tagged_connections: dict[tuple[str, bool], Connection] = {}
+        self._tagged_connections: dict[tuple[Endpoint, bool], Connection] = {}
         self._outstanding: dict[asyncio.Future[Result], Connection] = {}
 
     def get_shard(self, key: str) -> int:
@@ -91,7 +98,7 @@ class Recorder:
         self, route: Route, command: Command, untagged_connection: Connection | None = None
     ) -> asyncio.Future[Result]:
         """Sends `command` now: tagged on a shared connection, unless one is given."""
-        connection = untagged_connection or self._get_tagged_connection(route, command.has_clock)
+        connection = untagged_connection or self._get_tagged_connection(route, command)
         value_ids = [self._create_value_id(command) for _ in command.keys]
         arguments = self._build_arguments(command, value_ids)
         result: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
@@ -116,6 +123,8 @@ class Recorder:
                 is_local=command.is_local,
                 is_tagged=untagged_connection is None,
                 shards=tuple({self.get_shard(key) for key in command.keys}),
+                is_bulk=command.is_bulk,
+                role=command.role,
             )
             del self._outstanding[result]
             result.set_result(self._record_request(request, command.keys, value_ids, reply))
@@ -131,10 +140,11 @@ class Recorder:
             connection.close_socket()
         await asyncio.gather(*self._outstanding)
 
-    def _get_tagged_connection(self, route: Route, has_clock: bool) -> Connection:
-        index = (route.get_address(), has_clock)
+    def _get_tagged_connection(self, route: Route, command: Command) -> Connection:
+        endpoint = route.get_endpoint(command.role)
+        index = (endpoint, command.has_clock)
         if index not in self._tagged_connections or self._tagged_connections[index].is_closed:
-            self._tagged_connections[index] = Connection(route.get_address(), is_tagged=True)
+            self._tagged_connections[index] = Connection(endpoint, is_tagged=True)
         return self._tagged_connections[index]
 
     def _create_value_id(self, command: Command) -> str | None:
@@ -145,12 +155,13 @@ class Recorder:
 
     def _build_arguments(self, command: Command, value_ids: list[str | None]) -> list[Argument]:
         arguments: list[Argument] = [command.name]
-        if command.name == "CMGET":
+        if command.name in ("CMGET", "CMSET"):
             arguments.append(len(command.keys))
         for key, value_id in zip(command.keys, value_ids):
             arguments.append(key)
             if value_id is not None:
-                arguments.append(build_value(key, value_id, command.padding_size))
+                padding_size = command.padding_sizes.get(key, command.padding_size)
+                arguments.append(build_value(key, value_id, padding_size))
         if command.confidence is not None:
             arguments += ["CONFIDENCE", command.confidence]
         if command.deadline_ms is not None:
@@ -159,6 +170,8 @@ class Recorder:
             arguments.append("QUORUM")
         if command.is_local:
             arguments.append("LOCAL")
+        if command.is_bulk:
+            arguments.append("BULK")
         if command.has_clock:
             arguments += ["CLOCK", time.monotonic_ns() + self._epoch_offset_ns]
         for token in command.tokens:
@@ -168,31 +181,53 @@ class Recorder:
     def _record_request(
         self, request: Request, keys: list[str], value_ids: list[str | None], reply: Any
     ) -> Result:
-        answer = Answer([], None, None, reply if isinstance(reply, ErrorReply) else None)
+        answer = Answer([], error=reply if isinstance(reply, ErrorReply) else None)
         try:
             if answer.error is None:
                 answer = parse_answer(request.command, keys, reply)
         except MalformedReplyError as error:
             answer = answer._replace(error=ErrorReply(f"{MALFORMED} {error}"))
-        if answer.error is not None:
-            request = request._replace(
-                outcome=answer.error.get_code(), message=answer.error.message
-            )
+        if request.command in WRITE_COMMANDS:
+            self.history.writes += build_writes(request, keys, value_ids, answer)
+        request = apply_error(request, answer.error)
         self.history.requests.append(request)
         self.history.reads += [Read(request, *item) for item in answer.items]
-        if request.command in WRITE_COMMANDS:
-            for key, value_id in zip(keys, value_ids):
-                self.history.writes.append(Write(request, key, value_id, answer.version))
         return Result(request.outcome, answer.token)
 
 
 class Answer(NamedTuple):
-    """A parsed reply. `items` hold the fields of Read; `error` is the first error in the reply."""
+    """A parsed reply. `items` hold the fields of Read; `error` is the first error in the reply.
+
+    `versions` has a version or an error for each key, if the command reports them.
+    """
 
     items: list[tuple[Any, ...]]
-    version: int | None = None
+    versions: list[int | ErrorReply] | None = None
     token: bytes | None = None
     error: ErrorReply | None = None
+
+
+def apply_error(request: Request, error: ErrorReply | None) -> Request:
+    if error is None:
+        return request
+    return request._replace(outcome=error.get_code(), message=error.message)
+
+
+def build_writes(
+    request: Request, keys: list[str], value_ids: list[str | None], answer: Answer
+) -> list[Write]:
+    return [
+        Write(request, key, value_id, item)
+        if isinstance(item, int)
+        else Write(apply_error(request, item), key, value_id, None)
+        for key, value_id, item in zip(
+            keys, value_ids, answer.versions or [answer.error] * len(keys)
+        )
+    ]
+
+
+def find_error(items: list[Any]) -> ErrorReply | None:
+    return next((item for item in items if isinstance(item, ErrorReply)), None)
 
 
 def parse_answer(command: str, keys: list[str], reply: Any) -> Answer:
@@ -205,11 +240,16 @@ def parse_answer(command: str, keys: list[str], reply: Any) -> Answer:
         return Answer(
             [(key, *parse_item(key, i)) for key, i in pairs if not isinstance(i, ErrorReply)],
             token=parse_token(token),
-            error=next((item for item in items if isinstance(item, ErrorReply)), None),
+            error=find_error(items),
         )
     if command in ("CSET", "CDEL"):
         version, token = parse_array(reply, 2)
-        return Answer([], parse_version(version), parse_token(token))
+        return Answer([], [parse_version(version)], parse_token(token))
+    if command == "CMSET":
+        items, token = parse_array(reply, 2)
+        items = parse_array(items, len(keys))
+        versions = [item if isinstance(item, ErrorReply) else parse_version(item) for item in items]
+        return Answer([], versions, parse_token(token), find_error(items))
     if command in ("GET", "MGET"):
         values = [reply] if command == "GET" else parse_array(reply, len(keys))
         return Answer([(key, parse_value_id(key, v), None) for key, v in zip(keys, values)])

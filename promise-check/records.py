@@ -10,6 +10,8 @@ DEFAULT_DEADLINE_MS = 1000
 CORRUPT_VALUE_ID = "corrupt"
 # Stands for any value: EXISTS and DEL report only that the key has one.
 PRESENT_VALUE_ID = "present"
+# Each role but ANONYMOUS names a password file of `cluster secrets`.
+WRITER, READER, ANONYMOUS = "client", "read-only", "anonymous"
 
 
 class Request(NamedTuple):
@@ -30,10 +32,15 @@ class Request(NamedTuple):
     is_local: bool = False
     is_tagged: bool = True
     shards: tuple[int, ...] = (0,)
+    is_bulk: bool = False
+    role: str = WRITER
 
 
 class Write(NamedTuple):
-    """One key of a write. `value_id` is None for a delete; `version` is None if not reported."""
+    """One key of a write. `value_id` is None for a delete; `version` is None if not reported.
+
+    For CMSET, `request` has the outcome of this key.
+    """
 
     request: Request
     key: str
@@ -42,7 +49,7 @@ class Write(NamedTuple):
 
 
 class Read(NamedTuple):
-    """One answered key of a read. `value_id` is None for nil; Redis commands report no `version`."""
+    """One answered key of a read. `value_id` is None for nil; Redis commands have no `version`."""
 
     request: Request
     key: str

@@ -8,16 +8,17 @@ import availability
 import safety_checks
 from bursts import FOLLOWER_DEADLINE_MS
 from records import DEFAULT_CONFIDENCE, OK, Read, Write
-from scenario import Recording
+from scenario import Recording, Scenario
 from workload import CONTROL_SESSION_PREFIX
 from write_index import WriteIndex
 
 PRINTED_VIOLATION_COUNT = 3
+MINIMUM_SORTED_FILE_COUNT = 20
 
 
-def build_report(recording: Recording, ack_hold: str) -> tuple[list[str], bool]:
+def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], bool]:
     """Returns the report's lines, and whether all checks passed."""
-    history, timeline = recording.history, recording.timeline
+    history, timeline, ack_hold = recording.history, recording.timeline, scenario.ack_hold
     index = WriteIndex(history)
     follower_reads = [read for read in history.reads if is_follower(read)]
     groups = safety_checks.group_stale_flags(
@@ -39,8 +40,10 @@ def build_report(recording: Recording, ack_hold: str) -> tuple[list[str], bool]:
         "scans": safety_checks.check_scans(history, index),
         "exports and backups": safety_checks.check_exports(history, index),
         "reply shapes and codes": safety_checks.check_replies(history),
+        "permissions": safety_checks.check_permissions(history, index),
         "availability": availability.check_availability(outcomes),
         "coverage": check_coverage(recording, groups, outcomes, control_counts),
+        "coverage of the scenario": check_scenario_coverage(recording, scenario),
     }
     lines = [
         *describe_traffic(recording, groups, outcomes),
@@ -97,8 +100,9 @@ def check_coverage(
     control_counts: dict[str, int],
 ) -> Iterator[str]:
     for phase in recording.timeline.phases:
-        if not outcomes[f"{phase.name} reads"] or not outcomes[f"{phase.name} writes"]:
-            yield f"phase {phase.name} has no reads or no writes that had to succeed"
+        for kind in availability.REQUEST_KINDS:
+            if not outcomes[f"{phase.name} {kind}"]:
+                yield f"phase {phase.name} has no {kind} that had to succeed"
     read_count = len(groups.get((DEFAULT_CONFIDENCE, "all"), []))
     if read_count < safety_checks.WINDOW_READ_COUNT:
         yield f"{read_count} reads at p={DEFAULT_CONFIDENCE} do not fill a window"
@@ -107,6 +111,14 @@ def check_coverage(
     for name, violation_count in control_counts.items():
         if violation_count == 0:
             yield f"negative control found no violation: {name}"
+
+
+def check_scenario_coverage(recording: Recording, scenario: Scenario) -> Iterator[str]:
+    if scenario.has_bulk_load and recording.sorted_file_count < MINIMUM_SORTED_FILE_COUNT:
+        yield f"the bulk load produced only {recording.sorted_file_count} sorted files"
+    codes = {request.outcome for request in recording.history.requests}
+    if scenario.is_secure and not {"NOAUTH", "NOPERM"} <= codes:
+        yield "no request got NOAUTH, or none got NOPERM"
 
 
 def describe_traffic(
@@ -119,7 +131,10 @@ def describe_traffic(
     yield f"{len(history.reads)} reads: {dict(paths)}; {len(history.scans)} scans"
     if history.exports:
         yield f"rows per export: {[len(export.value_ids) for export in history.exports]}"
-    yield f"{len(history.writes)} writes: {dict(Counter(w.request.outcome for w in history.writes))}"
+    write_outcomes = Counter(write.request.outcome for write in history.writes)
+    yield f"{len(history.writes)} writes: {dict(write_outcomes)}"
+    saved_row_count = sum(w.request.is_bulk and w.request.outcome == OK for w in history.writes)
+    yield f"{saved_row_count} bulk rows saved; {recording.sorted_file_count} sorted files ingested"
     refusal_count = sum(
         availability.is_documented_refusal(request, recording.timeline)
         for request in history.requests
@@ -130,11 +145,11 @@ def describe_traffic(
             worst_count = safety_checks.count_worst_window(flags)
             yield f"p={confidence}: {len(flags)} reads, {worst_count} stale in the worst window"
     for phase in recording.timeline.phases:
-        counts = {kind: outcomes[f"{phase.name} {kind}"] for kind in ("reads", "writes")}
+        counts = {kind: outcomes[f"{phase.name} {kind}"] for kind in availability.REQUEST_KINDS}
         failures = [f"{c.total() - c[OK]} of {c.total()} {kind}" for kind, c in counts.items()]
         duration_s = (phase.end_ns - phase.start_ns) / 1e9
         stall_count = sum(
             phase.start_ns <= stall.end_ns < phase.end_ns for stall in history.client_stalls
         )
         note = f"; the machine stalled the clients {stall_count} times" if stall_count else ""
-        yield f"{phase.name}, {duration_s:.0f} s: {' and '.join(failures)} failed{note}"
+        yield f"{phase.name}, {duration_s:.0f} s: {', '.join(failures)} failed{note}"

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from recorder import WRITE_COMMANDS
-from records import OK, PRESENT_VALUE_ID, History, Read, Request, Write
+from records import ANONYMOUS, OK, PRESENT_VALUE_ID, READER, History, Read, Request, Write
 from write_index import REFUSED_OUTCOMES, LowerBound, WriteIndex, get_lower_bound
 
 WINDOW_READ_COUNT = 100_000
@@ -162,15 +162,15 @@ def check_scans(history: History, index: WriteIndex) -> Iterator[str]:
         for key in scan.keys | {key for key in index.by_key if key.startswith(scan.prefix)}:
             possible, certain = set(), set()
             for write in index.by_key.get(key, []):
-                request = write.request
+                request, kind = write.request, "set" if write.value_id else "delete"
                 if request.send_ns < scan.end_ns and request.outcome not in REFUSED_OUTCOMES:
-                    possible.add(request.command)
+                    possible.add(kind)
                 if request.receive_ns < scan.start_ns and request.outcome == OK:
-                    certain.add(request.command)
+                    certain.add(kind)
             if key in scan.keys:
-                if "CSET" not in possible or "CDEL" in certain or not key.startswith(scan.prefix):
+                if "set" not in possible or "delete" in certain or not key.startswith(scan.prefix):
                     yield f"scan at {scan.start_ns} lists absent key {key}"
-            elif "CSET" in certain and "CDEL" not in possible:
+            elif "set" in certain and "delete" not in possible:
                 yield f"scan at {scan.start_ns} omits key {key}"
 
 
@@ -187,7 +187,26 @@ def check_exports(history: History, index: WriteIndex) -> Iterator[str]:
 
 def check_replies(history: History) -> Iterator[str]:
     """Every reply has the documented shape, and an error code that fits its command."""
-    for request in history.requests:
-        is_write = request.command in WRITE_COMMANDS
-        if request.outcome not in (WRITE_OUTCOMES if is_write else READ_OUTCOMES):
+    for request in {*history.requests, *(write.request for write in history.writes)}:
+        outcomes = WRITE_OUTCOMES if request.command in WRITE_COMMANDS else READ_OUTCOMES
+        if find_denial(request) is None and request.outcome not in outcomes:
             yield f"unexpected reply: {request}"
+
+
+def find_denial(request: Request) -> str | None:
+    """Returns the error code that the request's role calls for."""
+    if request.role == READER and request.command in WRITE_COMMANDS:
+        return "NOPERM"
+    return "NOAUTH" if request.role == ANONYMOUS else None
+
+
+def check_permissions(history: History, index: WriteIndex) -> Iterator[str]:
+    """A request above its role is denied, and has no effect even if its reply was lost."""
+    for request in history.requests:
+        denial = find_denial(request)
+        if denial is not None and request.outcome not in (denial, "LOST", "NOT_SENT"):
+            yield f"expected {denial}: {request}"
+    for read in history.reads:
+        source = index.find_source(read)
+        if source is not None and find_denial(source.request) is not None:
+            yield f"unauthorized write appeared: {read} {source}"

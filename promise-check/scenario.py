@@ -5,20 +5,25 @@ import multiprocessing
 import pickle
 import random
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from bulk_load import SortedFileCounter, run_bulk_load
 from bursts import Bursts
 from cluster import Cluster, ClusterError, wait_until
 from faults import Faults
+from idle import IdlePeriods
 from recorder import Command, Recorder, Route
 from records import OK, History, Interval, Read, Timeline
 from replacement import ConfiguredCluster
 from transfers import Transfers
-from workload import ITEM_KEYS, run_workload
+from workload import ITEM_KEYS, Signals, run_workload
 
 PHASE_TAIL_S = 2
+
+Phase = Callable[[], Awaitable[None]]
 
 
 @dataclass(frozen=True)
@@ -28,7 +33,9 @@ class Scenario:
     round_trips_ms: str = "12,70,62"
     shard_count: int = 1
     settings: tuple[str, ...] = ()
-    phase_set: Literal["faults", "operations", "replacement"] = "faults"
+    phase_set: Literal["faults", "operations", "replacement", "upgrade"] = "faults"
+    has_bulk_load: bool = False
+    is_secure: bool = False
 
 
 SCENARIOS = {
@@ -41,6 +48,9 @@ SCENARIOS = {
         "always",
         settings=("cache_size_mb=1", "stream_buffer_mb=4", "log_retention_mb=1"),
     ),
+    "bulk": Scenario("always", settings=("log_retention_mb=256",), has_bulk_load=True),
+    "secure": Scenario("always", shard_count=2, is_secure=True),
+    "upgrade": Scenario("always", phase_set="upgrade"),
     "operations": Scenario("always", phase_set="operations"),
     "replacement": Scenario("always", phase_set="replacement"),
 }
@@ -52,9 +62,12 @@ class Recording:
     timeline: Timeline
     final_reads: list[Read]
     cluster_errors: list[str]
+    sorted_file_count: int = 0
 
 
-async def record_scenario(name: str, seed: int, base_port: int, directory: Path) -> Recording:
+async def record_scenario(
+    name: str, seed: int, base_port: int, directory: Path, previous_launcher: Path | None
+) -> Recording:
     scenario = SCENARIOS[name]
     cluster = (
         ConfiguredCluster(directory / "cluster", scenario.regions, base_port)
@@ -63,17 +76,18 @@ async def record_scenario(name: str, seed: int, base_port: int, directory: Path)
     )
     recording = Recording(History(), cluster.timeline, [], [])
     transfers = Transfers(cluster, recording.history)
+    if scenario.phase_set == "upgrade" and previous_launcher is not None:
+        cluster.initial_launcher = previous_launcher
     try:
+        security_settings = await cluster.create_secrets() if scenario.is_secure else []
         await cluster.start_cluster(
-            [f"ack_hold={scenario.ack_hold}", *scenario.settings],
+            [f"ack_hold={scenario.ack_hold}", *scenario.settings, *security_settings],
             f"--base-port={base_port}",
             f"--shards={scenario.shard_count}",
             f"--rtt-ms={scenario.round_trips_ms}",
         )
         recording.history.add_history(await load_items(cluster))
-        await run_faults_under_load(
-            cluster, f"{name}:{seed}", recording, transfers if scenario.phase_set == "operations" else None
-        )
+        await run_faults_under_load(scenario, cluster, f"{name}:{seed}", recording, transfers)
         await wait_until("all replicas have equal digests", lambda: are_digests_equal(cluster))
         recording.final_reads = await read_all_replicas(cluster, recording.history)
     except ClusterError as error:
@@ -104,22 +118,34 @@ async def load_items(cluster: Cluster) -> History:
 
 
 async def run_faults_under_load(
-    cluster: Cluster, seed: str, recording: Recording, transfers: Transfers | None
+    scenario: Scenario, cluster: Cluster, seed: str, recording: Recording, transfers: Transfers
 ) -> None:
     context = multiprocessing.get_context("spawn")
-    stop_event = context.Event()
-    files = {name: cluster.directory / f"history-{name}" for name in cluster.timeline.regions}
+    signals = Signals(stop=context.Event(), suspend=context.Event())
+    targets = dict.fromkeys(scenario.regions, run_workload)
+    if scenario.has_bulk_load:
+        targets["bulk"] = run_bulk_load
+    files = {name: cluster.directory / f"history-{name}" for name in targets}
     processes = [
-        context.Process(target=run_workload, args=(region, cluster.nodes, seed, stop_event, file))
-        for region, file in files.items()
+        context.Process(target=targets[name], args=(name, cluster.nodes, seed, signals, file))
+        for name, file in files.items()
     ]
     for process in processes:
         process.start()
     recorder = Recorder("burst", cluster.nodes)
+    idle_periods = IdlePeriods(cluster, recorder, signals, seed)
+    file_counter = SortedFileCounter(cluster)
+    phases = list_phases(scenario, cluster, seed, Bursts(recorder), idle_periods, transfers)
     try:
-        await run_phases(cluster, seed, Bursts(recorder), transfers)
+        for phase in phases:
+            start_ns = time.monotonic_ns()
+            await phase()
+            await asyncio.sleep(PHASE_TAIL_S)
+            cluster.timeline.phases.append(Interval(phase.__name__, start_ns, time.monotonic_ns()))
+            if scenario.has_bulk_load:
+                recording.sorted_file_count = await asyncio.to_thread(file_counter.count_files)
     finally:
-        stop_event.set()
+        signals.stop.set()
         await recorder.finish_requests(timeout_s=5)
         recording.history.add_history(recorder.history)
         for process, file in zip(processes, files.values()):
@@ -130,11 +156,17 @@ async def run_faults_under_load(
             file.unlink()
 
 
-async def run_phases(
-    cluster: Cluster, seed: str, bursts: Bursts, transfers: Transfers | None
-) -> None:
+def list_phases(
+    scenario: Scenario,
+    cluster: Cluster,
+    seed: str,
+    bursts: Bursts,
+    idle_periods: IdlePeriods,
+    transfers: Transfers,
+) -> list[Phase]:
     faults = Faults(cluster, seed)
-    phases = [
+    phases: list[Phase] = [
+        idle_periods.end_idle_periods,
         bursts.run_flash_sale,
         bursts.follow_cold_keys,
         faults.freeze_nodes,
@@ -147,7 +179,7 @@ async def run_phases(
         faults.cut_one_link,
         faults.lose_packets,
     ]
-    if transfers is not None:
+    if scenario.phase_set == "operations":
         phases = [
             faults.restart_nodes_in_turn,
             faults.freeze_nodes,
@@ -158,11 +190,19 @@ async def run_phases(
     random.Random(seed).shuffle(phases)
     if isinstance(cluster, ConfiguredCluster):
         phases = [cluster.replace_paused_node, cluster.erase_original_nodes, bursts.run_flash_sale]
-    for phase in [faults.run_without_fault, *phases]:
-        start_ns = time.monotonic_ns()
-        await phase()
-        await asyncio.sleep(PHASE_TAIL_S)
-        cluster.timeline.phases.append(Interval(phase.__name__, start_ns, time.monotonic_ns()))
+    if scenario.phase_set == "upgrade":
+        phases = [
+            faults.upgrade_first_node,
+            faults.freeze_nodes,
+            faults.restore_old_disks,
+            faults.upgrade_all_nodes_but_one,
+            faults.freeze_last_old_node,
+            faults.erase_all_copies_but_one,
+            faults.lose_packets,
+            faults.upgrade_last_node_after_kill,
+            faults.kill_all_nodes,
+        ]
+    return [faults.run_without_fault, *phases]
 
 
 async def are_digests_equal(cluster: Cluster) -> bool:

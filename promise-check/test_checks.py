@@ -6,9 +6,11 @@ from typing import Any
 
 import availability
 import safety_checks
-from recorder import parse_answer
+from recorder import build_writes, parse_answer
 from records import (
+    ANONYMOUS,
     CORRUPT_VALUE_ID,
+    READER,
     Export,
     History,
     Interval,
@@ -19,6 +21,9 @@ from records import (
     Write,
 )
 from replies import MalformedReplyError, build_value, parse_value_id
+from report import check_scenario_coverage
+from resp import ErrorReply
+from scenario import SCENARIOS, Recording
 from write_index import WriteIndex
 
 Check = Callable[[History, WriteIndex], Iterator[str]]
@@ -61,6 +66,7 @@ class SafetyCheckTest(unittest.TestCase):
         self, is_valid: bool, check: Check, *records: Read | Write | Scan | Export
     ) -> None:
         history = History(
+            requests=[record.request for record in records if isinstance(record, Read | Write)],
             writes=[build_write("old", 1, 10), build_write("new", 2, 20)]
             + [record for record in records if isinstance(record, Write)],
             reads=[record for record in records if isinstance(record, Read)],
@@ -113,6 +119,37 @@ class SafetyCheckTest(unittest.TestCase):
                     build_write(value_id, None, 30, outcome=outcome),
                     build_read(value_id, 3, 40),
                 )
+
+    def test_bulk_rows_have_their_own_outcomes(self) -> None:
+        items = [b"%016x" % 4, ErrorReply("BUSY overload"), ErrorReply("UNKNOWN timeout")]
+        answer = parse_answer("CMSET", ["key"] * 3, [items, b"token"])
+        request = Request("CMSET", 30, 35, is_bulk=True)
+        rows = build_writes(request, ["key"] * 3, ["saved", "refused", "unknown"], answer)
+        check = safety_checks.check_values
+        self.assert_verdict(True, check, *rows, build_read("saved", 4, 40))
+        self.assert_verdict(True, check, *rows, build_read("unknown", 5, 40))
+        self.assert_verdict(False, check, *rows, build_read("saved", 5, 40))
+        self.assert_verdict(False, check, *rows, build_read("refused", 5, 40))
+        self.assert_verdict(False, check_durability, *rows, build_read("new", 2, 90))
+
+    def test_repeated_key_in_bulk_write(self) -> None:
+        def build_rows(*versions: int) -> list[Write]:
+            answer = parse_answer("CMSET", ["key"] * 2, [[b"%016x" % v for v in versions], b"t"])
+            return build_writes(Request("CMSET", 30, 35), ["key"] * 2, ["x", "y"], answer)
+
+        self.assert_verdict(True, check_write_order, *build_rows(4, 3))
+        self.assert_verdict(False, check_write_order, *build_rows(3, 3))
+        self.assert_verdict(True, check_durability, *build_rows(4, 3), build_read("x", 4, 90))
+        self.assert_verdict(False, check_durability, *build_rows(4, 3), build_read("y", 3, 90))
+
+    def test_permissions(self) -> None:
+        check = safety_checks.check_permissions
+        lost = build_write("x", None, 30, role=READER, outcome="LOST")
+        self.assert_verdict(True, check, lost, build_read("new", 2, 40, role=READER))
+        self.assert_verdict(True, check, build_write("x", None, 30, role=READER, outcome="NOPERM"))
+        self.assert_verdict(False, check, lost, build_read("x", 3, 40))
+        self.assert_verdict(False, check, build_write("x", 3, 30, role=READER))
+        self.assert_verdict(False, check, build_read("new", 2, 30, role=ANONYMOUS))
 
     def test_windows(self) -> None:
         for stale in (
@@ -173,9 +210,20 @@ class SafetyCheckTest(unittest.TestCase):
 class ReplyTest(unittest.TestCase):
     def test_error_codes(self) -> None:
         cases = [("CGET", "DEADLINE", 0), ("CSET", "DEADLINE", 1), ("GET", "UNKNOWN", 1)]
-        for command, code, expected_count in [*cases, ("GET", "MALFORMED", 1)]:
+        cases += [("GET", "MALFORMED", 1), ("GET", "NOAUTH", 1)]
+        for command, code, expected_count in cases:
             history = History(requests=[Request(command, 0, 1, code)])
             self.assertEqual(expected_count, len(list(safety_checks.check_replies(history))))
+
+    def test_error_codes_of_single_rows(self) -> None:
+        row = build_write("x", None, 0, outcome="DEADLINE")
+        history = History(requests=[Request("CMSET", 0, 1, "BUSY")], writes=[row])
+        self.assertEqual(1, len(list(safety_checks.check_replies(history))))
+
+    def test_bulk_shapes(self) -> None:
+        for items in ([], [b"0" * 16] * 2, [None], [b"0" * 15]):
+            with self.assertRaises(MalformedReplyError):
+                parse_answer("CMSET", ["key"], [items, b"token"])
 
     def test_shapes(self) -> None:
         reply: list[Any] = [None, b"0" * 16, b"0.999", b"estimate", b"token"]
@@ -209,6 +257,13 @@ class AvailabilityTest(unittest.TestCase):
         self.assertEqual(0, self.count_violations(2, ["c0"], ["ab"]))
         self.assertEqual(0, self.count_violations(2, ["b0", "c0"], []))
 
+    def test_bulk_writes_are_counted_apart(self) -> None:
+        timeline = Timeline("abc", 2, phases=[Interval("phase", 0, 9)])
+        requests = [Request("CSET", 1, 2)] * 1000
+        requests.append(Request("CMSET", 1, 2, "BUSY", "BUSY overload", is_bulk=True))
+        outcomes = availability.count_outcomes(requests, timeline)
+        self.assertEqual(1, len(list(availability.check_availability(outcomes))))
+
     def test_refusal_after_pause(self) -> None:
         timeline = Timeline("abc", 2, pauses=[Interval("a0", 0, 10**9)])
         refused = Request("SET", 10**9 + 1, 2 * 10**9, "UNAVAILABLE")
@@ -224,3 +279,14 @@ class AvailabilityTest(unittest.TestCase):
     def test_deadlines(self) -> None:
         requests = [Request("GET", 0, 4 * 10**9), Request("GET", 0, 10**9)]
         self.assertEqual(1, len(list(availability.check_deadlines(requests, Timeline("abc", 2)))))
+
+
+class CoverageTest(unittest.TestCase):
+    def test_scenarios_must_reach_their_subject(self) -> None:
+        recording = Recording(History(), Timeline("abc", 2), [], [])
+        for name in ("bulk", "secure"):
+            self.assertTrue(list(check_scenario_coverage(recording, SCENARIOS[name])))
+        recording.sorted_file_count = 100
+        recording.history.requests = [Request("SET", 0, 1, code) for code in ("NOAUTH", "NOPERM")]
+        for name in ("bulk", "secure"):
+            self.assertFalse(list(check_scenario_coverage(recording, SCENARIOS[name])))

@@ -9,12 +9,12 @@ import time
 from collections.abc import Callable, Coroutine
 from multiprocessing.synchronize import Event
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from connection import Connection, call_once
 from recorder import Command, Node, Recorder, Route
-from records import OK, Interval, Scan
-from resp import ErrorReply
+from records import ANONYMOUS, OK, READER, WRITER, Interval, Scan
+from resp import Argument, ErrorReply
 
 HOT_KEYS = [f"hot:{index}" for index in range(6)]
 ITEM_KEYS = [f"item:{index}" for index in range(8000)]
@@ -26,15 +26,25 @@ CONFIDENCES = [None, None, None, 0.999, 0.999, 0.9999, 0.99, 0.9, 1, 0]
 CONTROL_SESSION_PREFIX = "control"
 STEP_TIMEOUT_S = 0.4
 MINIMUM_STALL_NS = 150_000_000
+# As in `import`.
+BULK_DEADLINE_MS = 20_000
+
+
+class Signals(NamedTuple):
+    """Set by the process that runs the phases. Clients start no request while `suspend` is set."""
+
+    stop: Event
+    suspend: Event
 
 
 class Workload:
-    def __init__(self, region: str, nodes: list[Node], seed: str, stop_event: Event) -> None:
+    def __init__(self, region: str, nodes: list[Node], seed: str, signals: Signals) -> None:
         self.recorder = Recorder(region, nodes)
         self._region = region
         self._nodes = nodes
         self._random = random.Random(f"{seed}:{region}")
-        self._stop_event = stop_event
+        self._stop_event, self._suspend_event = signals
+        self._is_secure = nodes[0].secrets_directory is not None
         self._serial_numbers = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
         self._rate_scale = 3 / len({node.region for node in nodes})
@@ -47,6 +57,10 @@ class Workload:
             self._run_open_loop(100, self._write_hot_key),
             self._run_open_loop(40, self._write_item),
             self._run_open_loop(30, lambda: self._start_task(self._follow_new_key())),
+            self._run_open_loop(10, lambda: self._start_task(self._follow_bulk_write())),
+            self._run_open_loop(1, lambda: self._start_task(self._follow_new_bulk_keys())),
+            self._run_open_loop(10, self._send_unauthorized_request),
+            self._run_open_loop(0.2, self._read_large_values),
             self._run_open_loop(0.7, lambda: self._start_task(self._follow_large_value())),
             self._run_open_loop(0.4, lambda: self._start_task(self._scan_keys())),
             self._run_open_loop(2, lambda: self._start_task(self._run_pipelines())),
@@ -60,7 +74,8 @@ class Workload:
         due_s = time.monotonic()
         while not self._stop_event.is_set():
             while due_s <= time.monotonic():
-                action()
+                if not self._suspend_event.is_set():
+                    action()
                 due_s += self._random.expovariate(rate_per_s * self._rate_scale)
             await asyncio.sleep(min(0.5, max(0.002, due_s - time.monotonic())))
 
@@ -99,6 +114,7 @@ class Workload:
             is_quorum=self._random.random() < 0.05,
             is_local=self._random.random() < 0.03,
             has_clock=self._random.random() < 0.3,
+            role=READER if self._is_secure else WRITER,
         )
 
     def _read_page(self) -> None:
@@ -131,11 +147,12 @@ class Workload:
         key = self._random.choice(ITEM_KEYS[: self._random.choice([200, len(ITEM_KEYS)])])
         self.recorder.submit_command(self._choose_route(), self._build_write(key))
 
-    async def _follow_write(self, command: Command) -> bool:
-        """Writes, then reads the key elsewhere without a token. Returns whether it was saved."""
-        result = await self.recorder.submit_command(self._choose_route(), command)
+    async def _follow_write(self, command: Command, route: Route | None = None) -> bool:
+        """Writes, then reads the keys elsewhere without a token. Returns whether all were saved."""
+        result = await self.recorder.submit_command(route or self._choose_route(), command)
         for _ in range(2):
-            read = self._build_read("CGET", command.keys)
+            keys = self._random.sample(command.keys, min(20, len(command.keys)))
+            read = self._build_read("CGET" if len(keys) == 1 else "CMGET", keys)
             self.recorder.submit_command(self._choose_direct_route(), read)
         return result.outcome == OK
 
@@ -145,18 +162,63 @@ class Workload:
         if await self._follow_write(Command("CSET", keys)) and self._random.random() < 0.2:
             await self._follow_write(Command("CDEL", keys))
 
+    def _build_bulk_write(self, keys: list[str], route: Route) -> Command:
+        """Mostly keeps only the keys of the route's node, which then replicates them together."""
+        own_keys = [key for key in keys if self.recorder.get_shard(key) == route.node.shard]
+        deadline_ms = self._random.choices([5, 100, 900, BULK_DEADLINE_MS], [1, 1, 1, 27])[0]
+        return Command(
+            "CMSET",
+            own_keys if own_keys and self._random.random() < 0.9 else keys,
+            padding_size=self._random.randrange(300),
+            deadline_ms=deadline_ms,
+            has_clock=self._random.random() < 0.3,
+            is_bulk=True,
+        )
+
+    async def _follow_bulk_write(self) -> None:
+        """The keys are those of the reads, with repeats. 300 of them exceed one batch."""
+        key_count = self._random.choices([1, 4, 20, 300], [20, 45, 34, 1])[0]
+        route = self._choose_route()
+        await self._follow_write(self._build_bulk_write(self._choose_keys(key_count), route), route)
+
+    async def _follow_new_bulk_keys(self) -> None:
+        keys = [f"once:{self._region}:{next(self._serial_numbers)}" for _ in range(10)]
+        route = self._choose_route()
+        command = self._build_bulk_write(keys, route)
+        if await self._follow_write(command, route):
+            await self._follow_write(Command("CDEL", command.keys[-1:]))
+
     async def _follow_large_value(self) -> None:
         padding_size = self._random.choice([1400, 20_000, 70_000, 300_000, 1_048_000])
         keys = [self._random.choice(LARGE_KEYS)]
-        await self._follow_write(Command("CSET", keys, padding_size, deadline_ms=5000))
+        command = Command("CSET", keys, padding_size, deadline_ms=5000)
+        if self._random.random() < 0.2:
+            command.name, command.is_bulk, command.deadline_ms = "CMSET", True, BULK_DEADLINE_MS
+        await self._follow_write(command)
+
+    def _read_large_values(self) -> None:
+        keys = self._random.sample(LARGE_KEYS, 2) + self._choose_keys(40)
+        self.recorder.submit_command(self._choose_route(), Command("CMGET", keys, deadline_ms=5000))
+
+    def _send_unauthorized_request(self) -> None:
+        """Also goes to nodes that would forward it with their own privileges."""
+        if self._is_secure:
+            keys = self._choose_keys(1)
+            command = self._random.choice(
+                [self._build_write(keys[0]), Command("CMSET", keys, is_bulk=True)]
+            )
+            command.role = self._random.choice([READER, ANONYMOUS])
+            if self._random.random() < 0.2:
+                command = Command("CGET", keys, role=ANONYMOUS)
+            self.recorder.submit_command(self._choose_route(), command)
 
     async def _scan_keys(self) -> None:
         """Takes each page from another node, and abandons the scan after 20 errors."""
         prefix = f"once:{self._random.choice(self._nodes).region}:"
         start_ns, cursor, keys, error_count = time.monotonic_ns(), b"0", set[str](), 0
         while error_count < 20 and not self._stop_event.is_set():
-            address = self._choose_direct_route().get_address()
-            reply = await call_once(address, ["SCAN", cursor, "MATCH", f"{prefix}*", "COUNT", 2000])
+            arguments: list[Argument] = ["SCAN", cursor, "MATCH", f"{prefix}*", "COUNT", 2000]
+            reply = await call_once(self._choose_direct_route().get_endpoint(), arguments)
             if isinstance(reply, ErrorReply):
                 error_count += 1
                 continue
@@ -170,7 +232,7 @@ class Workload:
     async def _run_pipelines(self) -> None:
         """Sends batches of untagged commands on one connection, which is one session."""
         route = self._choose_route()
-        connection = Connection(route.get_address(), is_tagged=False)
+        connection = Connection(route.get_endpoint(), is_tagged=False)
         session = f"connection.{self._region}{next(self._serial_numbers)}"
         keys = self._random.sample(SESSION_KEYS, 5) + [self._random.choice(HOT_KEYS)]
         steps = itertools.count()
@@ -186,18 +248,22 @@ class Workload:
         connection.close_socket()
 
     def _build_pipelined_command(self, keys: list[str]) -> Command:
-        name = self._random.choice(
-            ["GET", "GET", "MGET", "EXISTS", "CGET", "CMGET", "SET", "SET", "MSET", "CSET", "DEL"]
-        )
-        key_count = 3 if name in ("MGET", "CMGET", "MSET") else 1
-        confidence = 0 if name in ("CGET", "CMGET") else None
-        return Command(name, self._random.sample(keys, key_count), confidence=confidence)
+        reads = ["GET", "GET", "MGET", "EXISTS", "CGET", "CMGET"]
+        name = self._random.choice([*reads, "SET", "SET", "MSET", "CSET", "CMSET", "DEL"])
+        key_count = 3 if name in ("MGET", "CMGET", "MSET", "CMSET") else 1
+        command = Command(name, self._random.sample(keys, key_count))
+        command.confidence = 0 if name in ("CGET", "CMGET") else None
+        if name == "CMSET" and self._random.random() < 0.5:
+            command.is_bulk, command.deadline_ms = True, BULK_DEADLINE_MS
+        return command
 
     async def _run_token_session(self, session: str) -> None:
         """Each step sends one or two commands to random nodes, and joins the replies' tokens."""
         tokens: tuple[bytes, ...] = ()
         keys = self._random.sample(SESSION_KEYS, 3) + HOT_KEYS[:1]
         for step in itertools.count():
+            while self._suspend_event.is_set() and not self._stop_event.is_set():
+                await asyncio.sleep(0.01)
             if self._stop_event.is_set():
                 return
             commands = [self._build_session_command(keys) for _ in range(1 + (step % 5 == 0))]
@@ -216,8 +282,10 @@ class Workload:
             await asyncio.sleep(0 if all(new_tokens) else 0.02)
 
     def _build_session_command(self, keys: list[str]) -> Command:
-        name = self._random.choices(["CGET", "CMGET", "CSET", "CDEL"], [8, 6, 5, 1])[0]
-        command = Command(name, self._random.sample(keys, 3 if name == "CMGET" else 1))
+        name = self._random.choices(["CGET", "CMGET", "CSET", "CDEL", "CMSET"], [8, 6, 5, 1, 1])[0]
+        command = Command(name, self._random.sample(keys, 3 if name.startswith("CM") else 1))
+        if name == "CMSET":
+            command.is_bulk, command.deadline_ms = True, BULK_DEADLINE_MS
         if name in ("CGET", "CMGET"):
             command.confidence = self._random.choice([0, 0, 0, 0.9, None])
             command.is_quorum = self._random.random() < 0.05
@@ -225,10 +293,10 @@ class Workload:
 
 
 def run_workload(
-    region: str, nodes: list[Node], seed: str, stop_event: Event, output_file: Path
+    region: str, nodes: list[Node], seed: str, signals: Signals, output_file: Path
 ) -> None:
-    """Runs the clients of `region` until `stop_event` is set, and pickles their history."""
+    """Runs the clients of `region` until `signals.stop` is set, and pickles their history."""
     gc.disable()  # A collection over the whole history would stall the clients.
-    workload = Workload(region, nodes, seed, stop_event)
+    workload = Workload(region, nodes, seed, signals)
     asyncio.run(workload.run_clients())
     output_file.write_bytes(pickle.dumps(workload.recorder.history))

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from records import OK, PRESENT_VALUE_ID, History, Read, Write
 
-REFUSED_OUTCOMES = ("UNAVAILABLE", "BUSY", "NOT_SENT", "ERR")
+REFUSED_OUTCOMES = ("UNAVAILABLE", "BUSY", "NOT_SENT", "ERR", "NOAUTH", "NOPERM")
 
 
 class UpperBound(NamedTuple):
