@@ -59,3 +59,9 @@ Region `c`'s read p99 in ms, in the half seconds after the one in which its read
 
 The node also serves sooner, after 3.8 to 4.2 s against 4.2 to 4.7, since the TLS warm-up now runs beside the other one. Most of the earlier 67 to 155 ms was the busy machine:
 idle, the old commit missed only in its first half second. The gains of the last two changes were not measured apart.
+
+## The first sale
+
+A sale on a calm node was suspected of invalidating compiled code. With `-Xlog:deoptimization` on 8 oversubscribed cores, the first sale's p99 rose to 63-141 ms in its first half second, but
+the deoptimizations began 0.3 to 0.4 s into it: 5 to 15 for each node, in paths for a backlog or an entry out of order (`PendingByVersion.addEntry`, `ReplyQueue.isFull`, `AsyncRead.tryResume`). So they follow the first stall, and the
+compiler then takes 0.2 to 0.4 cores for seconds; they do not cause it. The warm-up has no loss and no backlog, and so misses these paths. That was left.
