@@ -22,6 +22,10 @@ import java.util.function.Predicate;
  */
 public final class BulkPacer {
   private static final double BURST_SECONDS = 0.003;
+
+  /** Uneven arrivals would raise the rate until one burst stalls the replica thread. */
+  private static final double MAX_BYTES_PER_SECOND = 80e6;
+
   private static final long BASE_DELAY_MEMORY_NANOS = 30 * SECOND;
 
   /** The samples of one {@link BulkRate#INTERVAL_NANOS}. */
@@ -95,7 +99,7 @@ public final class BulkPacer {
       return pauseThrottle.tryAdmitWrite(sizeBytes, nowNanos);
     }
     boolean admitted = budget.tryTakeTokens(staged ? sizeBytes / STAGED_COST_DIVISOR : sizeBytes);
-    limited |= !admitted;
+    limited |= !admitted && rate.getBytesPerSecond() < MAX_BYTES_PER_SECOND;
     return admitted;
   }
 

@@ -16,8 +16,8 @@ final class BulkRate {
   private static final double MIN_BYTES_PER_SECOND = 2e6;
   private static final double INITIAL_BYTES_PER_SECOND = 8e6;
   private static final long MAX_QUEUE_NANOS = 4 * MILLISECOND;
-  private static final long MAX_QUEUE_WITHOUT_READS_NANOS = 10 * MILLISECOND;
-  private static final long LONG_QUEUE_NANOS = 15 * MILLISECOND;
+  private static final long MAX_QUEUE_WITHOUT_READS_NANOS = 20 * MILLISECOND;
+  private static final long LONG_QUEUE_EXCESS_NANOS = 11 * MILLISECOND;
 
   /** The rate grows slowly within this share of the rate that last formed a queue. */
   private static final double NEAR_CAPACITY_SHARE = 0.8;
@@ -52,12 +52,13 @@ final class BulkRate {
   /** Ends an interval. {@code limited} says whether a bulk write waited for the rate in it. */
   void adjustRate(long queueNanos, boolean limited, boolean hasReads, long nowNanos) {
     boolean wasQueued = queued;
-    queued = queueNanos > (hasReads ? MAX_QUEUE_NANOS : MAX_QUEUE_WITHOUT_READS_NANOS);
+    long excessNanos = queueNanos - (hasReads ? MAX_QUEUE_NANOS : MAX_QUEUE_WITHOUT_READS_NANOS);
+    queued = excessNanos > 0;
     if (queued) {
       if (!wasQueued && limited) {
         recordCapacity(hasReads, nowNanos);
       }
-      lowerRate(queueNanos);
+      lowerRate(queueNanos, excessNanos);
     } else if (limited) {
       raiseRate(hasReads, nowNanos);
     } else {
@@ -86,10 +87,10 @@ final class BulkRate {
     capacityNanos = nowNanos;
   }
 
-  private void lowerRate(long queueNanos) {
+  private void lowerRate(long queueNanos, long excessNanos) {
     // A queue that is already draining needs no further reduction.
     if (queueNanos > 0.8 * previousQueueNanos) {
-      double factor = queueNanos > LONG_QUEUE_NANOS ? 0.8 : 0.92;
+      double factor = excessNanos > LONG_QUEUE_EXCESS_NANOS ? 0.8 : 0.92;
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, factor * bytesPerSecond);
     }
   }

@@ -7,6 +7,10 @@ import java.io.IOException;
 /** Takes checkpoints, which bound the work of recovery, and deletes old segments. Thread-safe. */
 final class LogRetention {
   private static final long MAX_BYTES_BETWEEN_CHECKPOINTS = 128L << 20;
+
+  /** Each checkpoint adds two small files to level 0, which limits a load. */
+  private static final long MAX_LOADED_BYTES_BETWEEN_CHECKPOINTS = 512L << 20;
+
   private static final int MAX_SEGMENT_COUNT = 256;
 
   /** While a peer imports a snapshot, the log may grow to this multiple of its usual size. */
@@ -40,8 +44,9 @@ final class LogRetention {
   /** One thread calls this. */
   void trimLog() throws IOException {
     LogIndex.View view = index.getView();
-    if (view.getBytesAfter(checkpointClock)
-            > Math.min(MAX_BYTES_BETWEEN_CHECKPOINTS, retentionBytes / 2)
+    long maxBytes =
+        rowStore.isLoading() ? MAX_LOADED_BYTES_BETWEEN_CHECKPOINTS : MAX_BYTES_BETWEEN_CHECKPOINTS;
+    if (view.getBytesAfter(checkpointClock) > Math.min(maxBytes, retentionBytes / 2)
         || view.getSegmentsAfter(checkpointClock).size() > MAX_SEGMENT_COUNT / 2) {
       writeCheckpoint();
     }

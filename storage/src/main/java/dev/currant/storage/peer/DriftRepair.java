@@ -87,7 +87,7 @@ final class DriftRepair implements AutoCloseable {
   }
 
   private void runRepairLoop(int peerIndex, int rowsPerSecond) throws IOException {
-    RepairThrottle throttle = new RepairThrottle(replica, threads);
+    RepairThrottle throttle = new RepairThrottle(replica, scanner::isLoading, threads);
     PeerLink link = new PeerLink(peerIndex);
     long position = 0;
     long delayNanos = RETRY_DELAY_NANOS;

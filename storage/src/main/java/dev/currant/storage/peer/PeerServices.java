@@ -67,7 +67,7 @@ public final class PeerServices implements AutoCloseable {
             log,
             target.importProgress(),
             replica,
-            new RepairThrottle(replica, threads));
+            new RepairThrottle(replica, target.rowStore()::isLoading, threads));
     DonorServer server = new DonorServer(network, donor, threads);
     donorServer = server;
     server.startServer();

@@ -102,6 +102,11 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     return cache.createPrefetcher();
   }
 
+  /** Returns whether rows arrive so fast that they are written as sorted files. */
+  public boolean isLoading() {
+    return unwrittenRows.isLoading();
+  }
+
   public RowScanner getScanner() {
     return scanner;
   }

@@ -50,7 +50,7 @@ final class RocksSettings implements AutoCloseable {
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0)
         .setMaxBackgroundJobs(Math.clamp(coreCount / 4, 2, 8))
-        .setMaxSubcompactions(Math.clamp(coreCount / 8, 1, 4))
+        .setMaxSubcompactions(Math.clamp(coreCount / 2, 1, 4))
         .setBytesPerSync(MEBIBYTE)
         .setAllowFAllocate(false)
         .setAvoidFlushDuringShutdown(true)

@@ -21,6 +21,11 @@ public final class RowScanner {
     this.unwrittenRows = unwrittenRows;
   }
 
+  /** See {@link CachedRowStore#isLoading}. Does not wait. */
+  public boolean isLoading() {
+    return unwrittenRows.isLoading();
+  }
+
   /** Visits the rows of a range, including tombstones and all rows installed before the call. */
   public void visitRows(long startPosition, long endPosition, RowDatabase.RowVisitor visitor)
       throws IOException {

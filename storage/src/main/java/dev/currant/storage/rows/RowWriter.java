@@ -19,7 +19,7 @@ final class RowWriter {
   private static final String FILE_SUFFIX = ".sorted";
 
   /** Each of them costs a cache miss one more filter lookup, and RocksDB stalls at 400. */
-  private static final int MAX_LEVEL_0_FILE_COUNT = 200;
+  private static final int MAX_LEVEL_0_FILE_COUNT = 300;
 
   /** A load counts as over after this long without a sorted file. */
   private static final long LOAD_TIMEOUT_NANOS = 5_000_000_000L;
@@ -50,13 +50,17 @@ final class RowWriter {
     lastFileNanos = System.nanoTime();
   }
 
+  boolean isLoading() {
+    return System.nanoTime() - lastFileNanos < LOAD_TIMEOUT_NANOS;
+  }
+
   boolean isCompactionBehind() {
     return compactionBehind;
   }
 
   /** Call it regularly. During a load, level 0 is compacted in larger steps. */
   synchronized void adjustCompaction() throws IOException {
-    if (loading != System.nanoTime() - lastFileNanos < LOAD_TIMEOUT_NANOS) {
+    if (loading != isLoading()) {
       loading = !loading;
       database.setOptions(RocksSettings.createCompactionOptions(loading));
     }

@@ -82,6 +82,10 @@ final class UnwrittenRows {
     return sizeBytes.get() > BACKLOG_BYTES;
   }
 
+  boolean isLoading() {
+    return writer.isLoading();
+  }
+
   boolean needsBulkPause() {
     return sizeBytes.get() > BULK_PAUSE_BYTES || writer.isCompactionBehind();
   }
