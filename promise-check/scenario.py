@@ -48,7 +48,10 @@ SCENARIOS = {
         "always",
         settings=("cache_size_mb=1", "stream_buffer_mb=4", "log_retention_mb=1"),
     ),
-    "bulk": Scenario("always", settings=("log_retention_mb=256",), has_bulk_load=True),
+    # The cache is too small for the load, so reads also find rows that wait for their file.
+    "bulk": Scenario(
+        "always", settings=("cache_size_mb=4", "log_retention_mb=256"), has_bulk_load=True
+    ),
     "secure": Scenario("always", shard_count=2, is_secure=True),
     "upgrade": Scenario("always", phase_set="upgrade"),
     "operations": Scenario("always", phase_set="operations"),
