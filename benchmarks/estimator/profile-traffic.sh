@@ -17,7 +17,14 @@ run_directory=$(mktemp -d)
 cluster=$run_directory/cluster
 cluster_options=(--dir "$cluster" --base-port "$PORT" --set "ack_hold=$2")
 trap 'wait; ./currant cluster stop --dir "$cluster" &>/dev/null || true; rm -rf "$run_directory"' EXIT
-export CURRANT_NODE_JAVA_OPTIONS='-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints'
+
+# The debug information of inlined code charges the estimator with its callers' work, so its entry
+# points stay calls. That adds their overhead to the result.
+export CURRANT_NODE_JAVA_OPTIONS='-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints -XX:CompileCommand=quiet'
+for method in ReadScorer::{replayRead,recordCandidate} RowScorer::{prepareReads,scoreRead} \
+  RiskModel::findToleratedGap Estimator::{updateHistory,refreshModel}; do
+  CURRANT_NODE_JAVA_OPTIONS+=" -XX:CompileCommand=dontinline,*$method"
+done
 
 find_node_pid() {
   pgrep -f "$cluster/$1/node.conf"
