@@ -28,6 +28,9 @@ public final class ReplyQueue {
    */
   private static final long MAX_DRAINING_READ_BYTES = 16 << 20;
 
+  /** One page that holds a large value and waits for another shard must not stop its connection. */
+  private static final long MAX_COUNTED_BYTES_PER_READ = 64 << 10;
+
   private static final long READ_STALL_NANOS = 100_000_000;
 
   private final RespWriter writer;
@@ -86,7 +89,7 @@ public final class ReplyQueue {
       untaggedReplies.add(reply);
     } else if (reply.isRead()) {
       taggedReads.add(reply);
-      taggedReadBytes += reply.chargedBytes;
+      taggedReadBytes += getCountedBytes(reply);
     }
     if (reply.started) {
       reply.startRequest();
@@ -170,14 +173,21 @@ public final class ReplyQueue {
   }
 
   private void chargeBytes(PendingReply reply, long byteCount) {
+    long previousCountedBytes = getCountedBytes(reply);
     reply.chargedBytes += byteCount;
     budget.chargeBytes(byteCount);
     if (reply.tagged) {
       taggedBytes += byteCount;
-      taggedReadBytes += reply.isRead() && taggedReads.contains(reply) ? byteCount : 0;
+      if (reply.isRead() && taggedReads.contains(reply)) {
+        taggedReadBytes += getCountedBytes(reply) - previousCountedBytes;
+      }
     } else {
       untaggedBytes += byteCount;
     }
+  }
+
+  private static long getCountedBytes(PendingReply read) {
+    return Math.min(read.chargedBytes, MAX_COUNTED_BYTES_PER_READ);
   }
 
   /** A finished reply that waits for earlier ones; its prefix is all of it. */

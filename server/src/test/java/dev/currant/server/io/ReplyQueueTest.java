@@ -50,7 +50,11 @@ class ReplyQueueTest {
   void manyStalledReadsPauseTheConnectionUntilTheOldestIsAnswered() {
     PendingReply oldestRead = addTaggedRequest(true);
     oldestRead.queuedNanos -= TimeUnit.SECONDS.toNanos(1);
-    assertThat(queue.isFull(false)).isFalse();
+    assertThat(oldestRead.tryChargeBytes(2 << 20)).isTrue();
+    assertThat(queue.isFull(false)).as("with one page of large values").isFalse();
+    for (int readCount = 1; readCount < 16; readCount++) {
+      addTaggedRequest(true);
+    }
     addTaggedRequest(false);
     assertThat(queue.isFull(false)).as("with a write in progress").isFalse();
     addTaggedRequest(true);
