@@ -102,9 +102,16 @@ final class Connection {
     detector.recordProbeSent(clock.getNanos());
   }
 
-  /** Flushes, unless the I/O thread is busy and the requests should wait to share a packet. */
+  /**
+   * Flushes, unless the I/O thread or the node is busy and the requests should wait to share a
+   * packet.
+   */
   void flushRequests(boolean isThreadBusy) throws IOException {
-    if (!isThreadBusy || !sender.hasQueuedRequests()) {
+    // A caller that waits for each reply has nothing in flight, and a hold would only slow it.
+    boolean isCongested =
+        inFlight.hasReads()
+            && detector.delay.getStandingNanos() >= SendBatcher.MIN_CONGESTED_DELAY_NANOS;
+    if (!(isThreadBusy || isCongested) || !sender.hasQueuedRequests()) {
       flushCommands();
       return;
     }

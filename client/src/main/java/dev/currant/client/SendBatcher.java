@@ -12,7 +12,7 @@ import static dev.currant.client.MonotonicClock.NEVER;
  */
 final class SendBatcher {
   static final long MAX_INTERVAL_NANOS = 1 << 21;
-  static final long MAX_CONGESTED_INTERVAL_NANOS = 1 << 24;
+  static final long MIN_CONGESTED_DELAY_NANOS = 1 << 20;
 
   /** A longer round trip is distance rather than cost per packet, and a hold only adds to it. */
   static final long MAX_ROUND_TRIP_NANOS = 4 * NANOS_PER_MILLI;
@@ -47,18 +47,21 @@ final class SendBatcher {
   }
 
   /**
-   * A standing queue lengthens the interval up to 16.8 ms: a small node with many clients runs out
-   * of CPU from packets long before it does from reads. See journal/thousand-nodes.md.
+   * A standing queue lengthens the interval up to 34 ms, on a distant link too: a small node with
+   * many clients runs out of CPU from packets long before it does from reads. See
+   * journal/thousand-nodes.md.
    */
   void recordSend(long standingDelayNanos, long nowNanos) {
+    long intervalNanos = 0;
     if (shortestRoundTripNanos < MAX_ROUND_TRIP_NANOS) {
-      long intervalNanos =
+      intervalNanos =
           Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1))
               * intervalFactor;
-      intervalNanos =
-          Math.max(
-              intervalNanos,
-              Math.min(MAX_CONGESTED_INTERVAL_NANOS, Long.highestOneBit(2 * standingDelayNanos)));
+    }
+    if (standingDelayNanos >= MIN_CONGESTED_DELAY_NANOS) {
+      intervalNanos = Math.max(intervalNanos, Long.highestOneBit(2 * standingDelayNanos));
+    }
+    if (intervalNanos > 0) {
       // An interval's last nanosecond, since a timer fires at the end of the tick that holds it.
       nextSendNanos = (nowNanos + 1) | (intervalNanos - 1);
     }

@@ -47,7 +47,7 @@ class SendBatcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 21", "1500000, 21", "3000000, 22", "5000000, 23", "20000000, 24"})
+  @CsvSource({"0, 21", "1500000, 21", "3000000, 22", "5000000, 23", "20000000, 25"})
   void standingDelayLengthensTheInterval(long standingDelayNanos, int expectedIntervalBits) {
     batcher.recordRoundTrip(1_500_000);
     batcher.recordSend(standingDelayNanos, 0);
