@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Sends a mix of all read and write commands to the first node of a topology. */
 final class WarmUpTraffic {
-  private static final long START_TIMEOUT_NANOS = 5_000_000_000L;
+  private static final long START_TIMEOUT_NANOS = 30_000_000_000L;
   private static final long MIN_TRAFFIC_NANOS = 1_500_000_000;
   private static final long MAX_TRAFFIC_NANOS = 6_000_000_000L;
 
@@ -25,7 +25,7 @@ final class WarmUpTraffic {
   private static final int CONNECTION_COUNT = 4;
 
   private static final long POLL_NANOS = 10_000_000;
-  private static final int READ_TIMEOUT_MILLIS = 5_000;
+  private static final int READ_TIMEOUT_MILLIS = 15_000;
   private static final int KEY_COUNT = 512;
   private static final int MAX_VALUE_BYTES = 300;
 

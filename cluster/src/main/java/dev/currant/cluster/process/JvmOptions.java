@@ -1,5 +1,6 @@
 package dev.currant.cluster.process;
 
+import dev.currant.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,11 +38,18 @@ public final class JvmOptions {
     MachineResources machine = MachineResources.detectResources();
     List<String> options =
         arguments[0].equals("server")
-            ? createNodeOptions(machine)
+            ? createServerOptions(machine)
             : createLoadGeneratorOptions(
                 machine,
                 Arrays.stream(arguments).anyMatch(word -> word.startsWith("--process-index")));
     System.out.println(String.join(" ", options));
+  }
+
+  /** Returns the options of a node that has {@code machine} to itself. */
+  static List<String> createServerOptions(MachineResources machine) {
+    List<String> options = createNodeOptions(machine);
+    options.addFirst("-D" + NodeConfig.SINGLE_CORE_PROPERTY + "=" + (machine.coreCount() == 1));
+    return options;
   }
 
   /** Returns the options of a node; those in CURRANT_NODE_JAVA_OPTIONS come last and override. */

@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's settings, checked against its topology, with every {@code auto} resolved. Immutable. */
 public final class NodeConfig {
+  /** Set by the launcher, whose JVM options make a node see at least two processors. */
+  public static final String SINGLE_CORE_PROPERTY = "currant.singleCore";
+
+  /** See journal/thousand-nodes.md. */
+  private static final long SINGLE_CORE_HEARTBEAT_NANOS = 8_000_000;
+
   private static final int MAX_AUTO_IO_THREADS = 16;
   private static final int MIN_CLIENT_MEMORY_MB = 64;
   private static final int MAX_AUTO_CLIENT_MEMORY_MB = 1024;
@@ -122,13 +128,22 @@ public final class NodeConfig {
         AckHold.valueOf(settings.getText(Setting.ACK_HOLD).toUpperCase(Locale.ROOT)),
         ReadFanOut.valueOf(settings.getText(Setting.READ_FAN_OUT).toUpperCase(Locale.ROOT)),
         settings.getNanos(Setting.CLOCK_ERROR_MS),
-        settings.getNanos(Setting.HEARTBEAT_MS),
+        getHeartbeatNanos(),
         new IdlePolicy(
             IdlePolicy.DEFAULT.delayNanos(), settings.getNanos(Setting.IDLE_HEARTBEAT_MS)),
         settings.getNanos(Setting.HOLD_MARGIN_MS),
         settings.getNanos(Setting.MAX_HOLD_MS),
         settings.getNanos(Setting.MAX_ESTIMATE_GAP_MS),
         settings.getInteger(Setting.STREAM_BUFFER_MB) << 20);
+  }
+
+  private long getHeartbeatNanos() {
+    if (!settings.isAuto(Setting.HEARTBEAT_MS)) {
+      return settings.getNanos(Setting.HEARTBEAT_MS);
+    }
+    return Boolean.getBoolean(SINGLE_CORE_PROPERTY)
+        ? SINGLE_CORE_HEARTBEAT_NANOS
+        : ReplicaConfig.DEFAULT_HEARTBEAT_NANOS;
   }
 
   private StorageOptions buildStorageOptions() {

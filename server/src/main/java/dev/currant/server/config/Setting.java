@@ -93,9 +93,9 @@ public enum Setting {
       createDecimal("0", "1000"),
       "The assumed bound on wall-clock disagreement or on link asymmetry."),
   HEARTBEAT_MS(
-      formatMillis(ReplicaConfig.DEFAULT_HEARTBEAT_NANOS),
-      createDecimal("0.1", "100"),
-      "The interval between watermarks."),
+      AUTO,
+      createDecimal("0.1", "100").allowAuto(),
+      "The interval between watermarks. `auto` is 2, or 8 on a machine with one core, which saves CPU time and slows writes."),
   IDLE_HEARTBEAT_MS(
       formatMillis(IdlePolicy.DEFAULT.heartbeatNanos()),
       createDecimal("0", "40"),
