@@ -30,3 +30,11 @@ a shared 32-vCPU machine at a load average near 50. No read failed.
 
 The slowest read of a freeze misses the 22 ms limit in two runs of three. It has not been measured on
 an idle machine.
+
+## Pages
+
+A page's foreign keys were forwarded as one `CGET` each, with a timer and a token each. They now leave as one `CMGET` per shard, of at most 31 keys, so that the largest values stay within the limit on
+replies. A node refuses a `CMGET` item by item, so the router moves the whole page on if any item is `UNAVAILABLE`; resending single keys would ask the refusing node again.
+
+`MGET` of 20 with half of the keys foreign, thousands of items per CPU-second of the forwarding node, both builds in turns of 200 ms on one core of a busy machine: 360, 600 and 406 before,
+581, 752 and 463 after (e892d09). Each key still has its own operation, lane and decoded reply.

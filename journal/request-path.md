@@ -106,10 +106,29 @@ of `GET` to 0.82 and 0.92. With all options that the Java client sends it was 0.
 What remains of an `MGET` is 61% kernel, 22% waiting for memory, and 15% instructions, none above 1.3%. Java has no prefetch instruction, so the misses cannot overlap the system calls.
 
 On a node of three with one core for everything, beside 1,000 writes/s, docs/comparison.md finds only 0.9 to 1.2 times Valkey, which neither replicates nor flushes. In a profile without any writes, the
-replica thread and drift repair took a fifth of the time outside the JIT compiler. So the targets are missed, and the next gain lies in those threads' fixed cost rather than in this path.
+replica thread and drift repair took a fifth of the time outside the JIT compiler. So the targets are missed. [saturation.md](saturation.md) has the work on those threads' fixed cost.
 
 ### Large values
 
 Pages of 20 values of 100 KB were the worst shape, at 0.26 to 0.47 of Valkey. The reply buffer was dropped above 256 KiB and grown again for each page; keeping up to 4 MiB cut
 user time per value from 39 and 31 µs to 32 and 20, and gave 0.38 and 0.56. A value is still copied three times before the kernel gets it, and Valkey spends almost no user time on one.
 Single `GET`s of 100 KB are at 0.8 to 1.0. Sending from the cache would need a way to pin a record against an update in place; it was not built.
+
+A second round found that the copies were the smaller part. Thousands of values per CPU-second, one replica on core 12 of a busy machine, 8 connections, servers in turns of 200 ms:
+
+| change | old build | new build | Valkey |
+| --- | --- | --- | --- |
+| The cache copies into the reply (`ReplyRow`), and `send` reads the heap array (`ArraySender`) | 16, 16 | 17, 17 | 34, 34 |
+| + `TCP_NOTSENT_LOWAT` of 4 MiB instead of 256 KiB | 16, 16 | 24, 22 | 34, 34 |
+| As committed (ae2842d): 4 MiB for at most 128 connections, after their first short send | 13, 15, 18 | 17, 20, 23 | 25, 34, 37 |
+
+The first row cut user time from 13 or 15 µs to 10 or 11, but the kernel's 47 µs stayed, against Valkey's 28. With a low limit on unsent bytes, a page left in many small sends, each through Netty's
+copy. The limit bounds the kernel memory of clients that do not read, so only some connections get the higher one. One copy remains, which Valkey avoids.
+
+### Repeated options
+
+The Java client ends all commands of one system call with the same hundred bytes of options. `RepeatedOptions` compares them with the previous command's and reuses the result. Pipelined `CGET` with all
+options went from 522, 672 and 785 thousand per CPU-second to 575, 698 and 836, in turns as above. The direct copy into the reply, in the same build, changed nothing for values of 200 bytes:
+`MGET` 1,283, 1,127, 791 before and 1,245, 1,202, 784 after, with Valkey at 752, 667 and 461.
+
+Not built: raw addresses in place of checked memory segments, and reusing the prefetcher's hash. The profile gives them 4% together, which is below the noise.
