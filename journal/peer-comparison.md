@@ -22,6 +22,12 @@ the same cores, with the same data and checks. [docs/comparison.md](../docs/comp
 - With the driver's default paging, `QUORUM` had a p50 of 71 ms but a p99 of 1,300 to 1,400 ms in all six runs: the 20 keys of an `IN` query were read one
   after another. The first guess was cold code. Without paging, p99 is 72 to 76 ms, and the median capacity at `ONE` is the same.
 
+## Unequal work against Valkey
+
+Valkey got the same 1,000 writes/s but neither flushed nor replicated them. The suite now also runs a primary with `appendfsync always` and two replicas, and reports both. That costs Valkey
+up to a fifth per CPU-second (in one row nothing), and leaves its core partly idle while it waits for the disk. The targets are still judged against Valkey alone. Neither Valkey encrypts its
+replication or waits for a replica before it acknowledges.
+
 ## Findings
 
 - The capacity search is noisy, because one pause of 30 ms fails a 3-second run. Both stores fail trials by spikes: Cassandra at 60,000 items/s had a p99 of
