@@ -43,7 +43,8 @@ security, membership and the import. It did not read the estimator, the stream, 
 ## Design
 
 A cached read passes `Connection`, `CommandExecutor`, `ReadCommands` and `GatedReader` on one thread. A write passes `Dispatcher`,
-`WriteCoordinator`, `GroupCommit` and the log. Neither turns back, and `ArchitectureTest` keeps the packages acyclic.
+`WriteCoordinator`, `GroupCommit` and the log. Neither turns back. `ArchitectureTest` keeps the modules acyclic. The only packages
+that import each other are in `bench`, through `Timeline`, `TaskGroup` and `RequestSummary`; that was left.
 
 | candidate | outcome |
 | --- | --- |
@@ -51,7 +52,7 @@ A cached read passes `Connection`, `CommandExecutor`, `ReadCommands` and `GatedR
 | The simulation's `Call` and `TrafficCall` | Share `RecordedCall`. A seed's trace is byte for byte the same. |
 | `WaitingReads` and `DeferredReads` | Kept. They run on different threads, and the second exists to [keep work off the first](overload.md). |
 | The accessors of `CassandraCluster` and `CurrantCluster` | Kept: two one-line methods each. |
-| `Connection` (365 lines), `Peer`, `Replicator`, `LocalCluster` | Over 300 lines, and not split, because other changes to them were in progress. No method is over 70 lines. |
+| `Connection` (400 lines), `Peer`, `Replicator`, `LocalCluster` | Over 300 lines, and not split, because other changes to them were in progress until the final measurements. No method is over 70 lines. |
 | Unused code | Two methods deleted. Two more are public API. |
 
 ## The suite on two cores
@@ -59,3 +60,15 @@ A cached read passes `Connection`, `CommandExecutor`, `ReadCommands` and `GatedR
 `taskset -c 30-31 ./currant test` in a fresh clone of 490cc4c took 21 minutes, with other work on the same two cores. One test failed: the
 negative control of `DistributedBenchTest` found 40 stale reads of the 50 that it requires, because reads ran later than the 23 ms for which they
 could be stale. Its links are now longer, which makes that over 100 ms. The limit is unchanged, and it passed on those cores.
+
+## The manual's commands
+
+From a fresh clone, the commands of the README and of the pages for users ran to their end, on loopback addresses and other ports, as did `demo`.
+Benchmarks ran only until they had started. Not run: the systemd installation, `sysctl`, `ip route`, `chronyc`, the Cassandra suites and `bench --hub`, which has a test.
+Four blocks called plain `java` or `mvn`, which fail where the default JDK is older; they now set `JAVA_HOME`.
+
+A rolling upgrade from 490cc4c, with imports by both versions after each node, ended with equal digests. The new client cannot use an old node: an import
+waited without an error for the 25 s that it was given. The changelog has that among its upgrade steps.
+
+The comparison's feature cells were checked against Cassandra's and ScyllaDB's documentation in their repositories, AWS's pages on global tables, and Valkey's `WAIT`
+and `READONLY`. Two needed a condition: DynamoDB's conditional writes and Currant's `CONFIDENCE 1`. ScyllaDB was checked for its consistency levels only.
