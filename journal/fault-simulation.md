@@ -40,6 +40,15 @@ A seed names a run only for the source of its day; each fix changes later timing
 
 The causes of bugs 6 and 7 were inferred from the traces and the code, and their seeds pass with the fixes.
 
+### Empty peers at different times (seed 5038307 at 6fb1999)
+
+At 3 of 4, a write is on nodes 0, 2 and 3. Nodes 0 and 2 lose their disks, and node 2 catches up from node 0, which has nothing. Node 0 then recovers from node 3, and node 3 is wiped. Node 2 asks
+node 3, has now asked every peer, and votes without the write. Never more than two disks were lost at once, but the rule took "at most W-1" to hold over a whole recovery. The rule had been there from the start,
+and over 700,000 seeds had missed it. `DISK_COPIES` caught it before any client could see it.
+
+Asking every unproven peer again after each new one would move the rows again. A peer already ends its stream when it has recovered, so it is enough that the stream's watermark echoes a time after the last such catch-up: then all of them
+were lost at that moment. That costs one round trip. It applies only at W >= 3, because at W = 2 no second disk can be lost beside the recovering one. `ScriptedFaultTest` has the case, and failed before the fix.
+
 ### Votes of a wiped disk (bugs 8 and 9)
 
 At N = W = 3, node 2 holds its own vote and node 0's. Node 0 loses its disk and catches up from node

@@ -215,7 +215,7 @@ final class Connection {
   private static NodeState readNodeState(RespReader reader, @Nullable CurrantException error)
       throws IOException {
     if (error != null) {
-      return error.getCode() == ErrorCode.BUSY ? NodeState.READY : NodeState.LOADING;
+      return error.getCode() == ErrorCode.LOADING ? NodeState.LOADING : NodeState.READY;
     }
     return reader.readText().equals("READY") ? NodeState.READY : NodeState.DEGRADED;
   }

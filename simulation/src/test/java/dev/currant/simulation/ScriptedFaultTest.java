@@ -209,6 +209,26 @@ class ScriptedFaultTest {
   }
 
   /**
+   * Nodes 0, 2 and 3 hold the writes. Node 2 asks node 0 while both are empty, and node 3 after
+   * that one has restored node 0 and become empty too. No more than two disks are lost at once.
+   */
+  @Test
+  void emptyPeersCountOnlyIfTheyAreEmptyAtTheSameTime() {
+    Scenario scenario = new Scenario(1, 4, 3);
+    scenario.setRoundTripsMillis(4, 4, 4, 4, 4, 4);
+    addTraffic(scenario, 9, 200, 100);
+    scenario.faults.add(new Fault(FaultKind.PARTITION, SECOND, 2 * SECOND, 0, 0, 0b0010));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 3 * SECOND, MILLISECOND, 0));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 3 * SECOND, MILLISECOND, 2));
+    scenario.faults.add(new Fault(FaultKind.PARTITION, 3 * SECOND, SECOND, 0, 0, 0b1000));
+    scenario.faults.add(new Fault(FaultKind.PARTITION, 4 * SECOND, SECOND, 0, 0, 0b1001));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 5 * SECOND, MILLISECOND, 3));
+    scenario.faults.add(new Fault(FaultKind.PARTITION, 5 * SECOND, SECOND, 0, 0, 0b0001));
+
+    runAndCheck(scenario);
+  }
+
+  /**
    * A restart moves node 0's clock ahead, and only node 1 hears it. Node 0 then loses its disk, and
    * takes a lower clock from the other two.
    */

@@ -3,11 +3,14 @@ package dev.currant.core.replication;
 import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
+import dev.currant.core.wire.Watermark;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,11 @@ public final class Recovery {
   private final PeerSet peers;
   private final GroupCommit commit;
   private final Replicator replicator;
+
+  /** By replica index: the synchronized stream of a peer whose disk may be old or empty. */
+  private final @Nullable IncomingStream[] unprovenStreams;
+
+  private long lastUnprovenSyncNanos = Times.DISTANT_PAST;
   private boolean forced;
   private long caughtUpClock = NOT_CAUGHT_UP;
   private volatile long votingStartClock;
@@ -39,6 +47,7 @@ public final class Recovery {
     this.peers = peers;
     this.commit = commit;
     this.replicator = replicator;
+    this.unprovenStreams = new IncomingStream[local.config.replicaCount()];
     this.nextReportNanos = local.getNowNanos() + REPORT_INTERVAL_NANOS;
   }
 
@@ -48,6 +57,9 @@ public final class Recovery {
   }
 
   public void advanceState(long nowNanos) {
+    if (caughtUpClock == NOT_CAUGHT_UP) {
+      recordUnprovenStreams(nowNanos);
+    }
     if (caughtUpClock == NOT_CAUGHT_UP && holdsEverySavedEntry()) {
       local.markDiskComplete();
       caughtUpClock = local.clock.advanceClock(nowNanos, 0);
@@ -83,7 +95,7 @@ public final class Recovery {
       case RECOVERING ->
           "caught up from %d of %d peers; %s"
               .formatted(
-                  peers.countPeers(this::isSynchronized),
+                  peers.countPeers(this::isCounted),
                   local.config.replicaCount() - 1,
                   local.isDiskComplete()
                       ? "needs %d with a complete disk or else more"
@@ -104,11 +116,38 @@ public final class Recovery {
    */
   private boolean holdsEverySavedEntry() {
     int writeQuorum = local.config.writeQuorum();
-    int unaskedCount = local.config.replicaCount() - 1 - peers.countPeers(this::isSynchronized);
+    int unaskedCount = local.config.replicaCount() - 1 - peers.countPeers(this::isCounted);
     int unprovenCount =
         (local.isDiskComplete() ? 0 : 1)
-            + peers.countPeers(peer -> isSynchronized(peer) && !hasCompleteDisk(peer));
+            + peers.countPeers(peer -> isCounted(peer) && !hasCompleteDisk(peer));
     return unaskedCount + (forced ? 0 : Math.min(unprovenCount, writeQuorum - 1)) < writeQuorum;
+  }
+
+  private void recordUnprovenStreams(long nowNanos) {
+    for (Peer peer : peers) {
+      if (isSynchronized(peer)
+          && !hasCompleteDisk(peer)
+          && !peer.getIncoming().equals(unprovenStreams[peer.index])) {
+        unprovenStreams[peer.index] = peer.getIncoming();
+        lastUnprovenSyncNanos = nowNanos;
+      }
+    }
+  }
+
+  /**
+   * The bound of W-1 lost disks holds at one moment, not over a whole recovery: a peer can regain
+   * an entry after it was asked, and the last one lose it before. A peer ends its stream when it
+   * has recovered, so an unproven one counts only if its stream outlived the catch-up from all of
+   * them. At W = 2, no other disk can be lost while this one is.
+   */
+  private boolean isCounted(Peer peer) {
+    Watermark watermark = peer.getIncoming().getWatermark();
+    return watermark != null
+        && isSynchronized(peer)
+        && (forced
+            || local.config.writeQuorum() <= 2
+            || hasCompleteDisk(peer)
+            || watermark.echoNanos() > lastUnprovenSyncNanos);
   }
 
   private boolean isSynchronized(Peer peer) {
