@@ -37,18 +37,20 @@ fi
 trap './currant cluster stop --dir "$cluster" >/dev/null; rm -r "$cluster"' EXIT
 
 if ((reads_per_s > 0)); then
-  start_seconds=$(($(date +%s) + 25))
+  start_seconds=$(($(date +%s) + 35))
   ./currant bench scenarios/standard.yaml --topology "$cluster/topology.json" --shards 1 \
     --keys 100000 --reads-per-s "$reads_per_s" --writes-per-s $((reads_per_s * 3 / 100)) \
     --warm-up-s 12 --duration-s "$duration_s" --start-at "$(date -u -d "@$start_seconds" +%FT%TZ)" &
+  bench_pid=$!
   sleep $((start_seconds - $(date +%s)))
 fi
 ./currant import "$input" --address "127.0.0.1:$base_port" --checkpoint-dir "$cluster" 2>/dev/null
-wait
+bench_exit_code=0
+[[ -z ${bench_pid:-} ]] || wait "$bench_pid" || bench_exit_code=$?
 
 digests=$(
   for port in "$base_port" $((base_port + 4)) $((base_port + 8)); do print_digest "$port" & done
   wait
 )
 echo "rows and hash of each replica: ${digests//$'\n'/ }"
-(($(sort -u <<<"$digests" | wc -l) == 1 && ${digests%%:*} >= row_count))
+(($(sort -u <<<"$digests" | wc -l) == 1 && ${digests%%:*} >= row_count && bench_exit_code == 0))

@@ -70,7 +70,10 @@ On an idle machine with 32 vCPUs (`benchmarks/import.sh`, one run each):
 Step 5 reached 800,000 rows/s for seconds, and then stood nearly still for up to 14 s. I had blamed the rate controller, but the limit and the buffers were both idle, which leaves
 the pause at 200 files in level 0. Each scan of drift repair and each checkpoint wrote a buffer early, and one thread took 18 s to compact 2 GB. Step 6 (13ae8b3) slows the repair
 during a load, takes a quarter of the checkpoints, splits a compaction, and pauses at 300 files. On a single node, that compaction then took 9 s and left 43 files instead of 108.
-It also tolerates a queue of 20 ms when nobody reads. [The manual](../docs/import-export.md#speed) has its figures.
+It also tolerates a queue of 20 ms when nobody reads.
+At e6a2812, 20 million rows alone in tmpfs ran at 565,000 and 671,000 rows/s; those runs did not compare digests. The job's first run, which generated the input and imported it
+alone and then on disk beside reads, exceeded my 185 s limit. Its output was lost in a pipe, and its directory blocked the other two runs beside reads, so step 6 has no
+figure beside reads or on disk. Whether that run was slow or stuck is unknown. On the six cores, 8 million rows then ran on disk at 154,000 rows/s with equal digests.
 
 ## Batches: why this design
 - **Sorted files as the unit of replication** were the plan, since catch-up moves 3 million rows/s that way. They would need their own pending state, log replay and cache invalidation.
@@ -91,7 +94,7 @@ It also tolerates a queue of 20 ms when nobody reads. [The manual](../docs/impor
 - After a rollback, a batch that needed the old node's vote stayed pending for ever, and blocked reads of its keys. Its rows are now replicated singly.
 
 No seed gave a wrong answer: 4,000 from seed 100000 at 0b04273, and 5,000 from seed 200000 at 13ae8b3. Seeds are too short for staged rows to expire, so `StagedBatchTest` scripts that.
-With the expiry cut to 100 ms, 1,500 seeds passed, and 54 of 100 failed once the broken stream was ignored. Six planted bugs cover the path.
+With the expiry cut to 100 ms, 1,500 seeds passed, and 54 of 100 failed once the broken stream was ignored. Six planted bugs cover the path, and all 51 are caught.
 
 On real processes, 5 million rows were imported while the coordinator and the far node were killed and the third was frozen for 4 s, twice. A third import ran
 on directories of 490cc4c, while one node still had that release and was killed.
@@ -101,6 +104,8 @@ Each time the digests were equal, and an export matched the input.
 On the six cores, one run each: 242,000 rows/s at 1% loss with BBR, 199,000 at round trips of 85/171/235 ms, and 39,000 over 100 Mbit/s. With CUBIC at 1% loss every batch waited
 2 s for TCP, which gave 31,000. Staging now stops for 30 s after 32 timeouts in a row, which gives 48,000.
 
+- `scenarios/catch-up.yaml` had 377,322 failed requests at 74d0ce5, against 76 at 17fc034. Its single bulk writes ran at about 70,000 rows/s under step 5's ceiling.
+  Whether that, the sorted files or another change is the cause was not established here.
 - The coordinator logs each row twice. Logging "saved" by version would need a new log format.
 - `bench`'s `bulk` traffic and untagged or forwarded commands still write single entries.
 - Beside reads the ceiling is still a guess from echo delays. The readers' own waiting times would be the better signal.
