@@ -95,6 +95,25 @@ JMH runs in the processor's cache, whereas a node returns from the kernel to col
 In the profile, rebuilding the model 50 times a second and the sampled replay each take about a third, and write histories a fifth. The rebuild is a fixed cost, and that node spent only a fifth
 of its one core on reads. Rebuilding less often without a gap would save at most a third and still miss 1%, and sampling less had left calibration without evidence. Neither was changed.
 
+### A second round
+
+| Change | By itself |
+| --- | --- |
+| The risk table every 200 ms, or at once when the risk rises | A rebuild averages 1.1 µs instead of 8 (JMH). |
+| No read counter of its own; the gate's counters give the rate | Removes 1.6 to 1.9 ns per read (JMH, earlier). |
+| 1 slot in 16 to 256, for at least 2,000 samples a second | By arithmetic, a quarter of the samples at 150,000 reads/s. Up to 64,000 reads/s nothing changes. |
+| `RowScorer` computes once what a batch shares | No gain in JMH on the busy machine: 11 and 18 ns to score and record, against 11 and 15 earlier. |
+| Binary search for a refused read's tolerated gap | The linear search was half of the estimator under `off`; this one is about two fifths. |
+
+Together: pure pages under `always` went from 0.7% to 0.3-0.5% (with inlining, as before), and the standard mix from 1.5-1.7% to 0.8-1.6% on an idle machine. **The target is still missed**, and `off` did not improve. Under `always`
+the remainder is spread over write histories, the sampled replay and the model, each a few cache misses per call. Under `off`, scoring and recording one read take 29 ns when warm, and 1% of a cached read is 10.
+
+- Deferring the calibration first also deferred the audit's credit, which then escaped its limit; a unit test caught that. Credit is still earned every 20 ms.
+- Twelve runs under `off` (sparse catalog, seeds from 5,000; calm, a sale and four kinds of followers), before and after the first four changes: the worst window was 26% and 23% of the budget. Estimates at 0.9999
+  were stale 31 and 39 times per million, against 61 stated, and those at 0.999 32 and 25 times, against 280. The full matrix of docs/estimator-results.md was not repeated.
+- **The profiler misled.** It gave 9% under `off`, mostly in the mark's compare-and-set, and I took that for a drained store buffer. But the stacks had `System.nanoTime` below a memory load: the debug
+  information of inlined code covered its caller. With the entry points out of line that cost vanished, and 4.3 to 5% remained.
+
 ## What remains
 
 - `adaptive` needs a round trip to get a hold. Each change of traffic makes about 0.45% of a 10-second window slow at
