@@ -21,7 +21,12 @@ has its traffic, phases and rules.
 | Import | An interrupted import resumes, survives its node's death, and saves every row | `operations`: durability |
 | Export, backup | Each key once, and no older than the start, even from a frozen node; a backup restores into another shard count | `operations`: exports |
 | Replacement | No client or node restarts; the new node holds every write; the old one answers nothing stale, and exits | `replacement`: all checks |
-| Not checked | Latency, throughput, estimator cost, clock faults, `fdatasync`, the Java client, passwords, roles, client TLS, metrics, `CMSET` other than through `import`, the files that `import` and `restore` refuse | |
+| `CMSET`, `BULK` | Each row has its own version or error, and promises 1 to 4 hold for it; a queued write gets `BUSY` in time; other traffic goes on beside a load | all checks in every phase; `bulk` for sorted files |
+| `TAG` | A slow request delays no other | deadlines |
+| Idle shards | Slow heartbeats cost time, never an answer | `end_idle_periods`: confidence, sessions, availability |
+| Security | The promises hold over TLS; a request above its role is denied and has no effect, also on a node that would forward it | `secure`: all checks, permissions |
+| Upgrades | Nodes of 490cc4c and of this release share a shard; old data directories and logs open whole | `upgrade`: all checks |
+| Not checked | Latency, throughput, estimator cost, clock faults, `fdatasync` and failed flushes, the Java client (but for `import`, `export` and `backup`), `HEALTH`, the admin role, metrics, a rollback, the files that `import` and `restore` refuse | |
 
 ## Design
 - A value is its write's id plus bytes derived from key and id, so any read names its write and shows corruption.
@@ -136,3 +141,90 @@ them while its peers are ready. That was not tried.
 
 `replacement` only pauses the old node. It did not find the bug that cdb3a71 fixed, which needs an old node that runs but is cut off.
 It passed again at 029d366, after one more fix of replacement.
+
+At d6a6a1c a node opens its client port only after its warm-up, and `five` passed there on 12 cores with seed 1.
+
+## Batches, idle shards, TLS and upgrades
+Since 490cc4c, bulk writes have [a replication path of their own](bulk-writes.md), which the check reached only through one import of 6,000 rows.
+A model that wrote none of the product read that path and the other changes, and then extended the check.
+
+| question in the review | answer |
+| --- | --- |
+| Can a checkpoint truncate the log before buffered rows are durable? | No: it waits for every buffer, and an ingestion is durable when it returns. |
+| Can an ingested file shadow a newer version? | No: its rows are merge operands, and the highest version wins in any order. |
+| Do scans, digests, snapshots and cache misses see buffered rows? | Yes: the first three write the buffers first, and a miss searches them before the database. |
+| Can a vote for a batch count for a row, or the reverse? | No: the batch's version is no row's. Quorum reads, the log and catch-up pass rows on singly. |
+| What if staged rows are gone when their reference arrives? | The stream's watermarks stop counting, and it restarts. A load with pauses reached this, and the digests were equal. |
+| Can a batch need the vote of a node that cannot decode it? | Yes, and it then stayed pending. The path's author fixed that at the same time (0b04273). |
+| Is memory bounded? | No (finding 7). After the fix, 240 commands of 0.2 to 2 MB in flight, with five pauses, fit in 512 MiB of heap. |
+
+Failed flushes were reviewed by reading only. No finding lost a row or gave a wrong answer.
+
+7. **A load ran a node out of memory.** A write that waits for a round trip gets a timer, which kept its rows until the deadline, long after the
+   reply and outside every limit. Commands of 800 KB with `CLOCK` and `DEADLINE 60000`, each on a new connection, ended a node with 512 MiB of
+   heap after 484 commands. A stamped write now releases its rows; the same client then saved 5,098 commands in 25 s (a48cbc1).
+8. **A bulk write missed its deadline by 4 s.** Only the head of its queue was tested, and a load's writes have 20 s. `bulk` had 17 late
+   replies in its first run. Each queued bulk write now has a timer (a48cbc1).
+9. **After a freeze, one connection had its writes refused for 1.4 s.** A node refuses them until it has read all input from before the pause.
+   Beside a load its catch-up is long, so the reads in that input go by quorum, and the limit of 1 MiB of waiting reads admitted them slowly: 97.3% of
+   that phase's writes succeeded. Widening the check's exemption from 100 ms was rejected. The limit is now 16 MiB for up to 1 s after a stall. In
+   one run of four freezes each, 18 writes failed instead of 246 (26a159f). The time limit is there to keep
+   [the protection against overload](overload.md#the-last-loop); `overload.yaml` was not run for this change.
+10. **One page stopped its whole connection for 5 s.** The same limit counted the values that a page had already read. A `CMGET` with one value of 1 MiB
+    and one key of a shard without a quorum reached it alone. `off` had 654 late replies. The first guess was CPU starvation, but they all came at two
+    instants, 5 s after a request. A read now counts at most 64 KiB. A `CGET` behind such a page takes 11 ms instead of 4,707 (83a908d).
+
+Two bugs were planted to test the new traffic, each for three short phases without a fault:
+
+| planted bug | scenario | violations |
+| --- | --- | --- |
+| A cache miss skips buffers of 4 MiB or more | `bulk` | 326 of durability, 15 of windows, 24 of sessions, 6,018 of confidence |
+| A batch's votes ignore the hold | `adaptive` | 9 of windows, 1,777 of confidence |
+
+### Runs on 8 shared cores
+These ran beside builds and other clusters on the same 8 cores. None had a wrong answer.
+
+| commit | scenario, seed | result |
+| --- | --- | --- |
+| beb9a75 | `bulk`, 2 | **Failed:** findings 8 and 9 |
+| a48cbc1 + fix 9 | `upgrade`, 2 | **Failed:** 98.2% of writes in `erase_all_copies_but_one`. All failures were at the node of 490cc4c, before its first `PONG` (finding 6). |
+| d2b3d81 | `secure`, 2 | **Failed:** 268 replies up to 5 s late, which fits finding 10; 34% of writes in `kill_all_nodes`, where starts took 16 to 24 s |
+| 74d0ce5 | `bulk`, 3; `small-buffers`, 3 | Passed |
+| 74d0ce5 | `off`, 3 | **Failed:** finding 10; 92% of writes in `kill_all_nodes` |
+| 83a908d | `five`, 3 | **Failed:** 22 of availability, down to 0.8% of writes, and 24 late replies. The clients themselves were stalled 376 times. |
+| 83a908d | `operations`, 3 | **Failed:** 94.6% of writes in `freeze_nodes`, whose victim had started 2 s before; one reply 2.1 s late |
+
+The last two, and the two of `kill_all_nodes`, are attributed to lack of CPU only because those phases passed with the same seeds on 12 cores. No change was made for them.
+
+## All ten scenarios at e6a2812 and bdb12e5
+`TMPDIR=/dev/shm promise-check/run --scenario NAME --seed S --previous-launcher OLD/currant`, with OLD at 490cc4c. Two ran at a time, each on 12 of 32 vCPUs of
+AMD EPYC. Other work ran on the other 8, and during the runs at e6a2812 also on up to half of each scenario's cores. The only change of the system
+between the two commits is 86383eb: recovery at W >= 3, and one line of the Java client.
+
+| scenario | seed | reads | e6a2812 | bdb12e5 |
+| --- | --- | --- | --- | --- |
+| `always` | 3 | 1,006,000 | **Failed** availability | Passed |
+| `five` | 3 | 1,148,000 | Passed | **Failed** availability (finding 11) |
+| `off` | 3 | 1,074,000 | Passed | Not run |
+| `adaptive` | 3 | 930,000 | Passed | Not run |
+| `small-buffers` | 3 | 945,000 | Passed | Not run |
+| `bulk` | 2 | 986,000 | Passed, with 279 sorted files | Not run |
+| `secure` | 2 | 995,000 | Passed | Not run |
+| `upgrade` | 2 | 850,000 | Passed | Not run |
+| `operations` | 3 | 629,000 | Passed | Not run |
+| `replacement` | 3 | 348,000 | Passed | Not run |
+
+The reads are those at e6a2812. `always` failed there in two phases, and passed every other check:
+
+- **`kill_all_nodes`: 93.1% of reads and 55.4% of writes.** Another cluster's benchmark ran on 6 of its 12 cores. The six nodes took 14 to 26 s to listen,
+  and their warm-ups ended at the time limit after 700 to 5,800 of 20,000 requests. So finding 6 remains on a starved machine: such a node still serves cold code.
+- **`end_idle_periods`: 98.98% of writes.** All 15 failures were writes that b1 had forwarded to b0 in the 0.3 s before the next phase froze b0. Their
+  `UNKNOWN` is the documented outcome. The check counts them, and this phase has only 2 s of full traffic to set against them.
+
+Neither the system nor the check was changed for these two. The second run of `always` differs in that its cores were free.
+
+11. **`five` failed at bdb12e5, with 98.9% of writes in `erase_all_copies_but_one`. It is not fixed,** and was not run again. 68 writes got `UNKNOWN`, nearly all
+    at the first erased node to serve, in its first second. For 1.5 s, while the three restarted nodes began to vote, the median write took 0.2 to 1 s on every serving
+    node, against 0.08 s afterwards. Five writes of large values were pending meanwhile, for up to 2.9 s. A node that begins to vote restarts its streams, and each new
+    stream and finished fetch repeats every pending entry ahead of new votes. That is the likely cause, but it is not shown. The same seed passed at e6a2812;
+    86383eb changes only when voting begins, but one run each cannot exclude it.
