@@ -36,6 +36,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Writing rows to RocksDB](row-store.md)
 - [Faults and the flash sale on separate machines](separate-machines.md)
 - [The main job on separate machines](scale.md)
+- [A thousand small machines](thousand-nodes.md)
+- [Heartbeats of an idle shard](idle-heartbeats.md)
 - [Hour-long soaks](soak.md)
 - [Review of changed fault tests](test-change-review.md)
 - [The transport of the live stream](transport.md)

@@ -32,3 +32,11 @@ A wake-up costs more when they are rare (170 µs against 75), probably from cold
 add 1.5%, and the compiler 2 to 10% in the first minutes.
 
 In 40% of the simulation's seeds the delay is 0.1 to 20 ms instead of 1 s, so that a shard enters and leaves the state throughout the faults.
+3,000 seeds passed with the change, and the four planted bugs in the hold and the watermarks were still caught.
+
+On an idle machine (da4bfa5, one run each), bursts of 20 ms every 1.5 s on one shard:
+
+| `idle_heartbeat_ms` | read p99 in a / b / c, ms | write p50 | write p99 |
+| --- | --- | --- | --- |
+| 0 | 0.7 / 1.0 / 2.3 | 49 / 53 / 68 | 53 / 57 / 70 |
+| 25 | 1.7 / 2.2 / 0.9 | 52 / 55 / 67 | 65 / 67 / 69 |
