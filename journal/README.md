@@ -37,9 +37,10 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Faults and the flash sale on separate machines](separate-machines.md)
 - [The main job on separate machines](scale.md)
 - [A thousand small machines](thousand-nodes.md)
+- [A saturated node](saturation.md)
 - [Heartbeats of an idle shard](idle-heartbeats.md)
 - [Hour-long soaks](soak.md)
 - [Review of changed fault tests](test-change-review.md)
 - [The transport of the live stream](transport.md)
-- [Warm-up before the first PONG](warm-up.md)
+- [Warm-up before a node takes traffic](warm-up.md)
 - [The write-ahead log and the proof that a disk is complete](write-ahead-log.md)

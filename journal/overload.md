@@ -87,6 +87,7 @@ In the last two rows it was 12 to 20 ms, and p50 was 1.6 ms instead of 0.6; the 
 | 1570672087727506617 | 84.5% | 5.1 ms |
 | 7588003947526648362 | 86.9% | 4.5 ms |
 | 5916987997595931803 | 83.0% | 6.0 ms |
+| 6414720112376718517, at 74d0ce5 with [yielding](saturation.md) | 96.2% | 4.4 ms |
 
 ## Failed runs
 

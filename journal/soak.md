@@ -15,6 +15,9 @@ whole cluster on it.
 | **0756280** | `off` | 60 min | 6786533648959949309 | 274 faults, 108.4 million reads, every promise kept, worst window 4 of 100, replicas equal, 0.0009% errors outside faults |
 | **0756280** | `always` | 60 min | 4091126923285354929 | 286 faults, 108.4 million reads, every promise kept, no stale read at p = 0.999, replicas equal, no error outside faults |
 
+6fb1999 ran for 35 minutes under `off`, on 12 shared vCPUs, with 200,000 keys and 6 million bulk writes (seed 7165160172430829959): 137 faults, 64.7 million reads, every promise kept,
+worst window 3 of 100, replicas equal, and no error outside faults. The hour was not repeated on that code.
+
 0756280 has the changes to the write path and the clocks. It predates node replacement, the batched socket calls and `TlsWarmUp`.
 
 ## The node that had not died
