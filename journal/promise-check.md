@@ -205,14 +205,14 @@ between the two commits is 86383eb: recovery at W >= 3, and one line of the Java
 | --- | --- | --- | --- | --- |
 | `always` | 3 | 1,006,000 | **Failed** availability | Passed |
 | `five` | 3 | 1,148,000 | Passed | **Failed** availability (finding 11) |
-| `off` | 3 | 1,074,000 | Passed | Not run |
-| `adaptive` | 3 | 930,000 | Passed | Not run |
-| `small-buffers` | 3 | 945,000 | Passed | Not run |
-| `bulk` | 2 | 986,000 | Passed, with 279 sorted files | Not run |
-| `secure` | 2 | 995,000 | Passed | Not run |
+| `off` | 3 | 1,074,000 | Passed | Passed |
+| `adaptive` | 3 | 930,000 | Passed | Passed |
+| `small-buffers` | 3 | 945,000 | Passed | Passed |
+| `bulk` | 2 | 986,000 | Passed, with 279 sorted files | **Failed** availability (finding 12) |
+| `secure` | 2 | 995,000 | Passed | Passed |
 | `upgrade` | 2 | 850,000 | Passed | Not run |
-| `operations` | 3 | 629,000 | Passed | Not run |
-| `replacement` | 3 | 348,000 | Passed | Not run |
+| `operations` | 3 | 629,000 | Passed | Passed |
+| `replacement` | 3 | 348,000 | Passed | Passed |
 
 The reads are those at e6a2812. `always` failed there in two phases, and passed every other check:
 
@@ -228,3 +228,8 @@ Neither the system nor the check was changed for these two. The second run of `a
     node, against 0.08 s afterwards. Five writes of large values were pending meanwhile, for up to 2.9 s. A node that begins to vote restarts its streams, and each new
     stream and finished fetch repeats every pending entry ahead of new votes. That is the likely cause, but it is not shown. The same seed passed at e6a2812;
     86383eb changes only when voting begins, but one run each cannot exclude it.
+12. **`bulk` failed at bdb12e5, with 98.9% of bulk writes in `freeze_nodes`. It is not fixed,** and was not run again. The woken node had 253 bulk commands in its
+    sockets, most of 240 KB, and needed 0.21 s to read them. It refused the 12 that were sent behind them, 0.12 to 0.20 s after the pause. That is the documented
+    refusal, which lasts until the socket is empty; the check exempts only 100 ms of it, and that limit stays. With `CLOCK`, a node could tell such a write from an old one.
+
+No run in this section had a lost write, a wrong value, a broken window or session, or a late reply.
