@@ -36,3 +36,4 @@ replication or waits for a replica before it acknowledges.
 - The 1,000 writes/s beside the reads cost a one-core node about a fifth of its ratio to Valkey on batches (1.24 and 1.33 without, 0.97 and 1.16 with,
   from separate runs of Zipf keys). They do not explain the rest of the distance to the target of 2.
 - Past its capacity Currant can collapse: at 685,000 items/s with 62,000 writes/s, more than half of the items failed, with 3.1 of 4 cores busy.
+- At 2b682a4 the Zipf ratio to Cassandra was 8.1, after 8.8 and 7.5. The trials just past capacity still failed by spikes (p99 of 24 to 66 ms, with about 2 of 4 cores busy), so CPU time per read is not the limit. The spikes were not profiled.
