@@ -84,3 +84,16 @@ The whole scenario again, with the bulk ceiling and `max_cache_fill_wait_ms=3000
 The load took 1,250 s. The replica served 29 s after its start, but `PONG` came after 59.1 s, since the cache was not full within the 30 s. That leaves no margin, so the default is
 20 s. Read p99 over the whole outage was 6.3 and 6.4 ms at the donors and 71.2 ms in `c`; the donors' worst 10-second windows, 23 and 37 ms, were during the load. The recovered node had 11.9 ms in its worst window.
 Every promise held over 135 million reads, the digests agreed, and no node exceeded 9.7 GB. The estimator took 1.3% and 1.4% of the donors' time for reads during the transfer (86 and 164 samples, without `DebugNonSafepoints`).
+
+## Failed requests after the faster bulk ceiling
+
+**Open.** After b6ebbfa and the sorted-file writer, the scenario ran twice on an idle machine. Both runs hit a limit of 15 minutes before their report, so the error messages and latencies are lost.
+The second run repeated that mistake with too small a margin.
+
+| commit | load, rows/s | replica serves after | failed reads and writes of the standard mix |
+| --- | --- | --- | --- |
+| 17fc034, above, on 12 shared cores | 40,000 | 29 s | 76, all at the kill |
+| 74d0ce5 | about 70,000 | 19.2 s | 377,322 of 84 million |
+| 955c77d, with 182 s of vCPU wait on its host | about 63,000 | 29.4 s | 57,000 in one 10 s at 38.7 million rows, 196,000 during the transfer, and 171,000 in the last 10 s, perhaps from the interruption |
+
+The suspects are the higher ceiling, which leaves a replica thread little reserve; compaction that is deferred during a load; and that machine's disk, on which the older commit never ran.

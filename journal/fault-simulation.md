@@ -245,6 +245,8 @@ differed by a factor of two.
 | 9980954 | 15,000 | None |
 | 5364574 | 100,000 | None |
 | 1b6db49 | 24,000 | None |
+| 6fb1999 | 60,000 | Seed 5038307: empty peers at different times |
+| 86383eb | 100,000 from 6000000; 1,651 with a whole window and all paths | None |
 
 The run at 5364574 covered `./currant simulate --seed 3000000 --count 100000`, seeds that had never run, with
 `CURRANT_JAVA_OPTIONS=-XX:+UseParallelGC`. It was split over three machines, and took 1,185 s of 8
