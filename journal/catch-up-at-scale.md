@@ -97,3 +97,7 @@ The second run repeated that mistake with too small a margin.
 | 955c77d, with 182 s of vCPU wait on its host | about 63,000 | 29.4 s | 57,000 in one 10 s at 38.7 million rows, 196,000 during the transfer, and 171,000 in the last 10 s, perhaps from the interruption |
 
 The suspects are the higher ceiling, which leaves a replica thread little reserve; compaction that is deferred during a load; and that machine's disk, on which the older commit never ran.
+
+The same code did not fail on 16 shared vCPUs (2b682a4, seed 3853258779044426928), where it loaded 45,000 rows/s. Only 80 writes at the kill failed after the warm-up; 60,000 reads got `BUSY` in the warm-up, when the run
+was on 8 busy cores. The replica served after 18 s and was ready after 41.3 s, and the digests agreed. The donors' half-second p99 during the transfer was mostly under 10 ms. The recovered node had one spike of 84 ms about 4 s after it was ready.
+So the rate of the load or the other machine matters; the next step is the old ceiling on that machine, with the report kept.
