@@ -233,3 +233,5 @@ Neither the system nor the check was changed for these two. The second run of `a
     refusal, which lasts until the socket is empty; the check exempts only 100 ms of it, and that limit stays. With `CLOCK`, a node could tell such a write from an old one.
 
 No run in this section had a lost write, a wrong value, a broken window or session, or a late reply.
+
+`bulk` with seed 2 ran once more, alone on 32 idle vCPUs, to test a refactoring of the check's load processes. It passed. The system was unchanged, so its failure at bdb12e5 remains open.

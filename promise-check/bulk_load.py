@@ -1,12 +1,9 @@
 """A load that is fast enough to be stored as sorted files. It runs in its own process."""
 
 import asyncio
-import gc
 import itertools
-import pickle
 import random
 import re
-from pathlib import Path
 
 from cluster import Cluster
 from recorder import Command, Node, Recorder, Route
@@ -63,15 +60,6 @@ class BulkLoad:
         if future.done() and future.result().outcome == OK:
             read = Command("CMGET", [*keys, fillers[0]], confidence=self._random.choice([None, 1]))
             self.recorder.submit_command(self._random.choice(self._routes), read)
-
-
-def run_bulk_load(
-    name: str, nodes: list[Node], seed: str, signals: Signals, output_file: Path
-) -> None:
-    gc.disable()  # A collection over the whole history would stall the clients.
-    load = BulkLoad(name, nodes, seed, signals)
-    asyncio.run(load.run_clients())
-    output_file.write_bytes(pickle.dumps(load.recorder.history))
 
 
 class SortedFileCounter:

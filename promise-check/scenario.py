@@ -1,6 +1,7 @@
 """Runs one cluster through all fault phases under load, and returns what was recorded."""
 
 import asyncio
+import gc
 import multiprocessing
 import pickle
 import random
@@ -10,20 +11,21 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-from bulk_load import SortedFileCounter, run_bulk_load
+from bulk_load import BulkLoad, SortedFileCounter
 from bursts import Bursts
 from cluster import Cluster, ClusterError, wait_until
 from faults import Faults
 from idle import IdlePeriods
-from recorder import Command, Recorder, Route
+from recorder import Command, Node, Recorder, Route
 from records import OK, History, Interval, Read, Timeline
 from replacement import ConfiguredCluster
 from transfers import Transfers
-from workload import ITEM_KEYS, Signals, run_workload
+from workload import ITEM_KEYS, Signals, Workload
 
 PHASE_TAIL_S = 2
 
 Phase = Callable[[], Awaitable[None]]
+LoadType = type[Workload] | type[BulkLoad]
 
 
 @dataclass(frozen=True)
@@ -120,17 +122,34 @@ async def load_items(cluster: Cluster) -> History:
     return recorder.history
 
 
+def run_load(
+    load_type: LoadType,
+    name: str,
+    nodes: list[Node],
+    seed: str,
+    signals: Signals,
+    output_file: Path,
+) -> None:
+    """Runs the clients of one process until `signals.stop` is set, and pickles their history."""
+    gc.disable()  # A collection over the whole history would stall the clients.
+    load = load_type(name, nodes, seed, signals)
+    asyncio.run(load.run_clients())
+    output_file.write_bytes(pickle.dumps(load.recorder.history))
+
+
 async def run_faults_under_load(
     scenario: Scenario, cluster: Cluster, seed: str, recording: Recording, transfers: Transfers
 ) -> None:
     context = multiprocessing.get_context("spawn")
     signals = Signals(stop=context.Event(), suspend=context.Event())
-    targets = dict.fromkeys(scenario.regions, run_workload)
+    load_types: dict[str, LoadType] = dict.fromkeys(scenario.regions, Workload)
     if scenario.has_bulk_load:
-        targets["bulk"] = run_bulk_load
-    files = {name: cluster.directory / f"history-{name}" for name in targets}
+        load_types["bulk"] = BulkLoad
+    files = {name: cluster.directory / f"history-{name}" for name in load_types}
     processes = [
-        context.Process(target=targets[name], args=(name, cluster.nodes, seed, signals, file))
+        context.Process(
+            target=run_load, args=(load_types[name], name, cluster.nodes, seed, signals, file)
+        )
         for name, file in files.items()
     ]
     for process in processes:

@@ -1,14 +1,11 @@
 """The clients of one region. Each region's workload runs in its own process."""
 
 import asyncio
-import gc
 import itertools
-import pickle
 import random
 import time
 from collections.abc import Callable, Coroutine
 from multiprocessing.synchronize import Event
-from pathlib import Path
 from typing import Any, NamedTuple
 
 from connection import Connection, call_once
@@ -290,13 +287,3 @@ class Workload:
             command.confidence = self._random.choice([0, 0, 0, 0.9, None])
             command.is_quorum = self._random.random() < 0.05
         return command
-
-
-def run_workload(
-    region: str, nodes: list[Node], seed: str, signals: Signals, output_file: Path
-) -> None:
-    """Runs the clients of `region` until `signals.stop` is set, and pickles their history."""
-    gc.disable()  # A collection over the whole history would stall the clients.
-    workload = Workload(region, nodes, seed, signals)
-    asyncio.run(workload.run_clients())
-    output_file.write_bytes(pickle.dumps(workload.recorder.history))
