@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -38,14 +39,16 @@ final class CompareCommand implements Callable<Integer> {
     VALKEY,
     LETTUCE,
     CASSANDRA_READS,
-    CASSANDRA_WRITES
+    CASSANDRA_WRITES,
+    /** Currant's part of {@link #CASSANDRA_READS}. */
+    CAPACITY
   }
 
   @Mixin private DatasetOptions datasetOptions = new DatasetOptions();
   @Mixin private PeerOptions peerOptions = new PeerOptions();
 
   @Parameters(paramLabel = "SUITE", description = "Any of ${COMPLETION-CANDIDATES}.")
-  private List<Suite> suites = List.of(Suite.values());
+  private List<Suite> suites = List.copyOf(EnumSet.complementOf(EnumSet.of(Suite.CAPACITY)));
 
   @Option(names = "--rounds", description = "The runs of each store per measure.")
   private int roundCount = 3;
@@ -149,6 +152,10 @@ final class CompareCommand implements Callable<Integer> {
         CassandraCluster cassandra = startCassandra(workspace, false);
         workspace.prepareDatasets();
         new MixSuite(workspace, schedule, report).runSuite(currants, cassandra);
+      }
+      case CAPACITY -> {
+        workspace.prepareDatasets();
+        new MixSuite(workspace, schedule, report).runCapacitySuite(currant);
       }
       case CASSANDRA_WRITES -> {
         CassandraCluster cassandra = startCassandra(workspace, true);

@@ -36,6 +36,11 @@ public record CurrantStoreClient(CurrantClient client, Dataset dataset) implemen
   }
 
   @Override
+  public long getFailoverCount() {
+    return client.getStatistics().failoverCount();
+  }
+
+  @Override
   public void close() {
     client.close();
   }

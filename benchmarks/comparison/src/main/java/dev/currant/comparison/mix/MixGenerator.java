@@ -28,7 +28,7 @@ public record MixGenerator(
   private static final int MAX_OUTSTANDING_REQUESTS = 32_768;
 
   /** What the reads and the writes of one run achieved. */
-  public record Result(Measurement reads, Measurement writes) {}
+  public record Result(Measurement reads, Measurement writes, long lateRequestCount) {}
 
   /**
    * Runs the standard mix in open loop: half of the items are read singly and half in pages. Only
@@ -49,7 +49,8 @@ public record MixGenerator(
     sources.addAll(createWriteSources(WRITES_PER_READ * itemsPerSecond, duration, writes));
     Stopwatch stopwatch = new Stopwatch(processes);
     Parallel.runTasks(sources, Runnable::run);
-    return new Result(reads.finishRun(stopwatch), writes.finishRun(stopwatch));
+    return new Result(
+        reads.finishRun(stopwatch), writes.finishRun(stopwatch), reads.getLateRequestCount());
   }
 
   /** Writes from all regions in open loop, at {@code writesPerSecond} in all. */

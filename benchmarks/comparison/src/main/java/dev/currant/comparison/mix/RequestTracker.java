@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the outstanding requests of one run, and records their outcomes. Thread-safe. */
 public final class RequestTracker {
+  private static final long MAX_SEND_DELAY_NANOS = 5_000_000;
+
   private final int windowSize;
   private final Semaphore window;
   private final Recorder latencyMicros = new Recorder(Measurement.FAILED_MICROS, 3);
   private final LongAdder itemCount = new LongAdder();
   private final LongAdder errorCount = new LongAdder();
+  private final LongAdder lateRequestCount = new LongAdder();
   private volatile @Nullable WrongValueException wrongValue;
 
   public RequestTracker(int windowSize) {
@@ -26,11 +29,19 @@ public final class RequestTracker {
 
   /** Sends a request that was due at {@code dueNanos}. With a full window, it counts as failed. */
   void sendOrFail(long dueNanos, int requestItemCount, Supplier<CompletionStage<?>> request) {
+    if (System.nanoTime() - dueNanos > MAX_SEND_DELAY_NANOS) {
+      lateRequestCount.increment();
+    }
     if (window.tryAcquire()) {
       trackRequest(dueNanos, requestItemCount, request.get());
     } else {
       recordFailure(requestItemCount);
     }
+  }
+
+  /** Returns how many requests the generator itself sent over 5 ms after their due time. */
+  long getLateRequestCount() {
+    return lateRequestCount.sum();
   }
 
   /** Sends a request for one item, as soon as the window has room. */

@@ -21,6 +21,11 @@ public interface StoreClient extends AutoCloseable {
 
   CompletionStage<?> writeItem(int keyIndex);
 
+  /** Returns how many requests the library has sent to another region. */
+  default long getFailoverCount() {
+    return 0;
+  }
+
   @Override
   void close();
 }

@@ -3,17 +3,17 @@ package dev.currant.comparison.server;
 import dev.currant.client.CurrantClient;
 import dev.currant.cluster.json.Json;
 import dev.currant.cluster.process.Polling;
+import dev.currant.cluster.status.ClientCredentials;
+import dev.currant.cluster.status.NodeProbe;
+import dev.currant.cluster.status.NodeState;
+import dev.currant.cluster.status.NodeStatus;
 import dev.currant.comparison.mix.CurrantStoreClient;
 import dev.currant.comparison.mix.Loader;
 import dev.currant.comparison.mix.StoreClient;
 import dev.currant.comparison.workload.Dataset;
 import dev.currant.server.config.Address;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,7 +70,8 @@ public final class CurrantCluster implements RespStore {
     }
     for (int index = 0; index < nodes.size(); index++) {
       Address address = Address.parseAddress(addresses.get(index));
-      workspace.waitUntilReady(name + index, nodes.get(index), () -> isServing(address));
+      workspace.waitUntilReady(
+          name + index, nodes.get(index), () -> probeNode(address).state() == NodeState.SERVING);
     }
     return this;
   }
@@ -110,6 +111,12 @@ public final class CurrantCluster implements RespStore {
   }
 
   @Override
+  public long fetchRefusedReadCount() {
+    Address address = Address.parseAddress(addresses.getLast());
+    return Long.parseLong(probeNode(address).info().getOrDefault("reads_refused", "0"));
+  }
+
+  @Override
   public void close() throws IOException {
     nodes.forEach(Process::destroy);
     new ProcessBuilder(launcher, "cluster", "stop", "--dir", directory.toString())
@@ -138,17 +145,7 @@ public final class CurrantCluster implements RespStore {
     }
   }
 
-  private static boolean isServing(Address address) {
-    try (Socket socket = new Socket(address.host(), address.port())) {
-      socket.setSoTimeout(2000);
-      socket.getOutputStream().write("PING\r\n".getBytes(StandardCharsets.US_ASCII));
-      return "+PONG"
-          .equals(
-              new BufferedReader(
-                      new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
-                  .readLine());
-    } catch (IOException exception) {
-      return false;
-    }
+  private NodeStatus probeNode(Address address) {
+    return NodeProbe.probeNode(name, address, ClientCredentials.NONE);
   }
 }

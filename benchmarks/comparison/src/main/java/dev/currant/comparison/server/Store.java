@@ -16,6 +16,11 @@ public interface Store extends StoreClient.Factory, AutoCloseable {
   /** Stores every key, unless the directory already has them, and fills the caches. */
   void prepareDataset() throws IOException, InterruptedException;
 
+  /** Returns how many reads the far node could not answer without waiting for another replica. */
+  default long fetchRefusedReadCount() {
+    return 0;
+  }
+
   @Override
   void close() throws IOException;
 }

@@ -28,6 +28,7 @@ public final class MixSuite {
   private static final double FIRST_RATE_PER_CORE = 10_000;
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(2);
   private static final Duration PAUSE_AFTER_OVERLOAD = Duration.ofSeconds(1);
+  private static final String CAPACITY_PREFIX = "items/s per core, ";
   private static final String QUORUM = "QUORUM at 1k items/s";
 
   private final Workspace workspace;
@@ -55,7 +56,7 @@ public final class MixSuite {
       warmStore(currant);
     }
     for (KeyDistribution distribution : schedule.distributions()) {
-      String capacity = "items/s per core, " + distribution;
+      String capacity = CAPACITY_PREFIX + distribution;
       for (int round = 0; round < schedule.roundCount(); round++) {
         measureCapacity(capacity, cassandra, distribution);
         for (Store currant : currants) {
@@ -71,6 +72,17 @@ public final class MixSuite {
       if (rate > 0) {
         compareLatency(currants.getFirst(), cassandra, distribution, rate);
       }
+    }
+  }
+
+  /** Measures only the capacity of {@code currant}. */
+  public void runCapacitySuite(Store currant) throws InterruptedException {
+    warmStore(currant);
+    for (KeyDistribution distribution : schedule.distributions()) {
+      for (int round = 0; round < schedule.roundCount(); round++) {
+        measureCapacity(CAPACITY_PREFIX + distribution, currant, distribution);
+      }
+      report.addRow(CAPACITY_PREFIX + distribution, CURRANT);
     }
   }
 
@@ -121,19 +133,27 @@ public final class MixSuite {
       MixGenerator generator = createGenerator(store, clients, distribution);
       double firstRate = firstRates.getOrDefault(store, 0.0);
       generator.runMix(Math.max(CapacitySearch.MIN_RATE, firstRate / 2), Duration.ofSeconds(1));
-      double capacity = CapacitySearch.findCapacity(firstRate, rate -> runTrial(generator, rate));
+      double capacity =
+          CapacitySearch.findCapacity(firstRate, rate -> runTrial(store, generator, rate));
       firstRates.put(store, capacity);
       report.addFigure(
           measure, store.getName(), capacity / workspace.cores.getCoresPerNode(), "per core");
     }
   }
 
-  private boolean runTrial(MixGenerator generator, double rate) throws InterruptedException {
+  private boolean runTrial(Store store, MixGenerator generator, double rate)
+      throws InterruptedException {
+    TrialProbe probe = new TrialProbe(store, generator.clients());
     MixGenerator.Result result = generator.runMix(rate, schedule.runDuration());
     Measurement reads = result.reads();
     long errorCount = reads.errorCount() + result.writes().errorCount();
     System.err.printf(
-        "  at %,.0f/s: %s; %d failed writes%n", rate, reads, result.writes().errorCount());
+        "  at %,.0f/s: %s; %d failed writes%n    %d sent late, %s%n",
+        rate,
+        reads,
+        result.writes().errorCount(),
+        result.lateRequestCount(),
+        probe.describeTrial());
     boolean passed =
         reads.getLatencyMillis(99) <= LIMIT_MILLIS
             && errorCount <= MAX_ERROR_RATIO * reads.itemCount();

@@ -19,6 +19,13 @@ public final class Report {
     System.err.printf("%s, %s: %s (%s)%n", measure, subject, formatFigure(figure), details);
   }
 
+  /** Adds a row with one subject's runs. */
+  void addRow(String measure, String subject) {
+    rows.add(
+        "| %s | %s %s | | | |"
+            .formatted(measure, subject, formatFigures(getFigures(measure, subject))));
+  }
+
   /** Adds a row with two subjects' runs and the ratio of their medians. */
   void addRow(String measure, String subject, String peer, String target) {
     List<Double> own = getFigures(measure, subject);
