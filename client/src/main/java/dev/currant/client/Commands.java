@@ -20,10 +20,10 @@ public interface Commands {
   /** Reads several keys with one request per shard. An item that fails does not fail the batch. */
   CompletableFuture<BatchResult> getBatchAsync(byte[][] keys, RequestOptions options);
 
-  /** Writes one key. Of the options, only the deadline applies. */
+  /** Writes one key. Of the options, only the deadline and {@code withBulk} apply. */
   CompletableFuture<WriteResult> setAsync(byte[] key, byte[] value, RequestOptions options);
 
-  /** Deletes one key. Of the options, only the deadline applies. */
+  /** Deletes one key. Of the options, only the deadline and {@code withBulk} apply. */
   CompletableFuture<WriteResult> deleteAsync(byte[] key, RequestOptions options);
 
   default CompletableFuture<ReadResult> getAsync(String key, RequestOptions options) {

@@ -215,7 +215,8 @@ final class Connection {
   private static NodeState readNodeState(RespReader reader, @Nullable CurrantException error)
       throws IOException {
     if (error != null) {
-      return error.getCode() == ErrorCode.LOADING ? NodeState.LOADING : NodeState.READY;
+      // An exception has the code UNAVAILABLE for a LOADING reply too.
+      return error.getCode() == ErrorCode.UNAVAILABLE ? NodeState.LOADING : NodeState.READY;
     }
     return reader.readText().equals("READY") ? NodeState.READY : NodeState.DEGRADED;
   }

@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** An immutable reply to TOPOLOGY: the slot map, and node addresses as one region sees them. */
+/**
+ * A reply to TOPOLOGY: the slot map, and node addresses as one region sees them. Immutable once
+ * published.
+ */
 final class Topology {
   record NodeAddress(String nodeId, InetSocketAddress socketAddress) {}
 
@@ -63,6 +66,25 @@ final class Topology {
         && regions.equals(other.regions)
         && shards.size() == other.shards.size()
         && Arrays.equals(shardIndexBySlot, other.shardIndexBySlot);
+  }
+
+  /**
+   * Gives each host name whose lookup failed its address in {@code previous}, which has the same
+   * layout. Call it before another thread can see this topology.
+   */
+  void keepResolvedAddresses(Topology previous) {
+    for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+      List<NodeAddress> replicas = shards.get(shardIndex);
+      for (int regionIndex = 0; regionIndex < replicas.size(); regionIndex++) {
+        InetSocketAddress address = replicas.get(regionIndex).socketAddress();
+        NodeAddress known = previous.shards.get(shardIndex).get(regionIndex);
+        if (address.isUnresolved()
+            && address.getHostString().equals(known.socketAddress().getHostString())
+            && address.getPort() == known.socketAddress().getPort()) {
+          replicas.set(regionIndex, known);
+        }
+      }
+    }
   }
 
   private void readSlotRanges(RespReader reader, int shardIndex) throws ProtocolException {

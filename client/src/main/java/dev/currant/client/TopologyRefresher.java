@@ -87,6 +87,7 @@ final class TopologyRefresher implements Runnable {
       return;
     }
     if (fetched.hasSameLayout(current)) {
+      fetched.keepResolvedAddresses(current);
       topology = fetched.version >= current.version ? fetched : current;
     } else if (fetched.version != rejectedVersion) {
       rejectedVersion = fetched.version;

@@ -170,6 +170,28 @@ class FailoverTest {
   }
 
   @Test
+  void loadingNodeGetsNoRequests() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(2, 1)) {
+      FakeNode local = cluster.getNode(0);
+      local.probeReply = "-LOADING catching up\r\n";
+      local.handler = command -> command.replySaved(1);
+      cluster.getNode(1).handler = command -> command.replySaved(2);
+      CurrantClient client = cluster.connectClient();
+      assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void nodeWithoutHealthCommandGetsRequests() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      cluster.getNode(0).probeReply = "-ERR unknown command 'HEALTH'\r\n";
+      cluster.getNode(0).handler = command -> command.replySaved(1);
+      CurrantClient client = cluster.connectClient();
+      assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void degradedNodeGetsRequestsOnlyWhileNoReplicaIsReady() throws Exception {
     try (FakeCluster cluster = new FakeCluster(2, 1)) {
       CurrantClient client = cluster.connectClient(cluster.createConfig().setHedgeBudgetRatio(0));

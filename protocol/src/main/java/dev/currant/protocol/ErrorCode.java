@@ -14,7 +14,7 @@ public enum ErrorCode {
   NOAUTH,
   /** The connection's password does not permit the command. */
   NOPERM,
-  /** The node is catching up. Only {@code PING} replies with this code. */
+  /** The node is catching up. Only {@code PING} and {@code HEALTH} reply with this code. */
   LOADING,
   /** The request is malformed or unsupported. */
   ERR
