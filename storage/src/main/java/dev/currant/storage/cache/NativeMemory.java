@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** Zeroed native memory whose pages become resident on first use, unlike {@link Arena}'s. */
-final class NativeMemory {
+public final class NativeMemory {
   /** A multiple of the base page size on every supported platform. */
   static final int PAGE_BYTES = 64 << 10;
 
@@ -19,6 +19,12 @@ final class NativeMemory {
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_POPULATE_WRITE = 23;
+  private static final int M_TRIM_THRESHOLD = -1;
+  private static final int M_MMAP_THRESHOLD = -3;
+
+  /** Below RocksDB's memtable blocks and file buffers, which have 1 MiB or more. */
+  private static final int MALLOC_THRESHOLD_BYTES = 512 << 10;
+
   private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
   private static final MethodHandle CALLOC =
       findFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
@@ -27,6 +33,20 @@ final class NativeMemory {
       findFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
   private NativeMemory() {}
+
+  /**
+   * Makes glibc return large freed blocks to the kernel; does nothing with another C library. By
+   * default it raises both thresholds to the largest freed block, and each of its arenas, up to 8
+   * per core, then retains megabytes. See journal/resident-memory.md.
+   */
+  public static void limitRetainedMemory() {
+    if (Linker.nativeLinker().defaultLookup().find("mallopt").isPresent()) {
+      MethodHandle mallopt =
+          findFunction("mallopt", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+      callFunction(mallopt, M_MMAP_THRESHOLD, MALLOC_THRESHOLD_BYTES);
+      callFunction(mallopt, M_TRIM_THRESHOLD, MALLOC_THRESHOLD_BYTES);
+    }
+  }
 
   /** The memory is freed once unreachable, so a late reader can never touch an unmapped page. */
   static MemorySegment allocateMemory(long sizeBytes) {

@@ -1,5 +1,6 @@
 package dev.currant.storage.rows;
 
+import dev.currant.storage.cache.NativeMemory;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.TemporaryDirectories;
 import java.io.IOException;
@@ -16,6 +17,7 @@ final class RocksLibrary {
    * RocksDB deletes it only at a normal exit, so every killed node would leave a copy behind.
    */
   static void loadLibrary() throws IOException {
+    NativeMemory.limitRetainedMemory();
     Path parent = Path.of(System.getProperty("java.io.tmpdir"));
     Path directory = TemporaryDirectories.createDirectory(parent, "currant-rocksdb");
     try {
