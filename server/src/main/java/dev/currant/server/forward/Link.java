@@ -1,5 +1,6 @@
 package dev.currant.server.forward;
 
+import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.io.Transport;
@@ -32,6 +33,7 @@ final class Link {
   }
 
   private static final long PROBE_ID = 0;
+  private static final String HEALTH_COMMAND = "HEALTH";
   private static final int MAX_UNSENT_BYTES = 16 << 20;
   private static final int ADDED_ARGUMENT_COUNT = 7;
 
@@ -54,6 +56,7 @@ final class Link {
   private final long epochOffsetNanos =
       TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
   private @Nullable Channel channel;
+  private String probeCommand = HEALTH_COMMAND;
 
   Link(
       EventLoop eventLoop,
@@ -114,7 +117,7 @@ final class Link {
 
   private void sendProbe() {
     beginCommand(3, PROBE_ID);
-    writer.writeBulk("PING");
+    writer.writeBulk(probeCommand);
   }
 
   private void beginCommand(int argumentCount, long id) {
@@ -173,6 +176,7 @@ final class Link {
 
   private void handleClose() {
     channel = null;
+    probeCommand = HEALTH_COMMAND;
     writer.clearBytes();
     monitor.observeDisconnect();
     listener.observeDisconnect(this);
@@ -204,12 +208,25 @@ final class Link {
       monitor.observeInput(nowNanos);
       long id = Long.parseLong(((Reply) message).getElement(0).getText());
       Reply reply = ((Reply) message).getElement(1);
-      if (id == PROBE_ID) {
-        monitor.observeProbeReply(nowNanos, reply.getErrorCode() == null);
-        listener.observeProbeReply();
-      } else {
+      if (id != PROBE_ID) {
         listener.receiveReply(Link.this, id, reply);
+      } else if (reply.getErrorCode() == ErrorCode.ERR && probeCommand.equals(HEALTH_COMMAND)) {
+        // The target runs a release without HEALTH.
+        probeCommand = "PING";
+        observeConnect();
+      } else {
+        monitor.observeProbeReply(nowNanos, parseHealth(reply));
+        listener.observeProbeReply();
       }
+    }
+
+    private static LinkMonitor.Health parseHealth(Reply reply) {
+      if (reply.getErrorCode() != null) {
+        return LinkMonitor.Health.DOWN;
+      }
+      return reply.getText().equals("DEGRADED")
+          ? LinkMonitor.Health.DEGRADED
+          : LinkMonitor.Health.HEALTHY;
     }
 
     @Override

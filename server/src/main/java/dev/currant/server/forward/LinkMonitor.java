@@ -1,7 +1,7 @@
 package dev.currant.server.forward;
 
 /**
- * Judges one forwarding link from its probes. A probe is a connection attempt or a {@code PING}.
+ * Judges one forwarding link from its probes. A probe is a connection attempt or {@code HEALTH}.
  * Suspicion follows silence, not slow answers, so a read that waits at a live replica's gate is
  * never duplicated. The threshold uses the minimum round trip and therefore cannot creep upward.
  */
@@ -9,6 +9,8 @@ final class LinkMonitor {
   enum Health {
     /** The target serves and answers. */
     HEALTHY,
+    /** The target serves, but hears no quorum, is resuming or is about to stop. */
+    DEGRADED,
     /** The target was not serving, or is unknown, and a probe is not yet overdue. */
     PROBING,
     /** A probe is overdue and nothing else has arrived. */
@@ -22,7 +24,7 @@ final class LinkMonitor {
   private static final long IDLE_PROBE_INTERVAL_NANOS = 100_000_000;
   private static final long RECONNECT_SILENCE_NANOS = 3_000_000_000L;
 
-  private boolean serving;
+  private Health reportedHealth = Health.DOWN;
   private boolean everProbed;
   private boolean probeOutstanding;
   private long probeStartNanos;
@@ -31,13 +33,13 @@ final class LinkMonitor {
 
   Health getHealth(long nowNanos) {
     if (!probeOutstanding) {
-      return serving ? Health.HEALTHY : Health.DOWN;
+      return reportedHealth;
     }
     long roundTripNanos = getKnownRoundTripNanos();
     if (nowNanos - silenceStartNanos > roundTripNanos + roundTripNanos / 4 + SILENCE_MARGIN_NANOS) {
       return Health.SUSPECTED;
     }
-    return serving ? Health.HEALTHY : Health.PROBING;
+    return reportedHealth == Health.DOWN ? Health.PROBING : reportedHealth;
   }
 
   /** Returns {@link Long#MAX_VALUE} before the first answer. */
@@ -76,14 +78,14 @@ final class LinkMonitor {
     silenceStartNanos = nowNanos;
   }
 
-  void observeProbeReply(long nowNanos, boolean targetServing) {
+  void observeProbeReply(long nowNanos, Health health) {
     probeOutstanding = false;
-    serving = targetServing;
+    reportedHealth = health;
     minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - probeStartNanos);
   }
 
   void observeDisconnect() {
     probeOutstanding = false;
-    serving = false;
+    reportedHealth = Health.DOWN;
   }
 }

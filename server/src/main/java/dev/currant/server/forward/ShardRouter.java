@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Routes requests to the other nodes that store one shard: the own region's if it is healthy, else
- * the nearest healthy one. A read moves on when its link is suspected, and the first answer wins. A
- * write moves on only after an {@code UNAVAILABLE} reply. Owned by its event loop.
+ * the nearest healthy one, else a degraded one. A read moves on when its link is suspected or
+ * degraded, and the first answer wins. A write moves on only after an {@code UNAVAILABLE} reply.
+ * Owned by its event loop.
  */
 final class ShardRouter implements Link.Listener {
   private static final long TICK_MILLIS = 1;
@@ -151,10 +152,13 @@ final class ShardRouter implements Link.Listener {
 
   /** Sends {@code request} on a further link if it needs one, or fails it if none can take it. */
   private void routeRequest(ForwardedRequest request, long nowNanos) {
-    if (request.deadlineNanos - nowNanos <= 0 || !needsLink(request)) {
+    if (request.deadlineNanos - nowNanos <= 0
+        || (request.write && request.awaitedLinks != 0)
+        || isAwaiting(request, Health.HEALTHY)) {
       return;
     }
     boolean mayRecover = request.awaitedLinks != 0;
+    Link degradedLink = null;
     for (Link link : links) {
       if ((request.triedLinks & link.bit) != 0) {
         continue;
@@ -166,21 +170,25 @@ final class ShardRouter implements Link.Listener {
       if (link.health == Health.PROBING && link.sameRegion) {
         return;
       }
+      if (link.health == Health.DEGRADED && degradedLink == null) {
+        degradedLink = link;
+      }
       mayRecover |= link.health != Health.DOWN;
     }
-    if (!mayRecover) {
+    if (degradedLink != null && !isAwaiting(request, Health.DEGRADED)) {
+      sendRequest(request, degradedLink, nowNanos);
+    } else if (!mayRecover) {
       failRequest(request, ErrorCode.UNAVAILABLE, "no replica is serving");
     }
   }
 
-  private boolean needsLink(ForwardedRequest request) {
+  private boolean isAwaiting(ForwardedRequest request, Health health) {
     for (Link link : links) {
-      if ((request.awaitedLinks & link.bit) != 0
-          && (request.write || link.health != Health.SUSPECTED)) {
-        return false;
+      if ((request.awaitedLinks & link.bit) != 0 && link.health == health) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
   private void sendRequest(ForwardedRequest request, Link link, long nowNanos) {

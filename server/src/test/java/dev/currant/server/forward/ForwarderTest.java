@@ -50,7 +50,7 @@ final class ForwarderTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"REFUSE", "FROZEN", "DISCONNECT"})
+  @EnumSource(names = {"REFUSE", "ISOLATED", "FROZEN", "DISCONNECT"})
   void readFailsOverToAnotherRegion(Mode fault) {
     near.mode = fault;
     assertThat(forwardRead().getText()).isEqualTo("b1");
@@ -80,6 +80,26 @@ final class ForwarderTest {
     forwardRead();
     assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
     assertThat(near.commandNames).doesNotContain("CSET");
+  }
+
+  @Test
+  void degradedNodeIsUsedOnlyAfterTheReadyOnes() throws Exception {
+    near.mode = Mode.DEGRADED;
+    TestCluster.waitUntil("the other region answers", () -> forwardRead().getText().equals("b1"));
+    far.mode = Mode.REFUSE;
+    assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("a1");
+  }
+
+  @Test
+  void nodeWithoutHealthIsProbedWithPing() throws Exception {
+    near.mode = Mode.EARLIER_RELEASE;
+    far.mode = Mode.REFUSE;
+    TestCluster.waitUntil(
+        "PING arrives",
+        () -> {
+          assertThat(forwardRead().getText()).isEqualTo("a1");
+          return near.pingReceived;
+        });
   }
 
   @Test

@@ -12,13 +12,20 @@ final class ScriptedNode implements AutoCloseable {
   enum Mode {
     ANSWER,
     REFUSE,
-    /** Answers nothing, not even PING. */
+    /** Reports DEGRADED, and answers. */
+    DEGRADED,
+    /** Reports DEGRADED, and answers only probes. */
+    ISOLATED,
+    /** Answers, but has no HEALTH command. */
+    EARLIER_RELEASE,
+    /** Answers nothing, not even probes. */
     FROZEN,
     DISCONNECT
   }
 
   final List<Object> commandNames = new CopyOnWriteArrayList<>();
   volatile Mode mode = Mode.ANSWER;
+  volatile boolean pingReceived;
 
   private final String nodeId;
   private final ServerSocket listener;
@@ -34,22 +41,34 @@ final class ScriptedNode implements AutoCloseable {
     listener.close();
   }
 
+  private String getHealthReply() {
+    return switch (mode) {
+      case DEGRADED, ISOLATED -> "+DEGRADED";
+      case EARLIER_RELEASE -> "-ERR unknown command";
+      default -> "+READY";
+    };
+  }
+
   private void serveConnection() {
     try (listener;
         TestClient connection = new TestClient(listener.accept())) {
       while (true) {
         List<Object> command = TestClient.castList(connection.readReply());
-        boolean probe = command.get(2).equals("PING");
-        if (!probe) {
+        boolean probe = command.get(2).equals("PING") || command.get(2).equals("HEALTH");
+        if (command.get(2).equals("PING")) {
+          pingReceived = true;
+        } else if (!probe) {
           commandNames.add(command.get(2));
         }
         if (mode == Mode.DISCONNECT && !probe) {
           return;
         }
-        if (mode != Mode.FROZEN) {
+        if (mode != Mode.FROZEN && (probe || mode != Mode.ISOLATED)) {
           String reply = mode == Mode.REFUSE && !probe ? "-UNAVAILABLE scripted" : "+" + nodeId;
           if (command.get(2).equals("CMGET")) {
             reply = "*2\r\n*1\r\n" + reply + "\r\n+token";
+          } else if (command.get(2).equals("HEALTH")) {
+            reply = getHealthReply();
           }
           connection.sendText("*2\r\n+" + command.get(1) + "\r\n" + reply + "\r\n");
         }
