@@ -18,6 +18,7 @@ import dev.currant.server.replica.ReplicaSupervisor;
 import dev.currant.server.security.ClusterSecret;
 import dev.currant.server.security.Credentials;
 import dev.currant.server.security.PeerTls;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -49,13 +50,13 @@ public final class Node implements AutoCloseable {
   private final Membership membership;
   private final @Nullable PeerTls tls;
   private final ReplicaSupervisor supervisor;
+  private final Channel portReservation;
   private final List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
   private volatile boolean draining;
-
   private volatile boolean listening;
   private volatile boolean leaving;
 
-  /** Binds the peer and monitoring ports. */
+  /** Binds the peer and monitoring ports, and reserves the client port. */
   public Node(NodeConfig config) throws IOException {
     this(config, Credentials.readCredentials(config));
   }
@@ -82,6 +83,7 @@ public final class Node implements AutoCloseable {
         addCloseStep(ioThreads.getLast().getEventLoop());
       }
       EventLoop replicaLoop = openEventLoop("currant-replica");
+      portReservation = Transport.reservePort(replicaLoop, config.getClientListenAddress());
       ExecutorService workers = openWorkers("currant-worker", WORKER_QUEUE_LENGTH);
       supervisor = new ReplicaSupervisor(config, replicaLoop, ioThreads, secret, tls);
       membership.addListener(supervisor::updateMembers);
@@ -112,6 +114,7 @@ public final class Node implements AutoCloseable {
   public synchronized void startListener() throws IOException {
     if (!closeSteps.isEmpty()) {
       InetSocketAddress address = membership.getConfig().getClientListenAddress();
+      portReservation.close().awaitUninterruptibly();
       ClientListener listener = new ClientListener(address, listenerWorkers);
       closeSteps.push(this::drainConnections);
       closeSteps.push(listener::close);
@@ -209,7 +212,6 @@ public final class Node implements AutoCloseable {
       CommandExecutor executor = new CommandExecutor(services, thread);
       listenerWorkers.add(new ClientListener.Worker(thread, executor::createHandler, listenerTls));
     }
-
     InetSocketAddress metricsAddress = config.findMetricsAddress();
     if (metricsAddress != null) {
       // Closed last, so that a draining node reports that it is not ready.

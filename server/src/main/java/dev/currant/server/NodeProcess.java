@@ -26,7 +26,6 @@ public final class NodeProcess {
    */
   public static void runNode(Path settingsFile) throws IOException, InterruptedException {
     NodeConfig config = Membership.recoverConfig(NodeConfig.readConfig(settingsFile));
-
     try (Node node = new Node(config)) {
       Duration drainDelay = Duration.ofNanos(config.getSettings().getNanos(Setting.DRAIN_DELAY_MS));
       Runtime.getRuntime()

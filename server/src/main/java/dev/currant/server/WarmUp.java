@@ -31,7 +31,6 @@ final class WarmUp {
 
   /** Returns the number of requests that were answered; a failure is only logged. */
   static long runWarmUp(NodeConfig config, Path parentDirectory) {
-
     long startNanos = System.nanoTime();
     try {
       Path directory = TemporaryDirectories.createDirectory(parentDirectory, "currant-warm-up-");

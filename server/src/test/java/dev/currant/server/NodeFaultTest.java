@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaInstance;
+import dev.currant.server.security.Credentials;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -121,16 +124,29 @@ final class NodeFaultTest {
     try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of()).startAllNodes();
         TestClient client = cluster.connectTo("a0")) {
       assertThat(client.runCommand("SET", "key", "before")).isEqualTo("OK");
+      client.getList("CGET", "key", "CLOCK", "1000");
       CompletableFuture<Void> stallEnd = stallIoThreads(cluster.getNode("a0").getIoThreads());
-      client.sendText("SET key queued\r\nGET key\r\n");
+      client.sendText("CSET key queued CLOCK 1001 DEADLINE 60000\r\nSET key queued\r\nGET key\r\n");
       try (TestClient unaccepted = cluster.connectTo("a0")) {
         unaccepted.sendCommand("SET", "key", "queued");
         stallEnd.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS).join();
         assertThat((String) unaccepted.readReply()).startsWith("-UNAVAILABLE");
       }
       assertThat((String) client.readReply()).startsWith("-UNAVAILABLE").contains("paused");
+      assertThat((String) client.readReply()).startsWith("-UNAVAILABLE").contains("paused");
       assertThat(client.readReply()).isEqualTo("before");
       waitUntil("writes resume", () -> client.runCommand("SET", "key", "after").equals("OK"));
+    }
+  }
+
+  @Test
+  void occupiedClientPortIsReportedBeforeTheReplicaStarts() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of());
+        var _ = new ServerSocket(cluster.getPort("a0"), 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(
+              () -> new Node(cluster.createConfig("a0"), Credentials.createRandomCredentials()))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("port " + cluster.getPort("a0"));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.currant.server.io;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandler;
 import io.netty.channel.epoll.Epoll;
@@ -67,5 +68,14 @@ public final class Transport {
               .formatted(address.getHostString(), address.getPort(), failure.getMessage()),
           failure);
     }
+  }
+
+  /** Binds {@code address} without listening, so connections to it are still refused. */
+  public static Channel reservePort(EventLoop eventLoop, InetSocketAddress address)
+      throws IOException {
+    Channel channel = createSocketChannel();
+    channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    bindChannel(channel, eventLoop, address);
+    return channel;
   }
 }
