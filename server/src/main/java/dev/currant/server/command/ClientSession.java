@@ -17,10 +17,10 @@ final class ClientSession implements CommandHandler {
   final SessionToken token;
 
   final KeyOrder keyOrder;
-  final ClientClockBaseline clockBaseline = new ClientClockBaseline();
   @Nullable String name;
 
   private final CommandExecutor executor;
+  private final ClientClockBaseline clockBaseline = new ClientClockBaseline();
   private @Nullable ReplicaReader trackedReader;
   private @Nullable ClientClockTracker clockTracker;
 
@@ -60,6 +60,17 @@ final class ClientSession implements CommandHandler {
   @Override
   public void executeCommand(int commandIndex) {
     executor.executeCommand(this, commandIndex);
+  }
+
+  /** Also tells the connection where the input that waited through a stall ends. */
+  long measureQueuedNanos(long arrivalNanos, long clientClockNanos) {
+    long queuedNanos = clockBaseline.measureQueuedNanos(arrivalNanos, clientClockNanos);
+    if (!connection.hasInputFromStall()) {
+      clockBaseline.setReference(arrivalNanos - queuedNanos, clientClockNanos);
+    } else {
+      clockBaseline.convertToLocalNanos(clientClockNanos).ifPresent(connection::observeSendTime);
+    }
+    return queuedNanos;
   }
 
   long measureLostNanos(ReplicaReader reader, long clientClockNanos) {

@@ -140,7 +140,8 @@ final class OptionParser {
 
   private void parseClock(ClientSession session, int index) {
     long clientClockNanos = arguments.parseInteger(index, "CLOCK", 0, Long.MAX_VALUE);
-    queuedNanos = session.clockBaseline.measureQueuedNanos(settings.arrivalNanos, clientClockNanos);
+    queuedNanos = session.measureQueuedNanos(settings.arrivalNanos, clientClockNanos);
+    settings.stallCount = session.connection.getDrainedStallCount();
     LocalReplicaView replica = dispatcher.getServingView();
     if (replica != null) {
       settings.options.lostNanos = session.measureLostNanos(replica.reader(), clientClockNanos);

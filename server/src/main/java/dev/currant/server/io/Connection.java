@@ -56,6 +56,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** The thread's stall count when the socket was last known to have no backlog. */
   private long drainedStallCount;
 
+  /** The thread's stall count when a command's send time last showed that older input had ended. */
+  private long passedStallCount;
+
   Connection(Channel channel, IoThread thread, Function<Connection, CommandHandler> factory) {
     this.channel = channel;
     this.thread = thread;
@@ -91,7 +94,22 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Returns a stall count that is below the thread's if the current input predates a stall. */
   public long getDrainedStallCount() {
-    return drainedStallCount;
+    return passedStallCount > drainedStallCount && !thread.getStallDetector().isSettling()
+        ? passedStallCount
+        : drainedStallCount;
+  }
+
+  /** Returns whether the socket has not been empty since a stall. */
+  public boolean hasInputFromStall() {
+    return thread.getStallDetector().hasStallAfter(drainedStallCount);
+  }
+
+  /** Notes that the current command, and so each later one, is no older than {@code sendNanos}. */
+  public void observeSendTime(long sendNanos) {
+    long stallCount = thread.getStallDetector().countStalls(lastReadNanos);
+    if (thread.getStallDetector().isUnaffectedByStall(sendNanos)) {
+      passedStallCount = stallCount;
+    }
   }
 
   /** Executes no further command, and closes once all replies are sent. */

@@ -7,7 +7,8 @@ package dev.currant.server.io;
  */
 public final class StallDetector {
   static final long TICK_NANOS = 50_000_000;
-  private static final long STALL_NANOS = 250_000_000 + TICK_NANOS;
+  private static final long TOLERATED_WAIT_NANOS = 250_000_000;
+  private static final long STALL_NANOS = TOLERATED_WAIT_NANOS + TICK_NANOS;
 
   /** The thread polls its sockets between two ticks, so it then knows which have a backlog. */
   private static final int SETTLING_TICK_COUNT = 3;
@@ -44,7 +45,18 @@ public final class StallDetector {
 
   /** Returns whether the count exceeds {@code earlierCount}, and rose within the last second. */
   boolean hasRecentStallAfter(long earlierCount) {
-    return stallCount > earlierCount && lastActiveNanos - stallEndNanos < RECENT_STALL_NANOS;
+    return hasStallAfter(earlierCount) && lastActiveNanos - stallEndNanos < RECENT_STALL_NANOS;
+  }
+
+  boolean hasStallAfter(long earlierCount) {
+    return stallCount > earlierCount;
+  }
+
+  /**
+   * Returns whether input from {@code sendNanos} spent too little time in the last stall to count.
+   */
+  boolean isUnaffectedByStall(long sendNanos) {
+    return stallEndNanos - sendNanos < TOLERATED_WAIT_NANOS;
   }
 
   /** Returns true while a socket may hold input from the last stall that was not yet reported. */

@@ -20,6 +20,19 @@ final class ClientClockBaselineTest {
   }
 
   @Test
+  void sendTimeIsKnownOnlyFromAReferenceAndChargedWithDrift() {
+    baseline.measureQueuedNanos(0, OFFSET);
+    assertThat(baseline.convertToLocalNanos(OFFSET + SECOND)).isEmpty();
+
+    baseline.setReference(0, OFFSET);
+    baseline.measureQueuedNanos(60 * SECOND, OFFSET + SECOND);
+    baseline.measureQueuedNanos(120 * SECOND, OFFSET + 2 * SECOND);
+
+    assertThat(baseline.convertToLocalNanos(OFFSET + 10 * SECOND)).hasValue(9_999_000_000L);
+    assertThat(baseline.convertToLocalNanos(OFFSET - SECOND)).isEmpty();
+  }
+
+  @Test
   void baselineFollowsAClientClockThatLostTime() {
     baseline.measureQueuedNanos(0, OFFSET);
     long queuedNanos = 0;
