@@ -6,6 +6,8 @@ import dev.currant.bench.load.Dataset;
 import dev.currant.bench.measure.Analyzer;
 import dev.currant.bench.measure.IntervalStatistics;
 import dev.currant.bench.measure.RequestStatistics;
+import dev.currant.bench.runtime.TaskGroup;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.series.GapSampler;
 import dev.currant.bench.series.TimeSeries;

@@ -1,5 +1,7 @@
 package dev.currant.bench;
 
+import dev.currant.bench.runtime.TaskGroup;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,5 +1,6 @@
 package dev.currant.bench;
 
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.server.config.Topology;
 import java.io.IOException;

@@ -8,6 +8,8 @@ import dev.currant.bench.measure.Analyzer;
 import dev.currant.bench.measure.CpuMeter;
 import dev.currant.bench.measure.FaultPeriod;
 import dev.currant.bench.measure.RequestStatistics;
+import dev.currant.bench.runtime.TaskGroup;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.bench.series.TrafficPhase;

@@ -2,6 +2,7 @@ package dev.currant.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -106,6 +107,11 @@ class ArchitectureTest {
                                 && !allowedModules.contains(getModule(type))))
                 .allowEmptyShould(true)
                 .check(PRODUCT_CLASSES));
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.currant.(**)").should().beFreeOfCycles().check(PRODUCT_CLASSES);
   }
 
   @Test

@@ -1,8 +1,6 @@
 package dev.currant.core;
 
 import dev.currant.core.api.AckHold;
-import dev.currant.core.api.IdlePolicy;
-import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
@@ -18,21 +16,7 @@ public final class TestReplicas {
   private TestReplicas() {}
 
   public static ReplicaConfig createConfig() {
-    return new ReplicaConfig(
-        0,
-        3,
-        2,
-        1,
-        0,
-        AckHold.ALWAYS,
-        ReadFanOut.LAZY,
-        ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS,
-        ReplicaConfig.DEFAULT_HEARTBEAT_NANOS,
-        IdlePolicy.DEFAULT,
-        ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS,
-        ReplicaConfig.DEFAULT_MAX_HOLD_NANOS,
-        ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
-        ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES);
+    return ReplicaConfig.createDefault(0, AckHold.ALWAYS);
   }
 
   public static ReplicaEnvironment createEnvironment(CatchUpSource source) {

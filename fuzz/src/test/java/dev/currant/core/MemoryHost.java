@@ -3,8 +3,6 @@ package dev.currant.core;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.currant.core.api.AckHold;
-import dev.currant.core.api.IdlePolicy;
-import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaConfig;
@@ -43,22 +41,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
   MemoryHost(
       int index, AckHold ackHold, Clock clock, SplittableRandom random, PeerTransport transport) {
-    ReplicaConfig config =
-        new ReplicaConfig(
-            index,
-            3,
-            2,
-            1,
-            42,
-            ackHold,
-            ReadFanOut.LAZY,
-            ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS,
-            ReplicaConfig.DEFAULT_HEARTBEAT_NANOS,
-            IdlePolicy.DEFAULT,
-            ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS,
-            ReplicaConfig.DEFAULT_MAX_HOLD_NANOS,
-            ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
-            ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES);
+    ReplicaConfig config = ReplicaConfig.createDefault(index, ackHold);
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
             clock,

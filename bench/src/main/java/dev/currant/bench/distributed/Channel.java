@@ -1,6 +1,6 @@
 package dev.currant.bench.distributed;
 
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.cluster.json.Json;
 import dev.currant.server.config.Address;
 import java.io.BufferedInputStream;

@@ -2,13 +2,13 @@ package dev.currant.bench.distributed;
 
 import dev.currant.bench.Deployment;
 import dev.currant.bench.ProgressLog;
-import dev.currant.bench.TaskGroup;
-import dev.currant.bench.Timeline;
 import dev.currant.bench.TrafficRun;
 import dev.currant.bench.load.BulkOperations;
 import dev.currant.bench.load.ClientSet;
 import dev.currant.bench.load.Dataset;
 import dev.currant.bench.measure.Analyzer;
+import dev.currant.bench.runtime.TaskGroup;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.HistoryPart;

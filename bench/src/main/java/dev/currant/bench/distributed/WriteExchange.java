@@ -1,8 +1,8 @@
 package dev.currant.bench.distributed;
 
-import dev.currant.bench.Timeline;
 import dev.currant.bench.load.Dataset;
 import dev.currant.bench.measure.RemoteHistory;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.WriteRecord;

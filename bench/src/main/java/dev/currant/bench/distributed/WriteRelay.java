@@ -1,6 +1,6 @@
 package dev.currant.bench.distributed;
 
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.Timeline;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;

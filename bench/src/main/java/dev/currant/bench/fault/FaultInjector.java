@@ -1,7 +1,7 @@
 package dev.currant.bench.fault;
 
-import dev.currant.bench.Timeline;
 import dev.currant.bench.measure.FaultPeriod;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Fault;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.cluster.FileTrees;

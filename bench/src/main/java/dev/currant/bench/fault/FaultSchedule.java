@@ -1,8 +1,8 @@
 package dev.currant.bench.fault;
 
-import dev.currant.bench.TaskGroup;
-import dev.currant.bench.Timeline;
 import dev.currant.bench.measure.FaultPeriod;
+import dev.currant.bench.runtime.TaskGroup;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Fault;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.cluster.LocalCluster;

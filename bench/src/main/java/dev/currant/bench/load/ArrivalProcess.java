@@ -1,6 +1,6 @@
 package dev.currant.bench.load;
 
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Traffic;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;

@@ -1,6 +1,6 @@
 package dev.currant.bench.load;
 
-import dev.currant.bench.TaskGroup;
+import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.client.RequestOptions;
 import dev.currant.history.ReadRecord;
 import it.unimi.dsi.fastutil.ints.IntList;

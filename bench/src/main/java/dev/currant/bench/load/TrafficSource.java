@@ -1,7 +1,7 @@
 package dev.currant.bench.load;
 
-import dev.currant.bench.TaskGroup;
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.TaskGroup;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.Session;

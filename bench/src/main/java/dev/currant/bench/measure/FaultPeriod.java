@@ -1,6 +1,6 @@
 package dev.currant.bench.measure;
 
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Fault;
 import java.util.BitSet;
 

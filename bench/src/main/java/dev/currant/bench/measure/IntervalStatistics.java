@@ -1,6 +1,6 @@
 package dev.currant.bench.measure;
 
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.bench.series.RequestSeries;
@@ -49,7 +49,7 @@ public final class IntervalStatistics {
       closeFirstInterval();
     }
     return summaries.entrySet().stream()
-        .map(entry -> RequestSeries.buildSeries(entry.getKey(), entry.getValue()))
+        .map(entry -> RequestSummary.buildSeries(entry.getKey(), entry.getValue()))
         .toList();
   }
 

@@ -1,7 +1,7 @@
 package dev.currant.bench.series;
 
-import dev.currant.bench.TaskGroup;
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.TaskGroup;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.cluster.status.NodeStatus;
 import dev.currant.server.config.Topology;
 import java.util.ArrayList;

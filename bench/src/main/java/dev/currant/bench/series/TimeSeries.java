@@ -1,6 +1,6 @@
 package dev.currant.bench.series;
 
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.history.StaleInterval;
 import java.util.List;
 

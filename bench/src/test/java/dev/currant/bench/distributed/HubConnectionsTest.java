@@ -2,7 +2,7 @@ package dev.currant.bench.distributed;
 
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.currant.bench.TaskGroup;
+import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.ScenarioParser;
 import dev.currant.server.config.Address;

@@ -2,7 +2,7 @@ package dev.currant.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Traffic;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -2,7 +2,7 @@ package dev.currant.bench.measure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.bench.Timeline;
+import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Overrides;
 import dev.currant.bench.scenario.ScenarioParser;
 import dev.currant.bench.series.RequestSeries;

@@ -141,7 +141,7 @@ class HtmlReportTest {
               new RequestSeries.Group(null, false, regionIndex),
               new RequestSeries.Group(null, true, regionIndex),
               new RequestSeries.Group(MARKUP, false, regionIndex))) {
-        requests.add(RequestSeries.buildSeries(group, summaries));
+        requests.add(RequestSummary.buildSeries(group, summaries));
       }
     }
     return new TimeSeries(

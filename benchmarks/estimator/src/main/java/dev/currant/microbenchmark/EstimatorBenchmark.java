@@ -1,8 +1,6 @@
 package dev.currant.microbenchmark;
 
 import dev.currant.core.api.AckHold;
-import dev.currant.core.api.IdlePolicy;
-import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.estimator.ReadEvidence;
@@ -35,7 +33,7 @@ public class EstimatorBenchmark {
   private static final long REBUILD_INTERVAL_NANOS = 20_000_000;
   private static final double CONFIDENCE = 0.999;
 
-  private final Estimator estimator = new Estimator(createConfig());
+  private final Estimator estimator = new Estimator(ReplicaConfig.createDefault(0, AckHold.OFF));
   private final ReadEvidence evidence = estimator.createEvidence(() -> this.nowNanos / 5_000);
   private final RowScorer scorer = new RowScorer();
   private final Row[] rows = new Row[ROW_COUNT];
@@ -104,23 +102,5 @@ public class EstimatorBenchmark {
 
   private Row getNextRow() {
     return rows[rowIndex++ & (ROW_COUNT - 1)];
-  }
-
-  private static ReplicaConfig createConfig() {
-    return new ReplicaConfig(
-        0,
-        3,
-        2,
-        1,
-        0,
-        AckHold.OFF,
-        ReadFanOut.LAZY,
-        ReplicaConfig.DEFAULT_CLOCK_ERROR_NANOS,
-        ReplicaConfig.DEFAULT_HEARTBEAT_NANOS,
-        IdlePolicy.DEFAULT,
-        ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS,
-        ReplicaConfig.DEFAULT_MAX_HOLD_NANOS,
-        ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
-        ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES);
   }
 }

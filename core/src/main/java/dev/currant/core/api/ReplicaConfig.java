@@ -55,6 +55,25 @@ public record ReplicaConfig(
     }
   }
 
+  /** Returns the default settings of a cluster with one shard, N = 3 and W = 2. */
+  public static ReplicaConfig createDefault(int replicaIndex, AckHold ackHold) {
+    return new ReplicaConfig(
+        replicaIndex,
+        /* replicaCount= */ 3,
+        /* writeQuorum= */ 2,
+        /* shardCount= */ 1,
+        /* shardFingerprint= */ 0,
+        ackHold,
+        ReadFanOut.LAZY,
+        DEFAULT_CLOCK_ERROR_NANOS,
+        DEFAULT_HEARTBEAT_NANOS,
+        IdlePolicy.DEFAULT,
+        DEFAULT_HOLD_MARGIN_NANOS,
+        DEFAULT_MAX_HOLD_NANOS,
+        DEFAULT_MAX_ESTIMATE_GAP_NANOS,
+        DEFAULT_STREAM_BUFFER_BYTES);
+  }
+
   /** Returns by how much an idle shard's heartbeat interval exceeds the usual one. */
   public long getIdleExtensionNanos() {
     return Math.max(0, idlePolicy.heartbeatNanos() - heartbeatNanos);

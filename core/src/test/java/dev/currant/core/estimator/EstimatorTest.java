@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.currant.core.api.AckHold;
-import dev.currant.core.api.IdlePolicy;
-import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.Row;
 import org.junit.jupiter.api.Test;
@@ -18,23 +16,7 @@ class EstimatorTest {
   private static final long STEP = 20 * MILLISECOND;
   private static final long REMOTE_COORDINATOR = 1;
 
-  private final Estimator estimator =
-      new Estimator(
-          new ReplicaConfig(
-              0,
-              3,
-              2,
-              1,
-              0,
-              AckHold.OFF,
-              ReadFanOut.LAZY,
-              2 * MILLISECOND,
-              0,
-              IdlePolicy.DEFAULT,
-              0,
-              0,
-              128 * MILLISECOND,
-              0));
+  private final Estimator estimator = new Estimator(ReplicaConfig.createDefault(0, AckHold.OFF));
   private final ReadEvidence evidence = estimator.createEvidence(this::getReadCount);
   private long readCount;
   private long clock = 1_800_000_000L * SECOND;

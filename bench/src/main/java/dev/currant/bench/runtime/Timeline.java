@@ -1,4 +1,4 @@
-package dev.currant.bench;
+package dev.currant.bench.runtime;
 
 import java.util.concurrent.TimeUnit;
 

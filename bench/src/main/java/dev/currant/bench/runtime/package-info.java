@@ -1,0 +1,2 @@
+/** The clock and the threads of one run. */
+package dev.currant.bench.runtime;
