@@ -16,7 +16,9 @@ import picocli.CommandLine.Spec;
 final class BackupCommand implements Callable<Integer> {
   @Spec private CommandSpec command = CommandSpec.create();
 
-  @Parameters(paramLabel = "FILE", description = "Created or replaced once the backup is complete.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "Created or replaced once the backup is complete. - is standard output.")
   private Path file = Path.of("");
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();

@@ -19,7 +19,9 @@ import picocli.CommandLine.Spec;
 final class ExportCommand implements Callable<Integer> {
   @Spec private CommandSpec command = CommandSpec.create();
 
-  @Parameters(paramLabel = "FILE", description = "Created or replaced once the export is complete.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "Created or replaced once the export is complete. - is standard output.")
   private Path file = Path.of("");
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
@@ -34,8 +36,12 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   static int exportRows(
-      CommandSpec command, ConnectionOptions connection, Path file, Exporter.WriterFactory factory)
+      CommandSpec command,
+      ConnectionOptions connection,
+      Path fileArgument,
+      Exporter.WriterFactory factory)
       throws IOException, InterruptedException {
+    Path file = StandardStreams.resolveOutput(fileArgument);
     try (CurrantClient client = connection.connectClient()) {
       long rowCount =
           Exporter.exportRows(client, file, factory, ConnectionOptions.createDisplay(command));

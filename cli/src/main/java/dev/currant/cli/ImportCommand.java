@@ -33,7 +33,9 @@ final class ImportCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command = CommandSpec.create();
 
-  @Parameters(paramLabel = "FILE", description = "UTF-8 text with the fields key and value.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "UTF-8 text with the fields key and value. - is standard input.")
   private Path file = Path.of("");
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
@@ -57,6 +59,7 @@ final class ImportCommand implements Callable<Integer> {
     if (keyColumn != null && keyColumn.isBlank()) {
       throw new IllegalArgumentException("--key-column must not be blank");
     }
+    file = StandardStreams.resolveInput(file);
     ProgressDisplay display = ConnectionOptions.createDisplay(command);
     FileFormat fileFormat = format == null ? FileFormat.inferFormat(file) : format;
     ReadOptions options = new ReadOptions(keyColumn, trim);

@@ -3,7 +3,9 @@ package dev.currant.cli;
 import dev.currant.client.CurrantException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -68,6 +70,11 @@ public final class Main {
         .printf(
             "currant: %s (see '%s --help')%n",
             error.getMessage(), command.getCommandSpec().qualifiedName());
+    if (!command.getSubcommands().isEmpty()) {
+      command
+          .getErr()
+          .println("The commands are: " + String.join(", ", command.getSubcommands().keySet()));
+    }
     return ExitCode.USAGE;
   }
 
@@ -80,13 +87,18 @@ public final class Main {
         || cause instanceof CurrantException)) {
       throw error;
     }
-    // The message of a FileSystemException is often the path alone; its class names the cause.
-    String message =
-        cause instanceof FileSystemException || cause.getMessage() == null
-            ? cause.getClass().getSimpleName() + ": " + cause.getMessage()
-            : cause.getMessage();
-    command.getErr().println("currant: " + message);
+    command.getErr().println("currant: " + describeFailure(cause));
     return cause instanceof IllegalArgumentException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  /** The message of a {@link FileSystemException} without a reason is the path alone. */
+  private static String describeFailure(Throwable cause) {
+    return switch (cause) {
+      case NoSuchFileException _ -> cause.getMessage() + ": No such file or directory";
+      case AccessDeniedException _ -> cause.getMessage() + ": Permission denied";
+      case FileSystemException error when error.getReason() == null -> cause.toString();
+      default -> Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    };
   }
 
   static final class VersionProvider implements CommandLine.IVersionProvider {

@@ -17,6 +17,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ClusterOptionsTest {
   @TempDir Path directory;
 
+  @Test
+  void unknownOrMissingCommandListsTheCommands() {
+    runCommand("imprt").assertFailure("server, cluster, import");
+    runCommand("cluster").assertFailure("start-node");
+  }
+
+  @Test
+  void missingFileIsReportedWithItsCause() {
+    runCommand("bench", directory.resolve("missing.yaml"))
+        .assertFailure("missing.yaml: No such file or directory");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -63,7 +63,7 @@ class TransferEndToEndTest {
               "--rate",
               "2000");
       try (CurrantClient client = CurrantClient.connect(node.getAddress("a"))) {
-        Process importer = startProcess(arguments);
+        Process importer = createProcessBuilder(arguments).start();
         try {
           awaitKey(client, "item:6000");
         } finally {
@@ -88,6 +88,21 @@ class TransferEndToEndTest {
         expected.remove("item:5999");
         assertThat(scanRows(client)).isEqualTo(expected);
       }
+    }
+  }
+
+  @Test
+  void hyphenNamesStandardInputAndOutput() throws Exception {
+    Path file = Files.writeString(directory.resolve("rows.csv"), "key,value\nitem,1\n");
+    try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+      cluster.startCluster("--regions", "1").assertSuccess();
+      String address = "--address=" + getAddress(cluster, "a");
+      ExternalProgram.runProgram(
+          createProcessBuilder(List.of("import", "-", address, "--checkpoint-dir=" + directory))
+              .redirectInput(file.toFile()));
+      assertThat(ExternalProgram.runProgram(createProcessBuilder(List.of("export", "-", address))))
+          .isEqualToNormalizingNewlines("key,value,encoding\nitem,1,");
+      assertThat(directory.resolve("-")).doesNotExist();
     }
   }
 
@@ -200,7 +215,7 @@ class TransferEndToEndTest {
     return CommandResult.runCommand(arguments.toArray());
   }
 
-  private Process startProcess(List<String> arguments) throws IOException {
+  private ProcessBuilder createProcessBuilder(List<String> arguments) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -210,9 +225,8 @@ class TransferEndToEndTest {
                 Main.class.getName()));
     command.addAll(arguments);
     return new ProcessBuilder(command)
-        .redirectErrorStream(true)
-        .redirectOutput(directory.resolve("importer.log").toFile())
-        .start();
+        .directory(directory.toFile())
+        .redirectError(directory.resolve("process.log").toFile());
   }
 
   private static String getAddress(TestCluster cluster, String region) throws IOException {

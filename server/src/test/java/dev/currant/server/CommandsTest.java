@@ -331,6 +331,7 @@ final class CommandsTest {
           SCAN x                  | cursor is 'x'
           SELECT 1                | only 0 exists
           TOPOLOGY mars           | region is 'mars'
+          MERGETOPOLOGY {}        | ERR the argument: the topology lacks the field
           FORCERECOVERY           | only while the node is recovering
           GET 'k                  | unbalanced quotes
           """)

@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.server.config.ConfigException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -30,6 +31,8 @@ public record BlockingTasks(Executor workers, Executor ioExecutor) {
     try {
       T result = task.call();
       return () -> onSuccess.accept(result);
+    } catch (ConfigException exception) {
+      return () -> onFailure.accept(ErrorCode.ERR, String.valueOf(exception.getMessage()));
     } catch (Exception exception) {
       return () -> onFailure.accept(ErrorCode.UNAVAILABLE, exception.toString());
     }
