@@ -12,7 +12,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 
 /**
  * Event loops and datagram sockets for relays. Timers have nanosecond resolution with epoll, and
@@ -30,7 +29,7 @@ final class RelayTransport {
   static EventLoopGroup createEventLoops(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
-        new DefaultThreadFactory(threadName, true),
+        Transport.createThreadFactory(threadName, true),
         Transport.isEpoll()
             ? executor ->
                 new HalfCloseSafeIoHandler(EpollIoHandler.newFactory().newHandler(executor))

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.storage.io.TimeSlices;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -19,6 +20,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.UnaryOperator;
 
 /** Creates event loops and channels: epoll where it is available, otherwise NIO. */
@@ -36,12 +38,23 @@ public final class Transport {
   /** {@code epollDecorator} is applied only where epoll is available. */
   static EventLoop createEventLoop(String threadName, UnaryOperator<IoHandler> epollDecorator) {
     return new BoundedTaskEventLoop(
-        new DefaultThreadFactory(threadName),
+        createThreadFactory(threadName, false),
         isEpoll()
             ? executor ->
                 epollDecorator.apply(
                     new HalfCloseSafeIoHandler(EpollIoHandler.newFactory().newHandler(executor)))
             : NioIoHandler.newFactory());
+  }
+
+  /** Returns a factory of event loop threads, which have short time slices. */
+  public static ThreadFactory createThreadFactory(String threadName, boolean daemon) {
+    ThreadFactory factory = new DefaultThreadFactory(threadName, daemon);
+    return task ->
+        factory.newThread(
+            () -> {
+              TimeSlices.requestShortSlice();
+              task.run();
+            });
   }
 
   public static ServerSocketChannel createServerChannel() {

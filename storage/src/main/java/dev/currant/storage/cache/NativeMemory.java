@@ -1,5 +1,8 @@
 package dev.currant.storage.cache;
 
+import static dev.currant.storage.io.NativeFunctions.IS_LINUX;
+import static dev.currant.storage.io.NativeFunctions.callFunction;
+import static dev.currant.storage.io.NativeFunctions.findFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -25,7 +28,6 @@ public final class NativeMemory {
   /** Below RocksDB's memtable blocks and file buffers, which have 1 MiB or more. */
   private static final int MALLOC_THRESHOLD_BYTES = 512 << 10;
 
-  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
   private static final MethodHandle CALLOC =
       findFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle FREE = findFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
@@ -86,18 +88,5 @@ public final class NativeMemory {
 
   private static boolean adviseKernel(MemorySegment range, int advice) {
     return IS_LINUX && (int) callFunction(MADVISE, range, range.byteSize(), advice) == 0;
-  }
-
-  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-  }
-
-  private static Object callFunction(MethodHandle function, Object... arguments) {
-    try {
-      return function.invokeWithArguments(arguments);
-    } catch (Throwable error) {
-      throw new IllegalStateException("native call " + function + " failed", error);
-    }
   }
 }

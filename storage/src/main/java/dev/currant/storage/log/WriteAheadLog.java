@@ -3,6 +3,7 @@ package dev.currant.storage.log;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.ReplicaLog;
 import dev.currant.storage.io.StorageThreads;
+import dev.currant.storage.io.TimeSlices;
 import dev.currant.storage.rows.CachedRowStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -127,6 +128,7 @@ public final class WriteAheadLog implements ReplicaLog {
   }
 
   private void runLogLoop() throws IOException {
+    TimeSlices.requestShortSlice();
     while (true) {
       batchSignal.acquireUninterruptibly();
       Submission current = submission.get();
