@@ -31,8 +31,8 @@ public final class TimerQueue {
 
   /**
    * Like {@link #scheduleAction}, for an action that does nothing once {@code isObsolete} is true.
-   * A distant one enters the heap only if it is still needed after a delay, so it usually costs
-   * O(1).
+   * A distant one enters the heap only if it is still needed shortly before it is due, so it
+   * usually costs O(1).
    */
   public void scheduleTimeout(
       long dueNanos, long nowNanos, BooleanSupplier isObsolete, Runnable action) {
@@ -48,7 +48,7 @@ public final class TimerQueue {
     while (!uncheckedTimeouts.isEmpty() && uncheckedTimeouts.element().checkNanos() <= nowNanos) {
       Timeout timeout = uncheckedTimeouts.remove();
       if (!timeout.isObsolete().getAsBoolean()) {
-        scheduleAction(timeout.dueNanos(), timeout.action());
+        scheduleTimeout(timeout.dueNanos(), nowNanos, timeout.isObsolete(), timeout.action());
       }
     }
     while (getNextDueNanos() <= nowNanos) {
