@@ -54,6 +54,7 @@ public final class BulkPacer {
   private long lastReadNanos = Times.DISTANT_PAST;
   private long nextSampleNanos = Times.DISTANT_PAST;
   private long intervalEndNanos = Times.DISTANT_PAST;
+  private long latestQueueNanos;
   private boolean limited;
 
   public BulkPacer(LocalReplica local, PeerSet peers, LongSupplier readCountSupplier) {
@@ -74,17 +75,20 @@ public final class BulkPacer {
   void sampleDelays(long nowNanos) {
     if (nowNanos >= nextSampleNanos) {
       nextSampleNanos = nowNanos + BulkRate.INTERVAL_NANOS / DELAY_WINDOW_SIZE;
+      latestQueueNanos = 0;
       for (Peer peer : peers) {
         long delayNanos = measureDelayNanos(peer, nowNanos);
         if (delayNanos != Times.DISTANT_FUTURE) {
           medianDelayByPeer[peer.index].addSample(delayNanos);
+          latestQueueNanos =
+              Math.max(latestQueueNanos, computeExcessNanos(peer, delayNanos, nowNanos));
         }
       }
     }
     if (nowNanos >= intervalEndNanos) {
       endInterval(nowNanos);
     }
-    budget.refillTokens(rate.getBytesPerSecond(), nowNanos);
+    budget.refillTokens(rate.getMomentaryBytesPerSecond(latestQueueNanos), nowNanos);
   }
 
   /** Returns the current limit for batches. */
@@ -123,12 +127,16 @@ public final class BulkPacer {
     for (Peer peer : peers) {
       long delayNanos = medianDelayByPeer[peer.index].getQuantile();
       if (delayNanos != 0 && measureDelayNanos(peer, nowNanos) != Times.DISTANT_FUTURE) {
-        WindowedMaximum negatedDelays = negatedDelayByPeer[peer.index];
-        negatedDelays.addSample(-delayNanos, nowNanos);
-        queueNanos = Math.max(queueNanos, delayNanos + negatedDelays.getMaximum(nowNanos));
+        negatedDelayByPeer[peer.index].addSample(-delayNanos, nowNanos);
+        queueNanos = Math.max(queueNanos, computeExcessNanos(peer, delayNanos, nowNanos));
       }
     }
     return queueNanos;
+  }
+
+  private long computeExcessNanos(Peer peer, long delayNanos, long nowNanos) {
+    long negatedBaseNanos = negatedDelayByPeer[peer.index].getMaximum(nowNanos);
+    return negatedBaseNanos == WindowedMaximum.EMPTY ? 0 : delayNanos + negatedBaseNanos;
   }
 
   private boolean hasPeerStatus(Predicate<PeerStatus> predicate, long nowNanos) {

@@ -44,13 +44,25 @@ final class BulkRate {
   private long ceilingLoweredNanos = Times.DISTANT_PAST;
   private long previousQueueNanos;
   private boolean queued;
+  private boolean besideReads;
 
   double getBytesPerSecond() {
     return bytesPerSecond;
   }
 
+  /**
+   * Returns the rate of this moment. Beside reads it is the minimum while {@code latestQueueNanos}
+   * shows a queue: the intervals react only after reads have waited for 100 ms.
+   */
+  double getMomentaryBytesPerSecond(long latestQueueNanos) {
+    return besideReads && latestQueueNanos > MAX_QUEUE_NANOS
+        ? MIN_BYTES_PER_SECOND
+        : bytesPerSecond;
+  }
+
   /** Ends an interval. {@code limited} says whether a bulk write waited for the rate in it. */
   void adjustRate(long queueNanos, boolean limited, boolean hasReads, long nowNanos) {
+    besideReads = hasReads;
     boolean wasQueued = queued;
     long excessNanos = queueNanos - (hasReads ? MAX_QUEUE_NANOS : MAX_QUEUE_WITHOUT_READS_NANOS);
     queued = excessNanos > 0;

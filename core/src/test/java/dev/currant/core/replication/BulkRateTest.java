@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +26,22 @@ class BulkRateTest {
     Outcome outcome = runLoad(capacityBytesPerSecond, true);
     assertThat(outcome.delayedShare()).isLessThan(0.01);
     assertThat(outcome.utilization()).isGreaterThan(0.7);
+  }
+
+  @Test
+  void queueBesideReadsLowersTheRateAtOnceAndOnlyWhileItLasts() {
+    BulkRate besideReads = new BulkRate();
+    BulkRate withoutReads = new BulkRate();
+    besideReads.adjustRate(0, true, true, 0);
+    withoutReads.adjustRate(0, true, false, 0);
+
+    assertThat(besideReads.getMomentaryBytesPerSecond(10 * MILLISECOND))
+        .isPositive()
+        .isLessThan(besideReads.getBytesPerSecond() / 2);
+    assertThat(besideReads.getMomentaryBytesPerSecond(MILLISECOND))
+        .isEqualTo(besideReads.getBytesPerSecond());
+    assertThat(withoutReads.getMomentaryBytesPerSecond(10 * MILLISECOND))
+        .isEqualTo(withoutReads.getBytesPerSecond());
   }
 
   @Test
