@@ -153,7 +153,7 @@ final class PacketReceiver {
   private static void receiveReset(Peer peer, int streamId) {
     StreamSender sender = peer.getOutgoing();
     if (sender != null && sender.getIdentity().streamId() == streamId) {
-      peer.closeOutgoing();
+      peer.outgoing.closeStream();
     }
   }
 

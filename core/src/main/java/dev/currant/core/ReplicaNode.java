@@ -63,9 +63,7 @@ public final class ReplicaNode implements Replica {
     }
     parts.gate.publishSnapshot(nowNanos);
     parts.pauseRecovery.recordPoll(nowNanos);
-    isolated =
-        parts.peers.countPeers(peer -> peer.isReachableVoter(nowNanos))
-            < local.config.getRequiredPeerCount();
+    isolated = parts.peers.isIsolated(nowNanos);
     parts.waitingReads.releaseCoveredReads();
     boolean moreReadsWait = parts.waitingReads.admitNewReads();
     parts.recovery.advanceState(nowNanos);

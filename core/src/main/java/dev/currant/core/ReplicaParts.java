@@ -20,6 +20,7 @@ import dev.currant.core.replication.GroupCommit;
 import dev.currant.core.replication.Recovery;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.replication.StagedBatches;
+import dev.currant.core.replication.VotePublisher;
 import dev.currant.core.replication.WriteCoordinator;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
@@ -58,12 +59,12 @@ final class ReplicaParts {
     pauseRecovery = new PauseRecovery(local, peers, gate);
     commit = new GroupCommit(local, peers);
     hold = new VoteHold(local, peers);
+    VotePublisher publisher = new VotePublisher(local, peers, table, commit, hold, heldKeys);
     replicator =
-        new Replicator(
-            local, peers, table, commit, hold, heldKeys, estimator, gate::getHorizonNanos);
+        new Replicator(local, peers, table, commit, publisher, estimator, gate::getHorizonNanos);
     stagedBatches = new StagedBatches(local, peers, table, replicator);
     batchSplitter = new BatchSplitter(peers, table, replicator);
-    catchUp = new CatchUp(local, peers, replicator);
+    catchUp = new CatchUp(local, peers, replicator, publisher);
     recovery = new Recovery(local, peers, commit, replicator);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);

@@ -15,7 +15,6 @@ import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
-import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.StreamRecord;
 import dev.currant.core.wire.Watermark;
 import java.nio.ByteBuffer;
@@ -42,6 +41,7 @@ public final class Peer {
   public final PeerClock clock;
   public final Pacer pacer = new Pacer();
   public final PacketWriter writer;
+  public final OutgoingStream outgoing;
 
   private final LocalReplica local;
   private final PacketHeader outgoingHeader;
@@ -53,10 +53,6 @@ public final class Peer {
   private final long[] listedIncarnations;
 
   private IncomingStream incoming = new IncomingStream(0);
-  private @Nullable StreamSender outgoing;
-  private long outgoingLimitBytes;
-  private int lastStreamId;
-
   private @Nullable PeerStatus status;
   private long statusSendNanos = DISTANT_PAST;
   private long newestSendNanos = DISTANT_PAST;
@@ -75,6 +71,7 @@ public final class Peer {
     this.listedIncarnations = new long[local.config.replicaCount()];
     this.outgoingHeader = new PacketHeader(local.config.replicaCount());
     this.writer = new PacketWriter(local.environment.transport(), index, this::writeHeader);
+    this.outgoing = new OutgoingStream(local, pacer, this::acceptsBatches);
   }
 
   private void writeHeader(ByteBuffer buffer) {
@@ -273,27 +270,7 @@ public final class Peer {
 
   /** Returns null while no stream is open. */
   public @Nullable StreamSender getOutgoing() {
-    return outgoing;
-  }
-
-  /** Starts a new stream with {@code head}, which does not count toward the buffer limit. */
-  public void openOutgoing(Iterable<StreamRecord> head, long startClock) {
-    outgoing =
-        new StreamSender(
-            new StreamIdentity(
-                ++lastStreamId, local.isVoting(), local.isDiskComplete(), startClock),
-            pacer);
-    appendUnlimited(head);
-  }
-
-  /** Appends to the open stream, whose buffer limit then counts from the end of {@code records}. */
-  public void appendUnlimited(Iterable<? extends StreamRecord> records) {
-    if (outgoing != null) {
-      for (StreamRecord record : records) {
-        encodeRecord(record, outgoing);
-      }
-      outgoingLimitBytes = outgoing.getBufferedBytes() + local.config.streamBufferBytes();
-    }
+    return outgoing.getSender();
   }
 
   /** Returns false for a peer of an earlier release, and before the peer's first packet. */
@@ -301,35 +278,13 @@ public final class Peer {
     return highestPacketNumber >= PacketHeader.FIRST_PACKET_NUMBER;
   }
 
-  private StreamRecord abbreviateRecord(StreamRecord record) {
-    return record instanceof EntryRecord vote
-            && vote.payload() instanceof EntryBatch batch
-            && incoming.getStagedNanos(batch.getStagingId()) != Times.DISTANT_FUTURE
-        ? new BatchReference(batch.getStagingId(), vote.dropPayload())
-        : record;
-  }
-
-  private void encodeRecord(StreamRecord record, StreamSender sender) {
-    if (!acceptsBatches()
-        && record instanceof EntryRecord vote
-        && vote.payload() instanceof EntryBatch batch) {
-      batch.getEntries().forEach(row -> sender.appendRecord(vote.describeRow(row)));
-    } else {
-      sender.appendRecord(record);
-    }
-  }
-
-  public void closeOutgoing() {
-    outgoing = null;
-  }
-
-  /** Appends to the open stream. A peer that is too far behind loses it, and must catch up. */
+  /** Appends to the open stream. A batch whose rows the peer holds is only named. */
   public void appendRecord(StreamRecord record) {
-    if (outgoing != null) {
-      encodeRecord(abbreviateRecord(record), outgoing);
-      if (outgoing.getBufferedBytes() > outgoingLimitBytes) {
-        closeOutgoing();
-      }
-    }
+    outgoing.appendRecord(
+        record instanceof EntryRecord vote
+                && vote.payload() instanceof EntryBatch batch
+                && incoming.getStagedNanos(batch.getStagingId()) != Times.DISTANT_FUTURE
+            ? new BatchReference(batch.getStagingId(), vote.dropPayload())
+            : record);
   }
 }

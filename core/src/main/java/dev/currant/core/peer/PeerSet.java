@@ -107,6 +107,15 @@ public final class PeerSet implements Iterable<Peer> {
     return countPeers(peer -> peer.isReachable(nowNanos) && !peer.acceptsBatches()) > 0;
   }
 
+  public int countReachableVoters(long nowNanos) {
+    return countPeers(peer -> peer.isReachableVoter(nowNanos));
+  }
+
+  /** Returns whether fewer voters are reachable than a read needs. */
+  public boolean isIsolated(long nowNanos) {
+    return countReachableVoters(nowNanos) < local.config.getRequiredPeerCount();
+  }
+
   public int countPeers(Predicate<Peer> predicate) {
     int count = 0;
     for (Peer peer : peers) {

@@ -36,14 +36,17 @@ public final class CatchUp {
   private final LocalReplica local;
   private final PeerSet peers;
   private final Replicator replicator;
+  private final VotePublisher publisher;
   private final long[] lastFailureNanos;
   private final LongOpenHashSet fetchedVersions = new LongOpenHashSet();
   private @Nullable ActiveFetch activeFetch;
 
-  public CatchUp(LocalReplica local, PeerSet peers, Replicator replicator) {
+  public CatchUp(
+      LocalReplica local, PeerSet peers, Replicator replicator, VotePublisher publisher) {
     this.local = local;
     this.peers = peers;
     this.replicator = replicator;
+    this.publisher = publisher;
     this.lastFailureNanos = new long[local.config.replicaCount()];
     Arrays.fill(lastFailureNanos, Times.DISTANT_PAST);
   }
@@ -166,7 +169,7 @@ public final class CatchUp {
             local.clock.observeClock(donorVisibleThrough);
             local.raiseVisibleThrough(Math.min(donorVisibleThrough, getHighestPacketClock()));
             stream.markRowsFetched(local.getNowNanos());
-            replicator.repeatPendingEntries(peers.getPeer(donorIndex));
+            publisher.repeatPendingEntries(peers.getPeer(donorIndex));
           });
     }
 

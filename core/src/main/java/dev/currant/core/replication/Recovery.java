@@ -59,11 +59,11 @@ public final class Recovery {
   public void advanceState(long nowNanos) {
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
-    }
-    if (caughtUpClock == NOT_CAUGHT_UP && holdsEverySavedEntry()) {
-      local.markDiskComplete();
-      caughtUpClock = local.clock.advanceClock(nowNanos, 0);
-      commit.requestBatch();
+      if (holdsEverySavedEntry()) {
+        local.markDiskComplete();
+        caughtUpClock = local.clock.advanceClock(nowNanos, 0);
+        commit.requestBatch();
+      }
     }
     // Until the recovered rows are flushed, this disk still counts among the W-1 that may be lost.
     if (local.getState() == ReplicaState.RECOVERING && commit.isDurableThrough(caughtUpClock)) {
@@ -160,7 +160,7 @@ public final class Recovery {
   }
 
   private void startVoting(long nowNanos) {
-    if (peers.countPeers(peer -> peer.isReachableVoter(nowNanos)) == 0) {
+    if (peers.countReachableVoters(nowNanos) == 0) {
       local.clock.raiseShardOffset(local.clock.getWallOffsetNanos());
     }
     local.setState(ReplicaState.VOTING);

@@ -1,7 +1,5 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.hold.HeldKeys;
-import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -11,10 +9,8 @@ import dev.currant.core.spi.RowStore;
 import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
-import dev.currant.core.wire.StreamRecord;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -30,8 +26,7 @@ public final class Replicator {
   private final PeerSet peers;
   private final EntryTable table;
   private final GroupCommit commit;
-  private final VoteHold hold;
-  private final HeldKeys heldKeys;
+  private final VotePublisher publisher;
   private final RowStore.HistoryUpdater historyUpdater;
   private final LongSupplier horizonSupplier;
   private final int localIndex;
@@ -50,16 +45,14 @@ public final class Replicator {
       PeerSet peers,
       EntryTable table,
       GroupCommit commit,
-      VoteHold hold,
-      HeldKeys heldKeys,
+      VotePublisher publisher,
       RowStore.HistoryUpdater historyUpdater,
       LongSupplier horizonSupplier) {
     this.local = local;
     this.peers = peers;
     this.table = table;
     this.commit = commit;
-    this.hold = hold;
-    this.heldKeys = heldKeys;
+    this.publisher = publisher;
     this.historyUpdater = historyUpdater;
     this.horizonSupplier = horizonSupplier;
     this.localIndex = local.config.replicaIndex();
@@ -109,16 +102,8 @@ public final class Replicator {
       table.advanceGate(inFlight, Times.DISTANT_PAST);
     }
     if (inFlight.payload == null) {
-      notifyWaitingPeers(inFlight);
+      publisher.notifyWaitingPeers(inFlight);
     }
-  }
-
-  /**
-   * Sends the pending entries to {@code peer} again. The peer's report that one of them is saved
-   * may have been lost with its previous stream, and a snapshot import completes no pending entry.
-   */
-  void repeatPendingEntries(Peer peer) {
-    peer.appendUnlimited(describePendingEntries(local.getNowNanos()));
   }
 
   /** Logs and installs saved rows, and runs {@code onAccepted} once there is room for more. */
@@ -149,11 +134,7 @@ public final class Replicator {
 
   /** Opens a stream to each reachable peer that has none, and submits the group commit. */
   public void pollReplication(long nowNanos) {
-    for (Peer peer : peers) {
-      if (peer.getOutgoing() == null && peer.isReachable(nowNanos)) {
-        openStream(peer, nowNanos);
-      }
-    }
+    publisher.openMissingStreams(nowNanos);
     recountVotesIfNeeded();
     commit.submitBatchIfDue(this::onFlushed, nowNanos);
     table.removeExpiredEntries(nowNanos);
@@ -171,7 +152,7 @@ public final class Replicator {
 
   /** Restarts every stream as a voting one, and votes for what arrived during recovery. */
   void startVoting() {
-    peers.forEach(Peer::closeOutgoing);
+    peers.forEach(peer -> peer.outgoing.closeStream());
     table.listPendingEntries().forEach(commit::enqueueEntry);
     commit.requestBatch();
   }
@@ -207,29 +188,6 @@ public final class Replicator {
     }
   }
 
-  private void openStream(Peer peer, long nowNanos) {
-    List<StreamRecord> head = new ArrayList<>(heldKeys.describeRequests());
-    head.addAll(table.describeRecentVotes(localIndex, peer.index));
-    head.addAll(describePendingEntries(nowNanos));
-    peer.openOutgoing(head, local.clock.advanceClock(nowNanos, 0));
-    commit.requestBatch();
-  }
-
-  private List<EntryRecord> describePendingEntries(long nowNanos) {
-    return table.listPendingEntries().stream()
-        .map(inFlight -> createVoteRecord(inFlight, nowNanos))
-        .toList();
-  }
-
-  private EntryRecord createVoteRecord(InFlightEntry inFlight, long nowNanos) {
-    return new EntryRecord(
-        inFlight.version,
-        inFlight.hasVoteOf(localIndex),
-        inFlight.visible,
-        hold.computeMaturityNanos(inFlight.getPayload(), nowNanos),
-        inFlight.getPayload());
-  }
-
   private void onFlushed(InFlightEntry inFlight, boolean votes, boolean saved) {
     boolean castsVote = votes && !inFlight.hasVoteOf(localIndex);
     if (castsVote) {
@@ -242,40 +200,16 @@ public final class Replicator {
     acknowledgeIfDue(inFlight);
     if (saved && !inFlight.queuedForLog) {
       inFlight.payload = null;
-      notifyWaitingPeers(inFlight);
+      publisher.notifyWaitingPeers(inFlight);
     }
-  }
-
-  /**
-   * A peer may never get W votes itself: some went to its previous incarnation or a lost stream.
-   */
-  private void notifyWaitingPeers(InFlightEntry inFlight) {
-    if (inFlight.waitingPeerMask == 0) {
-      return;
-    }
-    EntryRecord notice = new EntryRecord(inFlight.version, false, true, Times.DISTANT_FUTURE, null);
-    for (Peer peer : peers) {
-      if ((inFlight.waitingPeerMask & (1 << peer.index)) != 0) {
-        peer.appendRecord(notice);
-      }
-    }
-    inFlight.waitingPeerMask = 0;
   }
 
   private void publishVote(InFlightEntry inFlight, long nowNanos) {
     // With this vote the write can be acknowledged whatever the peers' watermarks say.
     table.advanceGate(inFlight, nowNanos);
-    hold.countVotes(inFlight.getPayload().getEntryCount(), nowNanos);
-    EntryRecord record = createVoteRecord(inFlight, nowNanos);
-    inFlight.maturityNanos = record.maturityNanos();
-    for (Peer peer : peers) {
-      peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropPayload() : record);
-    }
-    if (record.saved()) {
-      inFlight.waitingPeerMask = 0;
-    }
+    publisher.publishVote(inFlight, nowNanos);
     if (inFlight.write != null) {
-      inFlight.write.recordVote(localIndex, record.maturityNanos());
+      inFlight.write.recordVote(localIndex, inFlight.maturityNanos);
     }
   }
 

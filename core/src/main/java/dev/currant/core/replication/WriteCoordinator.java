@@ -45,13 +45,11 @@ public final class WriteCoordinator {
 
   private final LocalReplica local;
   private final PeerSet peers;
-
   private final GroupCommit commit;
   private final Replicator replicator;
 
   private final AtomicLong admittedBytes = new AtomicLong();
   private final AtomicLong admittedBulkBytes = new AtomicLong();
-
   private final AtomicLong admittedBatchBytes = new AtomicLong();
   private final WriteInbox inbox;
   private final WriteAdmission admission;
@@ -73,7 +71,6 @@ public final class WriteCoordinator {
       BulkPacer bulkPacer) {
     this.local = local;
     this.peers = peers;
-
     this.commit = commit;
     this.replicator = replicator;
     this.inbox = new WriteInbox(local, this::receiveWrite);
@@ -86,7 +83,6 @@ public final class WriteCoordinator {
             bulkPacer,
             new BatchQueue(local, peers),
             this::resumeQueuedWrite);
-
     this.lastActivityNanos = local.getNowNanos();
   }
 
@@ -209,7 +205,7 @@ public final class WriteCoordinator {
         > Math.max(MIN_REFUSED_FLUSH_WAIT_NANOS, allowedWaitNanos)) {
       return "the disk is too slow for the write's deadline";
     }
-    int voterCount = 1 + peers.countPeers(peer -> peer.isReachableVoter(nowNanos));
+    int voterCount = 1 + peers.countReachableVoters(nowNanos);
     if (voterCount < local.config.writeQuorum()) {
       return "only %d of write_quorum %d replicas are reachable"
           .formatted(voterCount, local.config.writeQuorum());

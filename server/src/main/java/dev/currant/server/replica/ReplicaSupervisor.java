@@ -1,27 +1,19 @@
 package dev.currant.server.replica;
 
-import dev.currant.core.ReplicaNode;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
-import dev.currant.core.spi.CatchUpSource;
-import dev.currant.core.spi.Clock;
-import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.server.config.NodeConfig;
-import dev.currant.server.config.Setting;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.security.ClusterSecret;
 import dev.currant.server.security.PeerTls;
 import dev.currant.storage.DirectoryRefusedException;
 import dev.currant.storage.NodeStorage;
-import dev.currant.storage.peer.PeerNetwork;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -48,10 +40,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   private final EventLoop eventLoop;
   private final List<IoThread> ioThreads;
-  private final boolean yieldsWhenSaturated;
   private final NodeConfig config;
   private final PeerLinks links;
-  private final Clock clock = new SystemClock();
+  private final ReplicaFactory factory;
   private final Thread thread = new Thread(this::superviseReplicas, "currant-supervisor");
   private final CountDownLatch closeRequested = new CountDownLatch(1);
   private final CompletableFuture<IOException> refusal = new CompletableFuture<>();
@@ -74,8 +65,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.config = config;
     this.eventLoop = eventLoop;
     this.ioThreads = ioThreads;
-    this.yieldsWhenSaturated = config.getSettings().getBoolean(Setting.YIELD_WHEN_SATURATED);
     this.links = new PeerLinks(config, eventLoop, secret, tls);
+    this.factory = new ReplicaFactory(config, eventLoop, ioThreads, links);
     READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
   }
 
@@ -185,74 +176,21 @@ public final class ReplicaSupervisor implements AutoCloseable {
   /** Runs one incarnation. Returns once the supervisor is closed, and throws if it failed. */
   private void runReplica() throws IOException {
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-    ReplicaLoop loop =
-        new ReplicaLoop(
-            eventLoop,
-            links.socket,
-            clock,
-            new PollBatching(config.getReplicaConfig().heartbeatNanos(), this::isSaturated),
-            cause -> failure.compareAndSet(null, cause));
+    ReplicaLoop loop = factory.createLoop(cause -> failure.compareAndSet(null, cause));
     try (NodeStorage storage =
         NodeStorage.open(
             config.getStorageOptions(),
             config.getNodeIdentity(),
             cause -> failure.compareAndSet(null, cause))) {
       try {
-        watchReplica(startReplica(storage, loop), failure);
+        ReplicaInstance started = factory.startReplica(storage, loop);
+        outageReason = CATCHING_UP;
+        instance = started;
+        watchReplica(started.replica(), failure);
       } finally {
         retireReplica(loop);
       }
     }
-  }
-
-  private Replica startReplica(NodeStorage storage, ReplicaLoop loop) throws IOException {
-    links.adoptLatestMembers();
-    PeerNetwork network = links.createNetwork();
-    CatchUpSource catchUpSource = storage.createCatchUpSource(network);
-    ReplicaEnvironment environment =
-        new ReplicaEnvironment(
-            clock,
-            new SplittableRandom(new SecureRandom().nextLong()),
-            loop,
-            links.socket,
-            storage.createBatchTransport(network),
-            storage.getLog(),
-            storage.getRowStore(),
-            catchUpSource);
-    Replica replica =
-        CompletableFuture.supplyAsync(
-                () -> {
-                  Replica created =
-                      new ReplicaNode(
-                          config.getReplicaConfig(), environment, storage.getRecoveredState());
-                  loop.attachReplica(created);
-                  return created;
-                },
-                eventLoop)
-            .join();
-    ReplicaInstance started =
-        new ReplicaInstance(
-            replica,
-            storage,
-            loop,
-            () -> ioThreads.stream().anyMatch(IoThread::isLagging),
-            this::isSaturated);
-    storage.startPeerServices(network, started);
-    outageReason = CATCHING_UP;
-    instance = started;
-    return replica;
-  }
-
-  private boolean isSaturated() {
-    if (!yieldsWhenSaturated) {
-      return false;
-    }
-    for (IoThread thread : ioThreads) {
-      if (!thread.isSaturated()) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void watchReplica(Replica replica, AtomicReference<@Nullable Throwable> failure)

@@ -1,0 +1,92 @@
+package dev.currant.server.replica;
+
+import dev.currant.core.ReplicaNode;
+import dev.currant.core.api.Replica;
+import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Setting;
+import dev.currant.server.io.IoThread;
+import dev.currant.storage.NodeStorage;
+import dev.currant.storage.peer.PeerNetwork;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Connects a new replica to the node's clock, threads, sockets and storage. */
+final class ReplicaFactory {
+  private final NodeConfig config;
+  private final EventLoop eventLoop;
+  private final List<IoThread> ioThreads;
+  private final PeerLinks links;
+  private final boolean yieldsWhenSaturated;
+  private final Clock clock = new SystemClock();
+
+  ReplicaFactory(
+      NodeConfig config, EventLoop eventLoop, List<IoThread> ioThreads, PeerLinks links) {
+    this.config = config;
+    this.eventLoop = eventLoop;
+    this.ioThreads = ioThreads;
+    this.links = links;
+    this.yieldsWhenSaturated = config.getSettings().getBoolean(Setting.YIELD_WHEN_SATURATED);
+  }
+
+  ReplicaLoop createLoop(Consumer<Throwable> failureListener) {
+    PollBatching batching =
+        new PollBatching(config.getReplicaConfig().heartbeatNanos(), this::isSaturated);
+    return new ReplicaLoop(eventLoop, links.socket, clock, batching, failureListener);
+  }
+
+  ReplicaInstance startReplica(NodeStorage storage, ReplicaLoop loop) throws IOException {
+    links.adoptLatestMembers();
+    PeerNetwork network = links.createNetwork();
+    CatchUpSource catchUpSource = storage.createCatchUpSource(network);
+    ReplicaEnvironment environment =
+        new ReplicaEnvironment(
+            clock,
+            new SplittableRandom(new SecureRandom().nextLong()),
+            loop,
+            links.socket,
+            storage.createBatchTransport(network),
+            storage.getLog(),
+            storage.getRowStore(),
+            catchUpSource);
+    Replica replica =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  Replica created =
+                      new ReplicaNode(
+                          config.getReplicaConfig(), environment, storage.getRecoveredState());
+                  loop.attachReplica(created);
+                  return created;
+                },
+                eventLoop)
+            .join();
+    ReplicaInstance started =
+        new ReplicaInstance(
+            replica,
+            storage,
+            loop,
+            () -> ioThreads.stream().anyMatch(IoThread::isLagging),
+            this::isSaturated);
+    storage.startPeerServices(network, started);
+    return started;
+  }
+
+  private boolean isSaturated() {
+    if (!yieldsWhenSaturated) {
+      return false;
+    }
+    for (IoThread thread : ioThreads) {
+      if (!thread.isSaturated()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
