@@ -31,7 +31,10 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
   private static final int MAX_DATAGRAM_BYTES = 1500;
   private static final int DATAGRAMS_PER_RECEIVE = 32;
-  private static final int RECEIVES_PER_POLL = 8;
+
+  /** A thread that is short of CPU must read more in a turn than its peers send during one. */
+  private static final int MAX_DATAGRAMS_PER_POLL = 256;
+
   private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
   private final Channel channel = Transport.createDatagramChannel();
@@ -52,7 +55,7 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
         .config()
         .setRecvByteBufAllocator(
             new FixedRecvByteBufAllocator(datagramCount * MAX_DATAGRAM_BYTES)
-                .maxMessagesPerRead(RECEIVES_PER_POLL * DATAGRAMS_PER_RECEIVE / datagramCount))
+                .maxMessagesPerRead(MAX_DATAGRAMS_PER_POLL))
         .setWriteBufferWaterMark(
             new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES));
     if (Transport.isEpoll()) {

@@ -1,0 +1,82 @@
+package dev.currant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.Replica;
+import dev.currant.core.time.Times;
+import dev.currant.server.io.Transport;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class PeerSocketTest {
+  /** Several times what one system call receives, and within the default socket buffer. */
+  private static final int DATAGRAM_COUNT = 100;
+
+  private final EventLoop eventLoop = Transport.createEventLoop("peer-socket-test");
+  private final CompletableFuture<Integer> countAtPoll = new CompletableFuture<>();
+  private int receivedCount;
+
+  @AfterEach
+  void stopEventLoop() {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  @Test
+  void backlogIsReadBeforeTheNextPoll() throws Exception {
+    InetSocketAddress address;
+    try (DatagramSocket probe = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      address = (InetSocketAddress) probe.getLocalSocketAddress();
+    }
+    try (PeerSocket socket = new PeerSocket(eventLoop, address, null)) {
+      ReplicaLoop loop =
+          new ReplicaLoop(
+              eventLoop,
+              socket,
+              new SystemClock(),
+              new PollBatching(0, () -> false),
+              countAtPoll::completeExceptionally);
+      eventLoop
+          .submit(
+              () -> {
+                loop.attachReplica(createCountingReplica());
+                sendDatagrams(address);
+                return null;
+              })
+          .get();
+
+      assertThat(countAtPoll.get(60, TimeUnit.SECONDS)).isEqualTo(DATAGRAM_COUNT);
+    }
+  }
+
+  private static void sendDatagrams(InetSocketAddress address) throws IOException {
+    try (DatagramSocket sender = new DatagramSocket()) {
+      for (int index = 0; index < DATAGRAM_COUNT; index++) {
+        sender.send(new DatagramPacket(new byte[1], 1, address));
+      }
+    }
+  }
+
+  private Replica createCountingReplica() {
+    return (Replica)
+        Proxy.newProxyInstance(
+            Replica.class.getClassLoader(),
+            new Class<?>[] {Replica.class},
+            (_, method, _) -> {
+              if (method.getName().equals("receivePacket")) {
+                receivedCount++;
+              } else if (method.getName().equals("poll") && receivedCount > 0) {
+                countAtPoll.complete(receivedCount);
+              }
+              return Times.DISTANT_FUTURE;
+            });
+  }
+}
