@@ -180,7 +180,9 @@ public final class Pacer {
     if (heavyLoss) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, 0.7 * bytesPerSecond);
     } else if (intervalShortestEchoNanos > roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
-      if (nowNanos - lastUndelayedNanos >= STANDING_QUEUE_NANOS) {
+      // A nearly idle link did not cause the delay, and needs its rate for the next large value.
+      boolean loaded = intervalLimited || newBytesPerSecond * getCopyCount() > MIN_BYTES_PER_SECOND;
+      if (loaded && nowNanos - lastUndelayedNanos >= STANDING_QUEUE_NANOS) {
         bytesPerSecond =
             Math.min(bytesPerSecond, Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.8 * bytesPerSecond));
       }

@@ -3,12 +3,29 @@ package dev.currant.core.stream;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.wire.PeerStatus;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
   @Test
   void waitingDataKeepsItsRateWhenTheThreadRunsLate() {
     assertThat(countSentBytes(20 * MILLISECOND)).isEqualTo(countSentBytes(MILLISECOND));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 24e6", "8000, 6e6"})
+  void lateEchoesLowerOnlyTheRateOfALoadedLink(int bytesPerMillisecond, double expectedRate) {
+    Pacer pacer = new Pacer();
+    for (int millis = 0; millis < 1_000; millis++) {
+      pacer.countNewSegment(bytesPerMillisecond);
+      long echoNanos = (millis - 300) * MILLISECOND;
+      PeerStatus status =
+          new PeerStatus(true, false, false, false, 0, 0, echoNanos, 0, millis, millis, 0, 0);
+      pacer.recordDelivery(status, 30 * MILLISECOND, millis * MILLISECOND);
+    }
+    assertThat(pacer.getBytesPerSecond()).isEqualTo(expectedRate);
   }
 
   private static long countSentBytes(long pollIntervalNanos) {
