@@ -5,6 +5,7 @@ import dev.currant.core.api.ReplicaReader;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.Connection;
+import dev.currant.server.io.StalledInput;
 import dev.currant.server.request.KeyOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +66,11 @@ final class ClientSession implements CommandHandler {
   /** Also tells the connection where the input that waited through a stall ends. */
   long measureQueuedNanos(long arrivalNanos, long clientClockNanos) {
     long queuedNanos = clockBaseline.measureQueuedNanos(arrivalNanos, clientClockNanos);
-    if (!connection.hasInputFromStall()) {
+    StalledInput input = connection.getStalledInput();
+    if (!input.hasInputFromStall()) {
       clockBaseline.setReference(arrivalNanos - queuedNanos, clientClockNanos);
     } else {
-      clockBaseline.convertToLocalNanos(clientClockNanos).ifPresent(connection::observeSendTime);
+      clockBaseline.convertToLocalNanos(clientClockNanos).ifPresent(input::observeSendTime);
     }
     return queuedNanos;
   }

@@ -75,7 +75,7 @@ public final class CommandExecutor {
 
   void beginInput(ClientSession session, long nowNanos) {
     settings.arrivalNanos = nowNanos;
-    settings.stallCount = session.connection.getDrainedStallCount();
+    settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     draining = services.draining().getAsBoolean();
     dispatcher.beginBatch();
   }

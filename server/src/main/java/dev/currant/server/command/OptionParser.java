@@ -141,7 +141,7 @@ final class OptionParser {
   private void parseClock(ClientSession session, int index) {
     long clientClockNanos = arguments.parseInteger(index, "CLOCK", 0, Long.MAX_VALUE);
     queuedNanos = session.measureQueuedNanos(settings.arrivalNanos, clientClockNanos);
-    settings.stallCount = session.connection.getDrainedStallCount();
+    settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     LocalReplicaView replica = dispatcher.getServingView();
     if (replica != null) {
       settings.options.lostNanos = session.measureLostNanos(replica.reader(), clientClockNanos);

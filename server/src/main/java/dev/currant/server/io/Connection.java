@@ -13,8 +13,6 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,27 +35,21 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final RequestParser parser = new RequestParser();
   private final InputBacklog backlog;
   private final SocketOutput output;
+  private final FlushScheduler flushes;
   private final ReplyQueue replies;
+  private final StalledInput stalledInput;
   private final CommandHandler handler;
   private final Authentication authentication = new Authentication();
 
   private @Nullable Socket directSocket;
-  private @Nullable Future<?> deferredFlush;
   private boolean directInputEnded;
   private boolean encrypted;
   private boolean resp3;
   private boolean paused;
-  private boolean flushScheduled;
   private boolean ignoringInput;
   private boolean closingWhenIdle;
   private long lastReadNanos;
   private long lastProgressNanos;
-
-  /** The thread's stall count when the socket was last known to have no backlog. */
-  private long drainedStallCount;
-
-  /** The thread's stall count when a command's send time last showed that older input had ended. */
-  private long passedStallCount;
 
   Connection(Channel channel, IoThread thread, Function<Connection, CommandHandler> factory) {
     this.channel = channel;
@@ -65,16 +57,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.writer = thread.getWriter();
     this.backlog = new InputBacklog(thread.resources.bufferBudget);
     this.output = new SocketOutput(channel, thread, this::observeProgress, this::evictConnection);
+    this.flushes = new FlushScheduler(channel, this::flushReplies);
     this.replies =
         new ReplyQueue(
             writer,
             thread.resources.requestBudget,
-            this::scheduleFlush,
-            this::scheduleDeferredFlush);
+            flushes::scheduleFlush,
+            flushes::scheduleDeferredFlush);
     lastReadNanos = System.nanoTime();
-    // A connection that is accepted right after a stall may have been opened during it.
-    long stallCount = thread.getStallDetector().countStalls(lastReadNanos);
-    drainedStallCount = thread.getStallDetector().isSettling() ? stallCount - 1 : stallCount;
+    this.stalledInput = new StalledInput(thread.getStallDetector(), lastReadNanos);
     this.handler = factory.apply(this);
   }
 
@@ -92,24 +83,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     writer.setResp3(resp3);
   }
 
-  /** Returns a stall count that is below the thread's if the current input predates a stall. */
-  public long getDrainedStallCount() {
-    return passedStallCount > drainedStallCount && !thread.getStallDetector().isSettling()
-        ? passedStallCount
-        : drainedStallCount;
-  }
-
-  /** Returns whether the socket has not been empty since a stall. */
-  public boolean hasInputFromStall() {
-    return thread.getStallDetector().hasStallAfter(drainedStallCount);
-  }
-
-  /** Notes that the current command, and so each later one, is no older than {@code sendNanos}. */
-  public void observeSendTime(long sendNanos) {
-    long stallCount = thread.getStallDetector().countStalls(lastReadNanos);
-    if (thread.getStallDetector().isUnaffectedByStall(sendNanos)) {
-      passedStallCount = stallCount;
-    }
+  public StalledInput getStalledInput() {
+    return stalledInput;
   }
 
   /** Executes no further command, and closes once all replies are sent. */
@@ -120,7 +95,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   void closeWhenIdle() {
     closingWhenIdle = true;
-    scheduleFlush();
+    flushes.scheduleFlush();
   }
 
   /** Decrypted input hides the size of socket reads, so the caller reports them from now on. */
@@ -131,7 +106,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Called once the input of one socket read has been handled. */
   void observeSocketRead(int byteCount) {
     if (byteCount < IoThread.READ_BYTES) {
-      markDrained(lastReadNanos);
+      stalledInput.markDrained(paused, lastReadNanos);
     }
   }
 
@@ -174,15 +149,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   void runTick(long nowNanos) {
     if (authentication.hasTimedOut(nowNanos)) {
-      ignoringInput = true;
-      var _ = channel.close();
+      closeImmediately();
     }
     if (nowNanos - lastReadNanos > StallDetector.TICK_NANOS) {
-      markDrained(nowNanos);
+      stalledInput.markDrained(paused, nowNanos);
     }
     if (paused) {
       // Other connections may have released the shared budgets.
-      scheduleFlush();
+      flushes.scheduleFlush();
     }
     if ((!output.isEmpty() || backlog.isLarge())
         && nowNanos - lastProgressNanos > EVICTION_TIMEOUT_NANOS
@@ -242,8 +216,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     // The writer is shared: another connection must not send this one's partial output.
     writer.clearBytes();
-    ignoringInput = true;
-    var _ = channel.close();
+    closeImmediately();
   }
 
   private void startDirectIo() {
@@ -273,7 +246,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void sendImmediateReplies() {
     if (writer.getSize() > 0) {
       replies.appendDeferredReplies(lastReadNanos);
-      cancelDeferredFlush();
+      flushes.cancelDeferredFlush();
     }
     output.sendBytes(writer);
   }
@@ -331,7 +304,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean canExecute() {
-    boolean draining = thread.getStallDetector().hasRecentStallAfter(drainedStallCount);
+    boolean draining = stalledInput.hasInputFromRecentStall();
     return !ignoringInput && !output.isFull() && !replies.isFull(draining);
   }
 
@@ -344,48 +317,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void markDrained(long nowNanos) {
-    long stallCount = thread.getStallDetector().countStalls(nowNanos);
-    if (!paused && !thread.getStallDetector().isSettling()) {
-      drainedStallCount = stallCount;
-    }
-  }
-
   private void observeProgress() {
     lastProgressNanos = System.nanoTime();
     if (paused || closingWhenIdle) {
-      scheduleFlush();
-    }
-  }
-
-  private void scheduleFlush() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      channel.eventLoop().execute(this::flushReplies);
-    }
-  }
-
-  /** Bounds the wait of deferred replies, in case no immediate reply follows. */
-  private void scheduleDeferredFlush() {
-    if (deferredFlush == null) {
-      deferredFlush =
-          channel
-              .eventLoop()
-              .schedule(this::flushReplies, ReplyCadence.MAX_GAP_NANOS, TimeUnit.NANOSECONDS);
-    }
-  }
-
-  private void cancelDeferredFlush() {
-    if (deferredFlush != null) {
-      deferredFlush.cancel(false);
-      deferredFlush = null;
+      flushes.scheduleFlush();
     }
   }
 
   /** Also runs after the channel has closed, to release the memory of completed requests. */
   private void flushReplies() {
-    flushScheduled = false;
-    cancelDeferredFlush();
     try {
       while (replies.writeNextReply()) {
         sendFullChunks();
@@ -411,8 +351,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void evictConnection() {
     if (channel.isActive()) {
       thread.resources.evictedConnectionCount.increment();
-      ignoringInput = true;
-      var _ = channel.close();
+      closeImmediately();
     }
+  }
+
+  private void closeImmediately() {
+    ignoringInput = true;
+    var _ = channel.close();
   }
 }

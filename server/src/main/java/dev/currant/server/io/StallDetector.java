@@ -38,6 +38,10 @@ public final class StallDetector {
     return stallCount;
   }
 
+  long getStallCount() {
+    return stallCount;
+  }
+
   void observeTick(long nowNanos) {
     countStalls(nowNanos);
     settlingTickCount = Math.max(0, settlingTickCount - 1);

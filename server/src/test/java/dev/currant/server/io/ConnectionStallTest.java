@@ -31,10 +31,12 @@ final class ConnectionStallTest {
     StallDetector detector = thread.getStallDetector();
     long stallEndNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(8);
     long stallCount = detector.countStalls(stallEndNanos);
-    connection.observeSendTime(stallEndNanos - TimeUnit.MILLISECONDS.toNanos(waitMillis));
+    connection
+        .getStalledInput()
+        .observeSendTime(stallEndNanos - TimeUnit.MILLISECONDS.toNanos(waitMillis));
     for (int index = 0; index < tickCount; index++) {
       detector.observeTick(stallEndNanos + index * StallDetector.TICK_NANOS);
     }
-    return connection.getDrainedStallCount() == stallCount;
+    return connection.getStalledInput().getDrainedStallCount() == stallCount;
   }
 }
