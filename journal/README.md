@@ -3,7 +3,7 @@
 One file per design decision, with the options, the figures and the wrong guesses.
 
 - [The acknowledgement hold](acknowledgement-hold.md)
-- [An audit of the caveats, the libraries and the design](audit.md)
+- [Two audits of the caveats, the libraries and the design](audit.md)
 - [The baseline](baseline.md)
 - [Catching up on 50 million writes](catch-up-at-scale.md)
 - [Bulk catch-up and drift repair](catch-up.md)

@@ -1,7 +1,8 @@
-# An audit of the caveats, the libraries' contracts and the design
+# Two audits of the caveats, the libraries' contracts and the design
 
 A model that wrote none of the product read it at 490cc4c. It read the gate, clocks, recovery, the log, RocksDB's use, the sockets, RESP,
 security, membership and the import. It did not read the estimator, the stream, the row cache, most of the write path or most of the client, nor what was committed later.
+[The second audit](#the-second-audit) covers those.
 
 ## Faults found and fixed
 
@@ -72,3 +73,56 @@ waited without an error for the 25 s that it was given. The changelog has that a
 
 The comparison's feature cells were checked against Cassandra's and ScyllaDB's documentation in their repositories, AWS's pages on global tables, and Valkey's `WAIT`
 and `READONLY`. Two needed a condition: DynamoDB's conditional writes and Currant's `CONFIDENCE 1`. ScyllaDB was checked for its consistency levels only.
+
+## The second audit
+
+Another model read b2ee76f: the write path with batches and their staging, the stream, idle heartbeats, the estimator, the gate, the row cache, row buffers and sorted files,
+catch-up, requests, reply queues, forwarding, the whole client, the import and the configuration parsers. It found no wrong answer and no lost write.
+
+| fault | how it showed | fix |
+| --- | --- | --- |
+| **The Java client took a node that is catching up for a ready one**, since 86383eb | It compared the probe's error with `LOADING`, which `CurrantException` turns into `UNAVAILABLE`. Each request went to that node first and failed over after its refusal, so the existing test, which checks only the answer, passed. | 9748abc. `loadingNodeGetsNoRequests` lets the loading node answer, and fails without the fix. The gain in latency was not measured. |
+| **A DNS outage made the client lose its addresses** | The first audit's fault, in the client. Two nodes with a host name, a seed with an IP address, and the client's `-Djdk.net.hosts.file` emptied while one node restarted: `UnknownHostException` before the fix, the value after. | 9748abc. A refreshed topology keeps the last address of a name. |
+| `backup -` and `export -` wrote a local file named `-` | `export -` by hand. In a pipe, the receiver got one line of text, and the exit code was 0. | 2add0fc. `-` is standard output, or input for `import`. |
+| An invalid `MERGETOPOLOGY` argument got `UNAVAILABLE`; a missing file printed a class name; an unknown command listed no commands | About 40 command lines and 50 `redis-cli` commands, most of them wrong on purpose | 2add0fc |
+
+### Suspicions that were wrong
+
+| suspicion | why it is harmless |
+| --- | --- |
+| A sorted file is lost after a checkpoint has passed it. | In RocksDB's source at 11.14, `SstFileWriter::Finish` flushes the file, and the ingestion flushes the link and the directory. |
+| Each `setOptions` of a load leaves a file behind. | RocksDB keeps the last two. |
+| An ingestion misses an unordered write ([RocksDB's 6026](https://github.com/facebook/rocksdb/issues/6026)). | Fixed in 2019. |
+| A batch with the largest key and value exceeds a stream record. | Its headers take 35 of the 40 bytes allowed. |
+| A quorum read of a large row in a pending batch never ends, since the stream names the batch's version and not the row's. | The next attempt finds the visible row. |
+| A lock-free cache read returns reused memory through an index table that has grown. | It reads the reuse epoch before the table's size. |
+| Batches pile up for a peer whose TCP port is blocked. | A transfer is dropped after 2 s, and at most half a stream buffer is sent ahead. |
+
+A one-off script also compared three processes on two cores with a model for 170 s: 2 MiB of cache, 16 MiB of log, tagged `CMSET ... BULK` with empty and 1 KiB keys and
+values at each size boundary up to 1 MiB, deletes, and four `kill -9`, two with a wipe. Of 370,332 saved rows and 91,322 reads, no answer was wrong, and the digests were equal.
+1,521 rows were refused as sent during a pause.
+
+### Input files
+
+220 variants of a settings file, a topology, a scenario, two CSV files and a JSON Lines file, as editors and spreadsheets save them, caused no crash and no silent misreading.
+Each rejection names its line or field. Four variants change a stored value without a warning, as they should: reordered or added fields, and a number in quotes.
+
+### Left as it is
+
+| finding | why |
+| --- | --- |
+| RocksDB drops a sorted file from the page cache while it writes it, so rows from a snapshot or a load are first read from the disk. | Seen in the source only. Data in tmpfs hides it. |
+| The log has no size limit while `visibleThrough` stands still, as on a node that gets the stream but cannot reach a donor's TCP port. | Read, not reproduced. Those segments may be needed; `CurrantNodeNotReady` and the disk alert cover it. |
+| `cluster status --check` passes for a node that is cut off from its peers. | It is documented behavior. The runbook now says to check the peer table before stopping a node. |
+
+### Design
+
+| candidate | outcome |
+| --- | --- |
+| Package cycles in `bench` | Removed. `ArchitectureTest` now forbids a cycle between any packages. |
+| Four copies of a default `ReplicaConfig` | `ReplicaConfig.createDefault` |
+| `Connection` | Lost `FlushScheduler` and `StalledInput`, and has 362 lines. Reading, executing and flushing share the pause state, so they stay together. |
+| The 40 longest of 222 repeated runs of lines | Apart from the configuration: constructors, accessors, option annotations and test set-up. |
+| The rule that a failed lookup keeps an address, in `PeerLinks` and the client's `Topology` | Written twice, three lines each; only `protocol` is shared, and it has no sockets. |
+
+From a fresh clone of 6eb8fa9, `dist`, the README's cluster commands, the Java example, `/metrics` and a backup through a pipe ran from the unpacked archive. `demo` and the Python example were not run again.
