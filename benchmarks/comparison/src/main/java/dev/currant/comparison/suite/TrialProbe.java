@@ -4,6 +4,9 @@ import dev.currant.comparison.mix.ClientGroup;
 import dev.currant.comparison.mix.StoreClient;
 import dev.currant.comparison.server.Store;
 import dev.currant.comparison.workload.ThreadTimes;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Collects, from its construction on, what can explain the latency of a trial. */
 final class TrialProbe {
@@ -12,8 +15,7 @@ final class TrialProbe {
   private final long startRefusedCount;
   private final long startFailoverCount;
   private final ThreadTimes farNode;
-  private final ThreadTimes nearNode;
-  private final ThreadTimes generator = new ThreadTimes(ProcessHandle.current());
+  private final List<ThreadTimes> otherProcesses;
 
   TrialProbe(Store store, ClientGroup clients) {
     this.store = store;
@@ -21,17 +23,25 @@ final class TrialProbe {
     this.startRefusedCount = store.fetchRefusedReadCount();
     this.startFailoverCount = countFailovers();
     this.farNode = new ThreadTimes(store.getNodes().getLast());
-    this.nearNode = new ThreadTimes(store.getNodes().getFirst());
+    this.otherProcesses =
+        Stream.of(
+                store.getNodes().subList(0, ClientGroup.FAR_REGION_INDEX),
+                store.getLinkEmulators(),
+                List.of(ProcessHandle.current()))
+            .flatMap(List::stream)
+            .map(ThreadTimes::new)
+            .toList();
   }
 
   String describeTrial() {
-    return "%d refused, %d failovers; far: %s; near: %s; client: %s"
+    return "%d refused, %d failovers; far: %s; others: %s"
         .formatted(
             store.fetchRefusedReadCount() - startRefusedCount,
             countFailovers() - startFailoverCount,
             farNode.formatBusiestThreads(5),
-            nearNode.formatBusiestThreads(1),
-            generator.formatBusiestThreads(1));
+            otherProcesses.stream()
+                .map(times -> times.formatBusiestThreads(1))
+                .collect(Collectors.joining(", ")));
   }
 
   private long countFailovers() {
