@@ -36,7 +36,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private final long[] newCounts = new long[ReadEvidence.SIZE];
 
   private final long[] newLevelCounts = new long[ReadEvidence.getLevelIndex(Audit.LEVEL_COUNT)];
-  private RiskModel model;
+  private RiskModel model = RiskModel.EMPTY;
   private long clock;
   private long ackDelayNanos;
   private long lastRebuildNanos = Times.DISTANT_PAST;
@@ -47,12 +47,11 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private boolean creditOverdrawn;
   private boolean staleReadFound;
   private double replaysPerNano;
-  private float[] riskTable = calibration.computeRiskTable();
+  private float[] riskTable = model.getRiskTable();
 
   public Estimator(ReplicaConfig config) {
     this.config = config;
     this.audit = new Audit(config.shardCount());
-    this.model = new RiskModel(riskTable, 0, 0, 0, 0);
   }
 
   /** Registers a reader thread, whose dynamic reads {@code readCounter} counts. Thread-safe. */

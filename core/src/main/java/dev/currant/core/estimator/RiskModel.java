@@ -26,15 +26,18 @@ public final class RiskModel {
   /** One slot in 16 to 256 is sampled: the smallest share that gives this many reads a second. */
   private static final int MIN_SAMPLES_PER_SECOND = 2_000;
 
-  private static final int MIN_SAMPLING_DIVISOR = 16;
-  private static final int MAX_SAMPLING_DIVISOR = 256;
+  public static final int SLOT_GROUP_COUNT = 256;
+  private static final int MAX_SAMPLED_GROUP_COUNT = 16;
+
+  /** Refuses every read. */
+  static final RiskModel EMPTY = new RiskModel(new Calibration().computeRiskTable(), 0, 0, 0, 0);
 
   private final float[] calibratedRisk;
   private final double readsPerNano;
   private final double writesPerSecond;
   private final long maxGapNanos;
   private final int suspendedLevelMask;
-  private final int samplingMask;
+  private final int sampledGroupCount;
 
   RiskModel(
       float[] calibratedRisk,
@@ -47,9 +50,8 @@ public final class RiskModel {
     this.writesPerSecond = writesPerSecond;
     this.maxGapNanos = Math.min(maxGapNanos, GapBuckets.MAX_NANOS);
     this.suspendedLevelMask = suspendedLevelMask;
-    long divisor = (long) readsPerSecond / MIN_SAMPLES_PER_SECOND;
-    this.samplingMask =
-        Integer.highestOneBit(Math.clamp(divisor, MIN_SAMPLING_DIVISOR, MAX_SAMPLING_DIVISOR)) - 1;
+    double groupCount = Math.ceil(SLOT_GROUP_COUNT * MIN_SAMPLES_PER_SECOND / readsPerSecond);
+    this.sampledGroupCount = Math.clamp((long) groupCount, 1, MAX_SAMPLED_GROUP_COUNT);
   }
 
   public static double computeRiskLimit(double confidence) {
@@ -61,37 +63,19 @@ public final class RiskModel {
     return Math.max(1, WRITE_RATE_MARGIN * writesPerSecond * gapSeconds);
   }
 
+  /** The inverse of {@link #countWritesInGap}, in nanoseconds, for a count of at least 1. */
+  long computeGapOfWrites(double writeCount) {
+    return (long) (writeCount * Times.SECOND / (WRITE_RATE_MARGIN * writesPerSecond));
+  }
+
   /** Returns the longest gap behind which history still says something. */
   public long getMaxGapNanos() {
     return maxGapNanos;
   }
 
-  /** Without a gap, calibration samples the slots whose bits under this mask have a given value. */
-  public int getSamplingMask() {
-    return samplingMask;
-  }
-
-  /**
-   * Returns a gap below {@code gapNanos} behind which the read would pass, or 0. It is the longest
-   * such gap if the risk grows with the gap, which only a change of the key's class can prevent.
-   */
-  public long findToleratedGap(Row row, long clock, long gapNanos, double confidence) {
-    RowScorer scorer = new RowScorer();
-    int passedBucket = -1;
-    int refusedBucket = GapBuckets.findBucket(Math.min(gapNanos, maxGapNanos));
-    // Most refused reads pass behind no gap, so the binary search starts with the shortest.
-    for (int bucket = 0;
-        refusedBucket - passedBucket > 1;
-        bucket = (passedBucket + refusedBucket) / 2) {
-      long shorterNanos = GapBuckets.getUpperEdgeNanos(bucket);
-      scorer.prepareReads(this, clock, shorterNanos, shorterNanos, confidence);
-      if (scorer.scoreRead(row) == REFUSED) {
-        refusedBucket = bucket;
-      } else {
-        passedBucket = bucket;
-      }
-    }
-    return passedBucket < 0 ? 0 : GapBuckets.getUpperEdgeNanos(passedBucket);
+  /** Without a gap, calibration samples this many of {@link #SLOT_GROUP_COUNT} groups of slots. */
+  public int getSampledGroupCount() {
+    return sampledGroupCount;
   }
 
   /** Returns the calibrated risk by class and bucket. The caller must not change it. */
@@ -112,7 +96,7 @@ public final class RiskModel {
   public boolean isHotKey(Row row, long clock, long gapNanos, double confidence) {
     long usualGapNanos = Math.min(gapNanos, maxGapNanos);
     return ReadMark.getDistanceNanos(row.readMark, clock)
-            < computeCapIntervalNanos(usualGapNanos, 1 - confidence)
+            < computeCapIntervalNanos(usualGapNanos, computeBudgetIntervalNanos(1 - confidence))
         || computeWriteRate(row, clock) * WriteHistory.toSeconds(usualGapNanos)
             > computeRiskLimit(confidence);
   }
@@ -126,10 +110,15 @@ public final class RiskModel {
     return ((suspendedLevelMask >>> level) & 1) != 0;
   }
 
-  /** Returns the time in which the node answers (writes that fit in the gap) / budget reads. */
-  long computeCapIntervalNanos(long gapNanos, double budget) {
+  /** Returns the time in which the node answers 1 / {@code budget} reads. */
+  double computeBudgetIntervalNanos(double budget) {
+    return 1 / (readsPerNano * budget);
+  }
+
+  /** Returns one budget interval for each write that fits in the gap. */
+  long computeCapIntervalNanos(long gapNanos, double budgetIntervalNanos) {
     float gapSeconds = WriteHistory.toSeconds(Math.max(gapNanos, MIN_CANDIDATE_GAP_NANOS));
-    double intervalNanos = countWritesInGap(writesPerSecond, gapSeconds) / (readsPerNano * budget);
+    double intervalNanos = countWritesInGap(writesPerSecond, gapSeconds) * budgetIntervalNanos;
     return Math.min((long) intervalNanos, Times.DISTANT_FUTURE);
   }
 }

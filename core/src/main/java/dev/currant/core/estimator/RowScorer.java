@@ -1,6 +1,7 @@
 package dev.currant.core.estimator;
 
 import dev.currant.core.spi.Row;
+import dev.currant.core.time.Times;
 
 /**
  * Applies a {@link RiskModel} to the rows of reads that share a time, a gap and a confidence, as
@@ -11,15 +12,21 @@ public final class RowScorer {
   /** Within the model's gap margin, 10,000 followers a second stay within this budget. */
   private static final double FULL_MARGIN_BUDGET = 1e-3;
 
+  // These change with the model or the confidence.
+  private RiskModel model = RiskModel.EMPTY;
+  private double confidence = Double.NaN;
   private float[] riskTable = {};
-  private long clock;
-  private long watermarkClock;
-  private long slackNanos;
-  private float exposureSeconds;
-  private int exposureBucket;
   private double riskLimit;
   private int level;
-  private boolean refusesAllRows;
+  private long maxScoredGapNanos;
+  private double budgetIntervalNanos;
+  private long minCapIntervalNanos;
+
+  // These change with the time or the gap.
+  private long clock;
+  private long gapNanos;
+  private float exposureSeconds;
+  private int exposureBucket;
   private long minMarkAgeNanos;
   private long capIntervalNanos;
 
@@ -32,31 +39,50 @@ public final class RowScorer {
    */
   public RowScorer prepareReads(
       RiskModel model, long readClock, long gapNanos, long exposureNanos, double confidence) {
-    double budget = 1 - confidence;
-    long maxGapNanos = model.getMaxGapNanos();
-    long cappedGapNanos =
-        Math.clamp(
-            gapNanos,
-            RiskModel.MIN_CANDIDATE_GAP_NANOS,
-            Math.max(RiskModel.MIN_CANDIDATE_GAP_NANOS, maxGapNanos));
-    riskTable = model.getRiskTable();
-    clock = readClock;
-    watermarkClock = readClock - gapNanos;
-    slackNanos = Math.clamp(-gapNanos, 0, maxGapNanos);
-    exposureSeconds = WriteHistory.toSeconds(exposureNanos);
-    exposureBucket = GapBuckets.findBucket(Math.min(exposureNanos, GapBuckets.MAX_NANOS));
-    riskLimit = RiskModel.computeRiskLimit(confidence);
-    level = Audit.findLevel(budget);
-    refusesAllRows =
-        gapNanos > maxGapNanos - computeMarginCutNanos(budget) || model.isLevelSuspended(level);
-    minMarkAgeNanos = 2 * cappedGapNanos;
-    capIntervalNanos = model.computeCapIntervalNanos(cappedGapNanos, budget);
+    selectModel(model, confidence);
+    selectGap(readClock, gapNanos, exposureNanos);
     return this;
+  }
+
+  /**
+   * Returns whether the exposure cap refuses {@code row} behind every gap, as it does for most
+   * reads of a popular key. Needs no {@link #prepareReads}, and ends the effect of the last one.
+   */
+  public boolean isCappedAtAnyGap(RiskModel model, Row row, long readClock, double confidence) {
+    selectModel(model, confidence);
+    return !passesCap(row, readClock, 2 * RiskModel.MIN_CANDIDATE_GAP_NANOS, minCapIntervalNanos);
+  }
+
+  /**
+   * Returns a gap below {@code gapNanos} behind which the read would pass, or 0. It solves each
+   * test of {@link #scoreRead} for the gap, at the key's present rate and class. Needs no {@link
+   * #prepareReads}, and ends the effect of the last one.
+   */
+  public long findToleratedGap(
+      RiskModel model, Row row, long readClock, long gapNanos, double confidence) {
+    if (isCappedAtAnyGap(model, row, readClock, confidence)) {
+      return 0;
+    }
+    float silence = WriteHistory.toSeconds(readClock - gapNanos - row.version);
+    float rate = WriteHistory.computeRate(row.writeHistory, silence);
+    long markAgeNanos = ReadMark.getDistanceNanos(row.readMark, readClock);
+    long limitNanos = Math.min(Math.min(gapNanos, maxScoredGapNanos), markAgeNanos / 2);
+    limitNanos = Math.min(limitNanos, (long) (riskLimit * Times.SECOND / rate));
+    if (ReadMark.isBurstUsed(row.readMark)) {
+      limitNanos =
+          Math.min(limitNanos, model.computeGapOfWrites(markAgeNanos / budgetIntervalNanos));
+    }
+    int classOffset = WriteHistory.findClass(row.version, rate, silence) * GapBuckets.COUNT;
+    int bucket = GapBuckets.findBucket(Math.max(0, limitNanos)) - 1;
+    while (bucket >= 0 && riskTable[classOffset + bucket] > riskLimit) {
+      bucket--;
+    }
+    return bucket < 0 ? 0 : GapBuckets.getUpperEdgeNanos(bucket);
   }
 
   /** Returns the confidence of an answer from {@code row}, or {@link RiskModel#REFUSED}. */
   public double scoreRead(Row row) {
-    if (refusesAllRows || !passesExposureCap(row)) {
+    if (gapNanos > maxScoredGapNanos || !passesExposureCap(row)) {
       return RiskModel.REFUSED;
     }
     double risk = computeRisk(row);
@@ -68,7 +94,7 @@ public final class RowScorer {
    * its class. Silence counts only up to the watermark, since a lagging replica sees false calm.
    */
   public double computeRisk(Row row) {
-    float silence = WriteHistory.toSeconds(watermarkClock - row.version);
+    float silence = WriteHistory.toSeconds(clock - gapNanos - row.version);
     float rate = WriteHistory.computeRate(row.writeHistory, silence);
     int riskClass = WriteHistory.findClass(row.version, rate, silence);
     float ownRisk = rate * exposureSeconds;
@@ -83,12 +109,7 @@ public final class RowScorer {
    * estimate may come early, since the reads of a cold key are random and not evenly spaced.
    */
   public boolean passesExposureCap(Row row) {
-    if (row.cacheHandle == Row.NOT_CACHED) {
-      return false;
-    }
-    long markAgeNanos = ReadMark.getDistanceNanos(row.readMark, clock);
-    return markAgeNanos >= minMarkAgeNanos
-        && (!ReadMark.isBurstUsed(row.readMark) || markAgeNanos >= capIntervalNanos);
+    return passesCap(row, clock, minMarkAgeNanos, capIntervalNanos);
   }
 
   /**
@@ -99,6 +120,7 @@ public final class RowScorer {
     float silence = WriteHistory.toSeconds(clock - row.version);
     float rate = WriteHistory.computeRate(row.writeHistory, silence);
     evidence.countCandidate(level, WriteHistory.findClass(row.version, rate, silence));
+    long slackNanos = Math.min(Math.max(0, -gapNanos), model.getMaxGapNanos());
     long sinceArrivalNanos =
         clock - WriteHistory.getArrivalClock(row.version, row.writeHistory) - slackNanos;
     if (sinceArrivalNanos <= GapBuckets.MAX_NANOS) {
@@ -110,6 +132,46 @@ public final class RowScorer {
     long refillNanos = ReadMark.isBurstUsed(row.readMark) ? 2 * capIntervalNanos : capIntervalNanos;
     boolean burstUsed = ReadMark.getDistanceNanos(row.readMark, clock) < refillNanos;
     return ReadMark.createMark(clock, burstUsed, estimated ? level : 0);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal model only repeats the computation.
+  private void selectModel(RiskModel newModel, double newConfidence) {
+    if (newModel == model && newConfidence == confidence) {
+      return;
+    }
+    model = newModel;
+    confidence = newConfidence;
+    double budget = 1 - confidence;
+    riskTable = model.getRiskTable();
+    riskLimit = RiskModel.computeRiskLimit(confidence);
+    level = Audit.findLevel(budget);
+    maxScoredGapNanos =
+        model.isLevelSuspended(level)
+            ? Long.MIN_VALUE
+            : model.getMaxGapNanos() - computeMarginCutNanos(budget);
+    budgetIntervalNanos = model.computeBudgetIntervalNanos(budget);
+    minCapIntervalNanos = model.computeCapIntervalNanos(0, budgetIntervalNanos);
+  }
+
+  private void selectGap(long readClock, long newGapNanos, long exposureNanos) {
+    long cappedGapNanos =
+        Math.max(RiskModel.MIN_CANDIDATE_GAP_NANOS, Math.min(newGapNanos, model.getMaxGapNanos()));
+    clock = readClock;
+    gapNanos = newGapNanos;
+    exposureSeconds = WriteHistory.toSeconds(exposureNanos);
+    exposureBucket = GapBuckets.findBucket(Math.min(exposureNanos, GapBuckets.MAX_NANOS));
+    minMarkAgeNanos = 2 * cappedGapNanos;
+    capIntervalNanos = model.computeCapIntervalNanos(cappedGapNanos, budgetIntervalNanos);
+  }
+
+  private static boolean passesCap(
+      Row row, long clock, long minMarkAgeNanos, long capIntervalNanos) {
+    if (row.cacheHandle == Row.NOT_CACHED) {
+      return false;
+    }
+    long markAgeNanos = ReadMark.getDistanceNanos(row.readMark, clock);
+    return markAgeNanos >= minMarkAgeNanos
+        && (!ReadMark.isBurstUsed(row.readMark) || markAgeNanos >= capIntervalNanos);
   }
 
   /** No audit arrives during a stall, so the margin shrinks in proportion to a smaller budget. */

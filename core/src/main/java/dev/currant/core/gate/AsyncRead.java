@@ -67,11 +67,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     if (context.scorer.tryAccept(result, check)) {
       context.executor.execute(() -> onSuccess(result));
     } else {
-      awaitPermit(
-          check
-              .snapshot
-              .model()
-              .findToleratedGap(row, check.getShardClock(), check.gapNanos, options.confidence));
+      awaitPermit(context.scorer.findToleratedGap(row, check));
     }
   }
 

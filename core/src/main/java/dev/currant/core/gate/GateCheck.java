@@ -34,10 +34,12 @@ final class GateCheck {
 
   private final Gate gate;
   private final EntryTable table;
+  private final boolean holdsAdaptive;
 
   GateCheck(Gate gate, EntryTable table) {
     this.gate = gate;
     this.table = table;
+    this.holdsAdaptive = gate.heldKeys.isEnabled();
     this.snapshot = gate.getSnapshot();
   }
 
@@ -58,7 +60,7 @@ final class GateCheck {
     this.keyHeld = false;
     long startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();
-    if (gapNanos > 0 && gate.heldKeys.isEnabled() && confidence > 0 && !options.quorum) {
+    if (gapNanos > 0 && holdsAdaptive && confidence > 0 && !options.quorum) {
       int bucket = HoldRecord.findBucket(keyBuffer, keyOffset, keyLength);
       keyHeld = gate.heldKeys.renewIfHeld(bucket);
       snapshot = gate.getSnapshot();

@@ -18,11 +18,17 @@ final class ReadScorer {
   /** The sampled slots change about once a minute. */
   private static final int SAMPLING_PERIOD_SHIFT = 36;
 
+  /** Odd, and above the number of sampled groups, so that each period samples other slots. */
+  private static final int SAMPLING_STRIDE = 17;
+
   private final RowStore rowStore;
   private final HeldKeys heldKeys;
   private final ReadEvidence evidence;
   private final ReadCounters counters;
   private final RowScorer rowScorer = new RowScorer();
+
+  /** For single reads, so that {@link #rowScorer} stays prepared for its batch. */
+  private final RowScorer singleReadScorer = new RowScorer();
 
   /** What {@link #rowScorer} is prepared for. */
   private @Nullable GateSnapshot scoredSnapshot;
@@ -41,10 +47,10 @@ final class ReadScorer {
   /** Accepts the row if the watermarks prove it current or the estimator gives it confidence. */
   boolean tryAccept(ReadResult result, GateCheck check) {
     if (check.gapNanos <= 0) {
-      boolean sampled =
-          ((check.slot ^ (int) (check.nowNanos >> SAMPLING_PERIOD_SHIFT))
-                  & check.snapshot.model().getSamplingMask())
-              == 0;
+      int slotGroup =
+          (check.slot + (int) (check.nowNanos >> SAMPLING_PERIOD_SHIFT) * SAMPLING_STRIDE)
+              & (RiskModel.SLOT_GROUP_COUNT - 1);
+      boolean sampled = slotGroup < check.snapshot.model().getSampledGroupCount();
       if (sampled || check.unheldBucket != GateCheck.NO_BUCKET) {
         replayRead(result.row, check);
       }
@@ -82,6 +88,12 @@ final class ReadScorer {
     acceptRead(result, path, 1);
   }
 
+  /** Returns a shorter gap behind which a refused read would pass, or 0. */
+  long findToleratedGap(Row row, GateCheck check) {
+    return singleReadScorer.findToleratedGap(
+        check.snapshot.model(), row, check.getShardClock(), check.gapNanos, check.confidence);
+  }
+
   /** Returns a scorer for this read, which keeps what the reads of one batch share. */
   @SuppressWarnings("ReferenceEquality") // An equal snapshot only repeats the preparation.
   private RowScorer prepareScorer(GateCheck check, long gapNanos) {
@@ -105,7 +117,10 @@ final class ReadScorer {
 
   /** Treats a proven read as if it had to be estimated, for calibration and the adaptive hold. */
   private void replayRead(Row row, GateCheck check) {
-    if (check.keyHeld) {
+    if (check.keyHeld
+        || (check.unheldBucket == GateCheck.NO_BUCKET
+            && singleReadScorer.isCappedAtAnyGap(
+                check.snapshot.model(), row, check.getShardClock(), check.confidence))) {
       return;
     }
     long gapNanos = check.getUnheldGapNanos();

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.Row;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class EstimatorTest {
@@ -83,12 +85,12 @@ class EstimatorTest {
   @Test
   void samplesFewerSlotsOnlyAtHighReadRates() {
     runTraffic(5 * SECOND, 0);
-    assertThat(model.getSamplingMask()).isEqualTo(15);
+    assertThat(model.getSampledGroupCount()).isEqualTo(16);
     for (int step = 0; step < 250; step++) {
       readCount += 3_000;
       advanceClock(STEP);
     }
-    assertThat(model.getSamplingMask()).as("at 150,000 reads/s").isEqualTo(63);
+    assertThat(model.getSampledGroupCount()).as("at 150,000 reads/s").isEqualTo(4);
   }
 
   @Test
@@ -101,9 +103,39 @@ class EstimatorTest {
     double rate = RiskModel.computeWriteRate(row, clock);
     assertThat(RiskModel.computeRiskLimit(CONFIDENCE) / rate).isBetween(0.012, 0.016);
 
-    assertThat(model.findToleratedGap(row, clock, GAP, CONFIDENCE)).isEqualTo(12 * MILLISECOND);
+    assertThat(new RowScorer().findToleratedGap(model, row, clock, GAP, CONFIDENCE))
+        .isEqualTo(12 * MILLISECOND);
     readRow(row, true);
-    assertThat(model.findToleratedGap(row, clock, GAP, CONFIDENCE)).isZero();
+    assertThat(new RowScorer().findToleratedGap(model, row, clock, GAP, CONFIDENCE)).isZero();
+  }
+
+  @Test
+  void toleratesOnlyGapsThatPassTheExposureCap() {
+    runTraffic(10 * SECOND, 0);
+    Row writtenRow = createColdRow();
+    for (int index = 0; index < 100; index++) {
+      writeRow(writtenRow, clock + index);
+    }
+    advanceClock(STEP);
+    Set<Long> toleratedGaps = new HashSet<>();
+    for (long markAgeNanos = MILLISECOND;
+        markAgeNanos < 100 * SECOND;
+        markAgeNanos += markAgeNanos / 4) {
+      Row row = createColdRow();
+      row.readMark = ReadMark.createMark(clock - markAgeNanos, true, 0);
+      long expectedGap = 0;
+      for (int bucket = 0; GapBuckets.getUpperEdgeNanos(bucket) < GAP; bucket++) {
+        long gap = GapBuckets.getUpperEdgeNanos(bucket);
+        if (prepareScorer(gap, gap, CONFIDENCE).scoreRead(row) != RiskModel.REFUSED) {
+          expectedGap = gap;
+        }
+      }
+
+      assertThat(new RowScorer().findToleratedGap(model, row, clock, GAP, CONFIDENCE))
+          .isEqualTo(expectedGap);
+      toleratedGaps.add(expectedGap);
+    }
+    assertThat(toleratedGaps).hasSizeGreaterThan(4);
   }
 
   @Test
