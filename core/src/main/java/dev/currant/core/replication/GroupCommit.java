@@ -186,6 +186,13 @@ public final class GroupCommit {
   }
 
   private void completeBatch(List<Flush> flushes, FlushListener listener) {
+    List<Payload> newlySavedRows = new ArrayList<>();
+    for (Flush flush : flushes) {
+      if (flush.saved() && !flush.inFlight().visible) {
+        newlySavedRows.add(flush.inFlight().getPayload());
+      }
+    }
+    local.environment.rowStore().prefetchRows(newlySavedRows);
     for (Flush flush : flushes) {
       listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
     }

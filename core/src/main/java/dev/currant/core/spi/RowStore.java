@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public interface RowStore {
   default void installRows(Payload payload, HistoryUpdater historyUpdater) {
     payload.getEntries().forEach(entry -> installRow(entry, historyUpdater));
   }
+
+  /** Announces that {@code payloads} are about to be installed. Called on the replica thread. */
+  default void prefetchRows(List<Payload> payloads) {}
 
   /** Returns true while too many installed rows wait for the disk to accept more. */
   boolean isBacklogged();

@@ -74,6 +74,16 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
+  public void prefetchRows(List<Payload> payloads) {
+    for (Payload payload : payloads) {
+      if (payload instanceof Entry entry) {
+        installPrefetcher.addKey(entry.getKey(), 0, entry.getKey().length);
+      }
+    }
+    installPrefetcher.prefetchRows();
+  }
+
+  @Override
   public boolean isBacklogged() {
     return unwrittenRows.isBacklogged();
   }
