@@ -3,10 +3,12 @@ package dev.currant.core.replication;
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * replica thread.
  */
 final class PendingByKey {
-  private final TreeMap<Entry, InFlightEntry> entries = new TreeMap<>(PendingByKey::compareEntries);
+  /** One tree for all slots would cost each write a dozen cache misses while reads wait. */
+  private final Int2ObjectOpenHashMap<TreeMap<Entry, InFlightEntry>> entriesBySlot =
+      new Int2ObjectOpenHashMap<>();
 
   private final Map<InFlightEntry, BitSet> slotsByBatch = new LinkedHashMap<>();
   private final PendingQueue unsortedEntries = new PendingQueue();
@@ -29,7 +33,7 @@ final class PendingByKey {
 
   void removeEntry(InFlightEntry inFlight) {
     if (inFlight.indexedByKey && inFlight.getPayload() instanceof Entry entry) {
-      entries.remove(entry);
+      getSlotEntries(entry).remove(entry);
     } else if (inFlight.indexedByKey) {
       slotsByBatch.remove(inFlight);
     }
@@ -66,11 +70,9 @@ final class PendingByKey {
 
   private @Nullable InFlightEntry findHighestSingle(
       byte[] key, long maxVersion, Predicate<InFlightEntry> filter) {
-    if (entries.isEmpty()) {
-      return null;
-    }
     Entry bound = new Entry(key, null, maxVersion);
-    for (InFlightEntry inFlight : entries.headMap(bound, true).descendingMap().values()) {
+    for (InFlightEntry inFlight :
+        getSlotEntries(bound).headMap(bound, true).descendingMap().values()) {
       if (inFlight.findRow(key) == null) {
         break;
       }
@@ -87,7 +89,7 @@ final class PendingByKey {
         next = unsortedEntries.pollFirst()) {
       next.indexedByKey = true;
       if (next.getPayload() instanceof Entry entry) {
-        entries.put(entry, next);
+        getSlotEntries(entry).put(entry, next);
       } else {
         BitSet slots = new BitSet(Slots.SLOT_COUNT);
         for (int index = 0; index < next.getPayload().getEntryCount(); index++) {
@@ -98,10 +100,12 @@ final class PendingByKey {
     }
   }
 
+  private NavigableMap<Entry, InFlightEntry> getSlotEntries(Entry entry) {
+    return entriesBySlot.computeIfAbsent(
+        entry.getSlot(), _ -> new TreeMap<>(PendingByKey::compareEntries));
+  }
+
   private static int compareEntries(Entry first, Entry second) {
-    if (first.getSlot() != second.getSlot()) {
-      return Integer.compare(first.getSlot(), second.getSlot());
-    }
     int keyOrder = Arrays.compare(first.getKey(), second.getKey());
     return keyOrder != 0 ? keyOrder : Long.compare(first.getVersion(), second.getVersion());
   }
