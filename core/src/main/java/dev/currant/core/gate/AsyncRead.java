@@ -103,7 +103,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
         usePermit(new WaitingRead.Permit(false, Math.max(0, check.gapNanos)));
       }
     } else if (arrivalNanos < snapshot.causalHorizonNanos()
-        && options.sessionClock <= snapshot.visibleThrough()
+        && check.isSessionCovered(options, snapshot)
         && !context.shared.table.isSlotGated(check.slot)) {
       usePermit(new WaitingRead.Permit(true, 0));
     } else {
@@ -114,7 +114,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   /** Returns whether the read can wait for nothing but a pending entry. */
   private boolean isCovered(GateSnapshot snapshot) {
-    return options.sessionClock <= snapshot.visibleThrough()
+    return check.isSessionCovered(options, snapshot)
         && (toleratedGapNanos == Times.DISTANT_FUTURE
             || arrivalNanos + options.lostNanos - toleratedGapNanos <= snapshot.horizonNanos());
   }

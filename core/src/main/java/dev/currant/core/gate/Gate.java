@@ -154,6 +154,7 @@ public final class Gate {
         expectedHorizonNanos,
         getCausalHorizonNanos(),
         local.getVisibleThrough(),
+        getStreamClock(),
         clockConfirmedNanos,
         shardOffsetNanos,
         estimator.refreshModel(

@@ -67,11 +67,17 @@ final class GateCheck {
       gapNanos = startNanos - snapshot.getHorizonNanos(keyHeld);
       unheldBucket = keyHeld ? NO_BUCKET : bucket;
     }
-    if (options.quorum || options.sessionClock > snapshot.visibleThrough()) {
+    if (options.quorum || !isSessionCovered(options, snapshot)) {
       gapNanos = BLOCKED;
     } else if (startNanos > snapshot.pendingGateNanos() && table.isSlotGated(slot)) {
       gapNanos = confidence == 0 ? Times.DISTANT_FUTURE : BLOCKED;
     }
+  }
+
+  /** Returns whether every entry of this slot that the session can have seen is visible. */
+  boolean isSessionCovered(RequestOptions options, GateSnapshot current) {
+    return options.sessionClock <= current.visibleThrough()
+        || (options.sessionClock <= current.streamClock() && !table.isSlotPending(slot));
   }
 
   /** Returns whether some row could pass, so that reading it is worthwhile. */

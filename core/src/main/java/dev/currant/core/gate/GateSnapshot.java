@@ -13,6 +13,7 @@ import dev.currant.core.estimator.RiskModel;
  *     did recently; an estimate, never a proof
  * @param causalHorizonNanos see {@link Gate#getCausalHorizonNanos}
  * @param visibleThrough every entry saved by this hybrid clock is visible here
+ * @param streamClock every entry saved by this hybrid clock is visible or pending here
  * @param clockConfirmedNanos no stop of the local clock before this time affects the horizons
  * @param shardOffsetNanos shard time minus monotonic time
  */
@@ -24,6 +25,7 @@ record GateSnapshot(
     long expectedHorizonNanos,
     long causalHorizonNanos,
     long visibleThrough,
+    long streamClock,
     long clockConfirmedNanos,
     long shardOffsetNanos,
     RiskModel model) {

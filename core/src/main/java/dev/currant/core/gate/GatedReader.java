@@ -97,7 +97,7 @@ final class GatedReader implements ReplicaReader {
       return;
     }
     GateCheck readCheck = checkGate(key, slot, options);
-    boolean sessionCovered = options.sessionClock <= readCheck.snapshot.visibleThrough();
+    boolean sessionCovered = readCheck.isSessionCovered(options, readCheck.snapshot);
     boolean quorum = options.quorum;
     context.readRow(
         key,

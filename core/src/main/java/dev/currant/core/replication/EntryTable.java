@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pending entries of a replica, and the entries that became visible recently. Owned by the
- * replica thread, except {@link #isSlotGated}.
+ * replica thread, except {@link #isSlotGated} and {@link #isSlotPending}.
  */
 public final class EntryTable {
   /** How long a visible entry is remembered, so that late votes are not taken for new entries. */
@@ -47,6 +47,7 @@ public final class EntryTable {
   private int advancedCount;
 
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
+  private final AtomicIntegerArray ownCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private long pendingBytes;
   private long unvotedGateNanos = Times.DISTANT_PAST;
 
@@ -90,6 +91,11 @@ public final class EntryTable {
   /** Returns whether an entry of another coordinator is pending in {@code slot}. Thread-safe. */
   public boolean isSlotGated(int slot) {
     return gatingCountBySlot.get(slot) != 0;
+  }
+
+  /** Returns whether an entry of any coordinator is pending in {@code slot}. Thread-safe. */
+  public boolean isSlotPending(int slot) {
+    return ownCountBySlot.get(slot) != 0 || isSlotGated(slot);
   }
 
   /** Returns a time up to which no pending entry can have been acknowledged. */
@@ -160,6 +166,7 @@ public final class EntryTable {
   InFlightEntry addOwnPending(Payload payload, long nowNanos) {
     InFlightEntry inFlight = addPending(payload, nowNanos);
     ownByKey.addEntry(inFlight);
+    addToSlotCounts(ownCountBySlot, payload, 1);
     return inFlight;
   }
 
@@ -178,7 +185,7 @@ public final class EntryTable {
     inFlight.gating = true;
     gatingEntries.addEntry(inFlight);
     gatingByKey.addEntry(inFlight);
-    addToGatingCounts(payload, 1);
+    addToSlotCounts(gatingCountBySlot, payload, 1);
     return inFlight;
   }
 
@@ -199,16 +206,17 @@ public final class EntryTable {
     if (inFlight.gating) {
       advancedCount -= inFlight.gateAdvanced ? 1 : 0;
       gatingByKey.removeEntry(inFlight);
-      addToGatingCounts(payload, -1);
+      addToSlotCounts(gatingCountBySlot, payload, -1);
     } else {
       ownByKey.removeEntry(inFlight);
+      addToSlotCounts(ownCountBySlot, payload, -1);
     }
     visibleEntries.add(inFlight);
   }
 
-  private void addToGatingCounts(Payload payload, int delta) {
+  private static void addToSlotCounts(AtomicIntegerArray countBySlot, Payload payload, int delta) {
     for (int index = 0; index < payload.getEntryCount(); index++) {
-      gatingCountBySlot.addAndGet(payload.getEntrySlot(index), delta);
+      countBySlot.addAndGet(payload.getEntrySlot(index), delta);
     }
   }
 

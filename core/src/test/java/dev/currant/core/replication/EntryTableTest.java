@@ -21,6 +21,20 @@ class EntryTableTest {
     assertThat(isRemembered(new EntryTable(3, 2), 0b011, SECOND)).isFalse();
   }
 
+  @Test
+  void ownEntryIsPendingInItsSlotButGatesNoRead() {
+    EntryTable table = new EntryTable(3, 2);
+    Entry entry = new Entry(new byte[1], new byte[1], VERSION);
+    InFlightEntry inFlight = table.addOwnPending(entry, 0);
+    assertThat(table.isSlotPending(entry.getSlot())).isTrue();
+    assertThat(table.isSlotPending(entry.getSlot() + 1)).isFalse();
+    assertThat(table.isSlotGated(entry.getSlot())).isFalse();
+
+    table.markVisible(inFlight);
+
+    assertThat(table.isSlotPending(entry.getSlot())).isFalse();
+  }
+
   private static boolean isRemembered(EntryTable table, int voterMask, long ageNanos) {
     InFlightEntry inFlight = table.addOwnPending(new Entry(new byte[1], new byte[1], VERSION), 0);
     inFlight.voterMask = voterMask;
