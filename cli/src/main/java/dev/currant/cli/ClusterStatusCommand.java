@@ -3,6 +3,7 @@ package dev.currant.cli;
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.LocalNode;
 import dev.currant.cluster.status.ClientCredentials;
+import dev.currant.cluster.status.NativeTls;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
@@ -69,10 +70,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
     if (directory != null && topologyFile == null) {
       return printLocalStatus(LocalCluster.attachCluster(directory), output);
     } else if (topologyFile != null && directory == null) {
-      return printTopologyStatus(
-          TopologyFile.readTopology(topologyFile),
-          credentialOptions.findCredentials(topologyFile),
-          output);
+      try (var _ = new NativeTls()) {
+        return printTopologyStatus(
+            TopologyFile.readTopology(topologyFile),
+            credentialOptions.findCredentials(topologyFile),
+            output);
+      }
     }
     throw new IllegalArgumentException("give exactly one of --dir and --topology");
   }

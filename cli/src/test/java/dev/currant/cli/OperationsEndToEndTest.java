@@ -16,6 +16,9 @@ import dev.currant.cluster.process.Polling;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.protocol.Limits;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,7 +26,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -117,6 +122,38 @@ class OperationsEndToEndTest {
     assertThat(cluster.runStatus("--ca-file", otherCa).output()).contains("TLS handshake failed");
     assertThat(cluster.runStatus("--password-file", otherPassword).output())
         .contains("the password is wrong");
+  }
+
+  @Test
+  void statusRefusesACertificateOfTheClusterForAnotherHost(@TempDir Path directory)
+      throws Exception {
+    String address = cluster.processes.attachCluster().getNode("a0").getAddress("a");
+    int nodePort = Integer.parseInt(address.substring(address.indexOf(':') + 1));
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"));
+        Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
+      Callable<Long> relay =
+          () -> {
+            try (Socket client = proxy.accept()) {
+              Callable<Long> replies =
+                  () -> node.getInputStream().transferTo(client.getOutputStream());
+              Thread.startVirtualThread(new FutureTask<>(replies));
+              return client.getInputStream().transferTo(node.getOutputStream());
+            }
+          };
+      Thread.startVirtualThread(new FutureTask<>(relay));
+      Path topologyFile = directory.resolve("topology.json");
+      Files.writeString(
+          topologyFile,
+          Files.readString(cluster.directory.resolve("topology.json"))
+              .replace(address, "127.0.0.2:" + proxy.getLocalPort()));
+      Path caFile = cluster.directory.resolve("ca.crt");
+      assertThat(
+              CommandResult.runCommand(
+                      "cluster", "status", "--topology", topologyFile, "--ca-file", caFile)
+                  .output())
+          .containsPattern("a0 .*TLS handshake failed")
+          .containsPattern("b0 .*needs a password");
+    }
   }
 
   @Test
