@@ -35,12 +35,13 @@ record ClusterProcesses(ClusterDirectory directory, ClusterState state) {
 
   /** Spawns a node and records its pid. The caller holds the directory's lock. */
   ClusterProcesses spawnNode(String nodeId) throws IOException {
-    MachineResources share =
-        MachineResources.detectResources().computeNodeShare(state.nodes().size());
+    MachineResources machine = MachineResources.detectResources();
+    int nodeCount = state.nodes().size();
     JvmProcess process =
         JvmProcess.spawnJvm(
             NodeMain.class,
-            JvmOptions.createNodeOptions(share),
+            JvmOptions.createNodeOptions(
+                machine.computeNodeShare(nodeCount), machine.isOversubscribed(nodeCount)),
             List.of(directory.getConfigFile(nodeId).toString()),
             directory.getLogFile(nodeId));
     return recordProcess(process, state.withNodePid(nodeId, process.pid()));

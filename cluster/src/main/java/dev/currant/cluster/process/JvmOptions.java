@@ -36,6 +36,14 @@ public final class JvmOptions {
           "-XX:+PerfDisableSharedMem",
           "-XX:+UseZGC");
 
+  /** Less inlining halves the compiler's CPU time. See journal/thousand-nodes.md. */
+  private static final List<String> SINGLE_CORE_OPTIONS =
+      List.of(
+          "-D" + NodeConfig.SINGLE_CORE_PROPERTY + "=true",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=600",
+          "-XX:MaxInlineLevel=6");
+
   private JvmOptions() {}
 
   /** Prints the options for the {@code currant} command line in {@code arguments}. */
@@ -43,23 +51,19 @@ public final class JvmOptions {
     MachineResources machine = MachineResources.detectResources();
     List<String> options =
         arguments[0].equals("server")
-            ? createServerOptions(machine)
+            ? createNodeOptions(machine, machine.coreCount() == 1)
             : createLoadGeneratorOptions(
                 machine,
                 Arrays.stream(arguments).anyMatch(word -> word.startsWith("--process-index")));
     System.out.println(String.join(" ", options));
   }
 
-  /** Returns the options of a node that has {@code machine} to itself. */
-  static List<String> createServerOptions(MachineResources machine) {
-    List<String> options = createNodeOptions(machine);
-    options.addFirst("-D" + NodeConfig.SINGLE_CORE_PROPERTY + "=" + (machine.coreCount() == 1));
-    return options;
-  }
-
   /** Returns the options of a node; those in CURRANT_NODE_JAVA_OPTIONS come last and override. */
-  public static List<String> createNodeOptions(MachineResources share) {
+  public static List<String> createNodeOptions(MachineResources share, boolean hasSingleCore) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    if (hasSingleCore) {
+      options.addAll(SINGLE_CORE_OPTIONS);
+    }
     options.addAll(
         createHeapOptions(
             Math.min(NODE_TOUCHED_HEAP_MB, share.computeHeapMb()),
