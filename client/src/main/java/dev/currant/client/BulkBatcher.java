@@ -1,26 +1,36 @@
 package dev.currant.client;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups one shard's rows into requests. A row waits only while an earlier request is in flight,
- * and until its batch is full. Thread-safe: each completion sends the waiting rows.
+ * and until its batch is full. The rows of a backlogged shard wait here, where no deadline runs,
+ * until no request is in flight. Thread-safe: completions send the waiting rows.
  */
 final class BulkBatcher {
+  static final int MIN_PARTIAL_BATCH_ROWS = 64;
+
+  /** A shard is backlogged while its last request took longer than this. */
+  static final long BACKLOG_LATENCY_NANOS = BulkWriter.WRITE_DEADLINE.toNanos() / 5;
+
   private static final int MAX_BATCH_ROWS = 256;
-  private static final int MIN_PARTIAL_BATCH_ROWS = 64;
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
   private final ShardRouter router;
   private final SessionTokens session;
   private final Consumer<BulkRequest> completionListener;
+  private final AtomicInteger unhandledCompletionCount = new AtomicInteger();
 
   // Guarded by this.
-  private List<BulkRow> rows = new ArrayList<>();
-  private int sizeBytes;
+  private final ArrayDeque<BulkRow> waitingRows = new ArrayDeque<>();
+  private int waitingBytes;
   private int inFlightCount;
+  private boolean backlogged;
 
   BulkBatcher(ShardRouter router, SessionTokens session, Consumer<BulkRequest> completionListener) {
     this.router = router;
@@ -29,43 +39,57 @@ final class BulkBatcher {
   }
 
   void addRow(BulkRow row) {
-    boolean due;
+    BulkRequest request;
     synchronized (this) {
-      rows.add(row);
-      sizeBytes += row.getSizeBytes();
-      due = inFlightCount == 0 || rows.size() == MAX_BATCH_ROWS || sizeBytes >= MAX_BATCH_BYTES;
+      waitingRows.add(row);
+      waitingBytes += row.getSizeBytes();
+      request = pollRequest(MAX_BATCH_ROWS);
     }
-    if (due) {
-      sendRows(1);
-    }
+    submitRequest(request);
   }
 
   /** With hundreds of shards, sending every few waiting rows would cost a packet for each. */
   void sendPartialBatch() {
-    sendRows(MIN_PARTIAL_BATCH_ROWS);
+    submitRequest(pollRequest(MIN_PARTIAL_BATCH_ROWS));
+  }
+
+  /** Returns the next batch, or null. {@code minRowCount} applies while a request is in flight. */
+  private synchronized @Nullable BulkRequest pollRequest(int minRowCount) {
+    boolean hasBatch = waitingRows.size() >= minRowCount || waitingBytes >= MAX_BATCH_BYTES;
+    if (waitingRows.isEmpty() || (inFlightCount > 0 && (backlogged || !hasBatch))) {
+      return null;
+    }
+    List<BulkRow> rows = new ArrayList<>(Math.min(MAX_BATCH_ROWS, waitingRows.size()));
+    int sizeBytes = 0;
+    while (!waitingRows.isEmpty() && rows.size() < MAX_BATCH_ROWS && sizeBytes < MAX_BATCH_BYTES) {
+      sizeBytes += waitingRows.element().getSizeBytes();
+      rows.add(waitingRows.remove());
+    }
+    waitingBytes -= sizeBytes;
+    inFlightCount++;
+    return new BulkRequest(router, session, rows, sizeBytes);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Neither the future nor the action can fail.
-  private void sendRows(int minRowCount) {
-    BulkRequest request;
-    synchronized (this) {
-      if (rows.size() < minRowCount) {
-        return;
-      }
-      request = new BulkRequest(router, session, rows, sizeBytes);
-      rows = new ArrayList<>(rows.size());
-      sizeBytes = 0;
-      inFlightCount++;
+  private void submitRequest(@Nullable BulkRequest request) {
+    if (request != null) {
+      request.getFuture().thenAccept(this::handleCompletion);
+      router.loop.submitRequest(request);
     }
-    request.getFuture().thenAccept(this::handleCompletion);
-    router.loop.submitRequest(request);
   }
 
   private void handleCompletion(BulkRequest request) {
+    long latencyNanos = router.context.clock.getNanos() - request.getStartNanos();
     synchronized (this) {
       inFlightCount--;
+      backlogged = latencyNanos > BACKLOG_LATENCY_NANOS;
     }
     completionListener.accept(request);
-    sendRows(1);
+    // A refused request completes within submitRequest; recursion would go as deep as the backlog.
+    if (unhandledCompletionCount.getAndIncrement() == 0) {
+      do {
+        submitRequest(pollRequest(1));
+      } while (unhandledCompletionCount.decrementAndGet() > 0);
+    }
   }
 }

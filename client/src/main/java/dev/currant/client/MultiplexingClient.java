@@ -91,9 +91,9 @@ final class MultiplexingClient implements CurrantClient {
 
   @Override
   public BulkWriter createBulkWriter(BulkWriter.FailureListener failureListener) {
-    int maxWindowRows = Math.max(1, context.config.maxInFlightRequests / 2);
+    int maxRequestCount = Math.max(1, context.config.maxInFlightRequests / 2);
     return new WindowedBulkWriter(
-        context.topology, defaultSession, () -> closed, maxWindowRows, failureListener);
+        context.topology, defaultSession, () -> closed, maxRequestCount, failureListener);
   }
 
   @Override

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call's work on one shard. The caller's thread creates it, and the shard's I/O thread owns it
- * from then on. Each mask has one bit per region.
+ * from then on. The masks hold values of {@link Node#attemptBit}.
  */
 abstract class Request extends TimerWheel.Timer {
   final ShardRouter router;
@@ -74,6 +74,10 @@ abstract class Request extends TimerWheel.Timer {
 
   final long getTimeoutNanos() {
     return options.getDeadlineMillis() * MonotonicClock.NANOS_PER_MILLI;
+  }
+
+  final long getStartNanos() {
+    return deadlineNanos - getTimeoutNanos();
   }
 
   final ShardToken getShardToken() {

@@ -21,6 +21,12 @@ final class WindowedBulkWriter implements BulkWriter {
   private static final long MAX_WINDOW_BYTES = 32 << 20;
   private static final int INITIAL_WINDOW_ROWS = 256;
 
+  /** A slow shard holds up the others only once it is this many of its rows behind them. */
+  private static final int WINDOW_ROWS_PER_SHARD = 2048;
+
+  /** Bounds the rows that an interrupted import must read before it resumes. */
+  private static final int MAX_SCALED_WINDOW_ROWS = 1 << 19;
+
   /** The growth per saved row after the first refusal; before it, the growth is one row. */
   private static final double SLOW_GROWTH_ROWS = 1.0 / 16;
 
@@ -57,15 +63,22 @@ final class WindowedBulkWriter implements BulkWriter {
       Topology topology,
       ClientSession session,
       BooleanSupplier clientClosed,
-      int maxWindowRows,
+      int maxRequestCount,
       FailureListener failureListener) {
     this.topology = topology;
     this.batchers = session.createBatchers(completedRequests::add);
     this.clientClosed = clientClosed;
-    this.maxWindowRows = maxWindowRows;
+    this.maxWindowRows = computeMaxWindowRows(maxRequestCount, batchers.size());
     this.failureListener = failureListener;
     this.windowRows = Math.min(INITIAL_WINDOW_ROWS, maxWindowRows);
     this.unfinishedKeys = new KeyHashSet(maxWindowRows);
+  }
+
+  /** Scales with {@code shardCount}, as far as partial batches stay under the request limit. */
+  private static int computeMaxWindowRows(int maxRequestCount, int shardCount) {
+    int scaledRows = Math.min(MAX_SCALED_WINDOW_ROWS, shardCount * WINDOW_ROWS_PER_SHARD);
+    int batchedRows = (maxRequestCount - shardCount) * BulkBatcher.MIN_PARTIAL_BATCH_ROWS / 2;
+    return Math.max(maxRequestCount, Math.min(scaledRows, batchedRows));
   }
 
   @Override

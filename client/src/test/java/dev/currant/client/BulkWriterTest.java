@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -78,6 +82,67 @@ class BulkWriterTest {
       writer.close();
       assertThat(writer.getSavedRowCount()).isEqualTo(3);
     }
+  }
+
+  @Test
+  void stalledShardAmongHundredsDoesNotHoldUpTheOthers() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 300)) {
+      FakeNode node = cluster.getNode(0);
+      node.handler =
+          command -> {
+            if (command.arguments.contains("stalled")) {
+              node.commands.add(command);
+            } else {
+              replyAllSaved(command);
+            }
+          };
+      BulkWriter writer =
+          cluster.connectClient().createBulkWriter((rowIndex, key, value, error) -> {});
+      writer.writeRow("stalled".getBytes(UTF_8), new byte[1]);
+      for (int index = 0; index < 100_000; index++) {
+        writer.writeRow(("key" + index).getBytes(UTF_8), new byte[1]);
+      }
+      assertThat(writer.getFirstUnfinishedRowIndex()).isZero();
+      replyAllSaved(node.takeCommand());
+      writer.close();
+      assertThat(writer.getSavedRowCount()).isEqualTo(100_001);
+    }
+  }
+
+  @Test
+  void backloggedShardGetsOneRequestAtATime() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      CurrantClient client = cluster.connectClient();
+      FakeNode node = cluster.getNode(0);
+      BulkWriter writer = client.createBulkWriter((rowIndex, key, value, error) -> {});
+      Executor slowExecutor =
+          CompletableFuture.delayedExecutor(
+              BulkBatcher.BACKLOG_LATENCY_NANOS, TimeUnit.NANOSECONDS);
+      node.handler = command -> slowExecutor.execute(() -> replyAllSaved(command));
+      writer.writeRow("slow".getBytes(UTF_8), new byte[1]);
+      writer.flushRows();
+
+      node.handler = node.commands::add;
+      for (int index = 0; index < 200; index++) {
+        writer.writeRow(("key" + index).getBytes(UTF_8), new byte[1]);
+      }
+      Thread closer = new Thread(writer::close);
+      closer.start();
+      FakeCluster.waitUntil(() -> closer.getState() == Thread.State.TIMED_WAITING);
+      var unused = client.getAsync("marker", FakeCluster.LONG_DEADLINE);
+      FakeNode.Command firstBatch = node.takeCommand();
+      assertThat(node.takeCommand().getKey()).isEqualTo("marker");
+      replyAllSaved(firstBatch);
+      replyAllSaved(node.takeCommand());
+      closer.join();
+      assertThat(writer.getSavedRowCount()).isEqualTo(201);
+    }
+  }
+
+  private static void replyAllSaved(FakeNode.Command command) {
+    String[] items = new String[Integer.parseInt(command.arguments.get(1))];
+    Arrays.fill(items, FakeNode.encodeBulk("0000000000000008"));
+    command.replyItems(8, items);
   }
 
   @Test
