@@ -19,6 +19,7 @@ public final class ClientConfig {
   final int ioThreadCount;
   final int maxInFlightRequests;
   final double hedgeBudgetRatio;
+  final boolean duplicatesFailoverReads;
   final Duration connectTimeout;
   final Duration coalescingInterval;
   final @Nullable Executor callbackExecutor;
@@ -31,6 +32,7 @@ public final class ClientConfig {
     ioThreadCount = builder.ioThreadCount;
     maxInFlightRequests = builder.maxInFlightRequests;
     hedgeBudgetRatio = builder.hedgeBudgetRatio;
+    duplicatesFailoverReads = builder.duplicatesFailoverReads;
     connectTimeout = builder.connectTimeout;
     coalescingInterval = builder.coalescingInterval;
     callbackExecutor = builder.callbackExecutor;
@@ -49,6 +51,7 @@ public final class ClientConfig {
     private int ioThreadCount = 1;
     private int maxInFlightRequests = 65_536;
     private double hedgeBudgetRatio = 0.02;
+    private boolean duplicatesFailoverReads = true;
     private Duration connectTimeout = Duration.ofSeconds(5);
     private Duration coalescingInterval = Duration.ofNanos(200_000);
     private @Nullable Executor callbackExecutor;
@@ -133,6 +136,15 @@ public final class ClientConfig {
           "hedgeBudgetRatio must be from 0 to 1",
           hedgeBudgetRatio);
       this.hedgeBudgetRatio = hedgeBudgetRatio;
+      return this;
+    }
+
+    /**
+     * Sets whether a busy shard's reads go twice to another region during a failover, on separate
+     * connections, so that packet loss rarely delays both. Default: true.
+     */
+    public Builder setDuplicatesFailoverReads(boolean duplicatesFailoverReads) {
+      this.duplicatesFailoverReads = duplicatesFailoverReads;
       return this;
     }
 

@@ -1,6 +1,7 @@
 package dev.currant.client;
 
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What all threads of one client share. Every field is immutable or thread-safe. */
@@ -13,6 +14,9 @@ final class ClientContext {
 
   final TopologyRefresher refresher;
   final ConnectPacer connectPacer;
+
+  /** One permit for each {@link ReadDuplicator} that may still open connections. */
+  final Semaphore duplicatorPermits;
 
   /** Counts the nodes whose first connection attempt has neither succeeded nor failed. */
   final CountDownLatch firstAttemptLatch;
@@ -29,6 +33,8 @@ final class ClientContext {
     topology = fetcher.fetchTopology(config.seeds, config.region);
     refresher = new TopologyRefresher(fetcher, config.seeds, topology);
     connectPacer = new ConnectPacer(topology.regions.size());
+    duplicatorPermits =
+        new Semaphore(config.duplicatesFailoverReads ? ReadDuplicator.MAX_SHARD_COUNT : 0);
     firstAttemptLatch = new CountDownLatch(topology.shards.size() * topology.regions.size());
   }
 }

@@ -53,7 +53,7 @@ final class Connection {
           config.tlsTrust == null
               ? null
               : new TlsChannel(channel, config.tlsTrust.createEngine(address));
-      this.sender = new RequestSender(getStream(), inFlight, loop.encoder, node.regionBit);
+      this.sender = new RequestSender(getStream(), inFlight, loop.encoder, node.attemptBit);
       channel.configureBlocking(false);
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       int operations = channel.connect(address) ? SelectionKey.OP_WRITE : SelectionKey.OP_CONNECT;
@@ -138,7 +138,8 @@ final class Connection {
     long nowNanos = clock.getNanos();
     if (hasRequests) {
       detector.recordRequestSent(nowNanos);
-      batcher.recordSend(detector.delay.getStandingNanos(), nowNanos);
+      batcher.recordSend(
+          detector.getShortestRoundTripNanos(), detector.delay.getStandingNanos(), nowNanos);
     }
     sender.updateBacklog(nowNanos);
     node.reportBacklog(sender.getBacklogDelayNanos(nowNanos));
@@ -234,8 +235,7 @@ final class Connection {
         throw new IOException(error.getMessage());
       }
       detector.recordProbeReply(nowNanos, readNodeState(reader, error));
-      sender.window.recordProbeReply(detector.getRoundTripNanos());
-      batcher.recordRoundTrip(detector.getRoundTripNanos());
+      sender.window.recordProbeReply(detector.getShortestRoundTripNanos());
       return;
     }
     Request request = inFlight.removeRequest(tag);

@@ -58,7 +58,8 @@ final class FailureDetector {
   private long probeReplyCount;
   private long lastProbeReplyNanos;
   private long roundTripNanos;
-  private long shortestRoundTripNanos = NEVER / 2;
+  private long shortestRoundTripNanos = NEVER;
+  private long referenceRoundTripNanos = NEVER / 2;
   private NodeState state = NodeState.LOADING;
   private long lastReceiveNanos;
   private long silenceStartNanos = NEVER;
@@ -100,6 +101,11 @@ final class FailureDetector {
   /** Returns the minimum of the recent probes' round trips. Reads never contribute a sample. */
   long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** Returns the minimum over the connection's life, which no queue raises, or {@code NEVER}. */
+  long getShortestRoundTripNanos() {
+    return shortestRoundTripNanos;
   }
 
   /** Returns when the current suspicion began, or {@code NEVER}. */
@@ -168,12 +174,13 @@ final class FailureDetector {
     for (long sample : roundTripSamples) {
       roundTripNanos = Math.min(roundTripNanos, sample);
     }
+    shortestRoundTripNanos = Math.min(shortestRoundTripNanos, roundTripNanos);
     // The reference rises slowly, so that it follows a longer route but not a queue.
-    shortestRoundTripNanos =
+    referenceRoundTripNanos =
         Math.min(
             roundTripNanos,
-            shortestRoundTripNanos + (nowNanos - lastProbeReplyNanos) / REFERENCE_RISE_DIVISOR);
-    delay.recordDelay(Math.max(0, nowNanos - probeSentNanos) - shortestRoundTripNanos);
+            referenceRoundTripNanos + (nowNanos - lastProbeReplyNanos) / REFERENCE_RISE_DIVISOR);
+    delay.recordDelay(Math.max(0, nowNanos - probeSentNanos) - referenceRoundTripNanos);
     lastProbeReplyNanos = nowNanos;
     state = reportedState;
     probeSentNanos = NEVER;

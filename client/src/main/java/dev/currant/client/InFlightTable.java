@@ -30,6 +30,10 @@ final class InFlightTable {
     this.maxSize = maxSize;
   }
 
+  int getSize() {
+    return size;
+  }
+
   boolean isFull() {
     return size == maxSize;
   }

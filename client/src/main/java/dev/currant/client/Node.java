@@ -24,9 +24,11 @@ final class Node extends TimerWheel.Timer {
   /** Each other region gets one periodic probe per this interval. */
   private static final long REMOTE_PROBE_SPACING_NANOS = 20 * NANOS_PER_MILLI;
 
-  final int regionBit;
+  /** Stands for this node in a request's masks. */
+  final int attemptBit;
 
-  private final int regionIndex;
+  final int regionIndex;
+
   private final ShardRouter router;
   private final EventLoop loop;
   private final ClientContext context;
@@ -41,20 +43,36 @@ final class Node extends TimerWheel.Timer {
   private boolean lastAttemptFailed;
   private boolean attemptReserved;
 
-  Node(ShardRouter router, EventLoop loop, int regionIndex) {
+  private Node(ShardRouter router, int regionIndex, int attemptBit) {
     this.router = router;
-    this.loop = loop;
+    this.loop = router.loop;
     this.context = loop.context;
     this.regionIndex = regionIndex;
-    this.regionBit = 1 << regionIndex;
+    this.attemptBit = attemptBit;
+  }
+
+  /** Returns a node that connects in the next iteration of the router's loop. */
+  static Node startNode(ShardRouter router, int regionIndex, int attemptBit) {
+    Node node = new Node(router, regionIndex, attemptBit);
+    router.loop.timers.scheduleTimer(node, 0);
+    return node;
   }
 
   boolean isHealthy() {
     return healthy;
   }
 
-  boolean isDegraded() {
-    return degraded;
+  /** Returns whether the node is healthy and not degraded. */
+  boolean isReady() {
+    return healthy && !degraded;
+  }
+
+  int getInFlightCount() {
+    return connection == null ? 0 : connection.inFlight.getSize();
+  }
+
+  long getStandingDelayNanos() {
+    return connection == null ? 0 : connection.detector.delay.getStandingNanos();
   }
 
   long getRoundTripNanos() {
@@ -160,6 +178,13 @@ final class Node extends TimerWheel.Timer {
     healthy = false;
   }
 
+  /** Closes the connection for good, and returns its requests to the router. */
+  void retireNode() {
+    loop.timers.cancelTimer(this);
+    context.refresher.withdrawRequest(this);
+    abortConnection("idle");
+  }
+
   /** Other regions' nodes are rarely used, so their probes need not grow with their number. */
   private long computeIdleProbeIntervalNanos() {
     Topology topology = context.topology;
@@ -246,16 +271,20 @@ final class Node extends TimerWheel.Timer {
   }
 
   private void handleFailure(IOException exception) {
-    Connection failed = connection;
-    boolean wasHealthy = healthy;
     lastAttemptFailed = !countedAsOpen;
-    closeConnection();
-    disconnectReason = exception.toString();
     long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
     backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
     loop.timers.scheduleTimer(this, context.clock.getNanos() + delayNanos);
     context.refresher.requestRefresh(this);
+    abortConnection(exception.toString());
     endFirstAttempt();
+  }
+
+  private void abortConnection(String reason) {
+    Connection failed = connection;
+    boolean wasHealthy = healthy;
+    closeConnection();
+    disconnectReason = reason;
     if (failed != null) {
       for (Request request : failed.inFlight.listRequests()) {
         router.handleLostAttempt(request, this, disconnectReason);

@@ -24,7 +24,7 @@ final class RequestSender {
   private final WritableByteChannel channel;
   private final InFlightTable inFlight;
   private final RequestEncoder encoder;
-  private final int regionBit;
+  private final int attemptBit;
   private final ArrayDeque<Request> queuedRequests = new ArrayDeque<>();
   private final ArrayDeque<byte[]> controlCommands = new ArrayDeque<>(2);
   private int purgeSize = MIN_PURGE_SIZE;
@@ -39,11 +39,11 @@ final class RequestSender {
   private ByteBuffer remainder = ByteBuffer.allocate(0);
 
   RequestSender(
-      WritableByteChannel channel, InFlightTable inFlight, RequestEncoder encoder, int regionBit) {
+      WritableByteChannel channel, InFlightTable inFlight, RequestEncoder encoder, int attemptBit) {
     this.channel = channel;
     this.inFlight = inFlight;
     this.encoder = encoder;
-    this.regionBit = regionBit;
+    this.attemptBit = attemptBit;
   }
 
   void enqueueRequest(Request request) {
@@ -51,7 +51,7 @@ final class RequestSender {
       queuedRequests.removeIf(queued -> queued.finished);
       purgeSize = Math.max(MIN_PURGE_SIZE, 2 * queuedRequests.size());
     }
-    request.attemptMask |= regionBit;
+    request.attemptMask |= attemptBit;
     queuedRequests.add(request);
   }
 
@@ -66,7 +66,7 @@ final class RequestSender {
 
   /** Takes back the attempts of which no byte was sent. */
   void withdrawQueuedRequests() {
-    queuedRequests.forEach(request -> request.attemptMask &= ~regionBit);
+    queuedRequests.forEach(request -> request.attemptMask &= ~attemptBit);
     queuedRequests.clear();
     backlogStartNanos = MonotonicClock.NEVER;
   }
@@ -83,8 +83,7 @@ final class RequestSender {
     if (request == null) {
       return 0;
     }
-    long startNanos =
-        Math.max(backlogStartNanos, request.deadlineNanos - request.getTimeoutNanos());
+    long startNanos = Math.max(backlogStartNanos, request.getStartNanos());
     return startNanos < nowNanos ? nowNanos - startNanos : 0;
   }
 
@@ -140,7 +139,7 @@ final class RequestSender {
       int tag = inFlight.addRequest(request);
       chunkEntries[entryCount++] = encoder.writer.getLength();
       chunkEntries[entryCount++] = tag;
-      request.sentMask |= regionBit;
+      request.sentMask |= attemptBit;
       encoder.encodeRequest(request, tag);
     }
     return entryCount;
@@ -158,7 +157,7 @@ final class RequestSender {
           index >= 0 && chunkEntries[index] >= writtenBytes;
           index -= 2) {
         Request request = inFlight.removeRequest(chunkEntries[index + 1]);
-        request.sentMask &= ~regionBit;
+        request.sentMask &= ~attemptBit;
         queuedRequests.addFirst(request);
         end = chunkEntries[index];
       }

@@ -14,22 +14,28 @@ final class SendBatcher {
   static final long MAX_INTERVAL_NANOS = 1 << 21;
   static final long MIN_CONGESTED_DELAY_NANOS = 1 << 20;
 
-  /** A longer round trip is distance rather than cost per packet, and a hold only adds to it. */
+  /** A longer round trip is distance rather than cost per packet. */
   static final long MAX_ROUND_TRIP_NANOS = 4 * NANOS_PER_MILLI;
+
+  /** On a distant link, fewer packets mean fewer losses, each of which stalls the connection. */
+  static final long DISTANT_INTERVAL_NANOS = 1 << 20;
 
   /** With more shards, the client's own host is the limit, and the interval doubles. */
   static final int MAX_SHORT_INTERVAL_SHARD_COUNT = 16;
 
-  private final int intervalFactor;
+  private static final long MAX_CONGESTED_INTERVAL_NANOS = 1 << 25;
 
-  /** The minimum over the connection's life, so that congestion never passes for distance. */
-  private long shortestRoundTripNanos = NEVER;
+  /** Up to this standing delay, a longer interval costs more than the queue. */
+  private static final long TOLERATED_DELAY_NANOS = 3 * NANOS_PER_MILLI;
 
+  private static final int INTERVAL_TO_EXCESS_DELAY_RATIO = 8;
+
+  private final boolean hasManyShards;
   private long nextSendNanos;
   private boolean holding;
 
   SendBatcher(int shardCount) {
-    intervalFactor = shardCount > MAX_SHORT_INTERVAL_SHARD_COUNT ? 2 : 1;
+    hasManyShards = shardCount > MAX_SHORT_INTERVAL_SHARD_COUNT;
   }
 
   /** Returns whether the queued requests must wait until {@link #getHoldEndNanos}. */
@@ -42,26 +48,29 @@ final class SendBatcher {
     return holding ? nextSendNanos : NEVER;
   }
 
-  void recordRoundTrip(long roundTripNanos) {
-    shortestRoundTripNanos = Math.min(shortestRoundTripNanos, roundTripNanos);
-  }
-
   /**
    * A standing queue lengthens the interval up to 34 ms, on a distant link too: a small node with
    * many clients runs out of CPU from packets long before it does from reads. See
    * journal/thousand-nodes.md.
    */
-  void recordSend(long standingDelayNanos, long nowNanos) {
-    long intervalNanos = 0;
+  void recordSend(long shortestRoundTripNanos, long standingDelayNanos, long nowNanos) {
+    long intervalNanos = DISTANT_INTERVAL_NANOS;
     if (shortestRoundTripNanos < MAX_ROUND_TRIP_NANOS) {
       intervalNanos =
           Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1))
-              * intervalFactor;
+              * (hasManyShards ? 2 : 1);
     }
     if (standingDelayNanos >= MIN_CONGESTED_DELAY_NANOS) {
       intervalNanos = Math.max(intervalNanos, Long.highestOneBit(2 * standingDelayNanos));
     }
-    if (intervalNanos > 0) {
+    long unalignedIntervalNanos =
+        Math.min(
+            MAX_CONGESTED_INTERVAL_NANOS,
+            INTERVAL_TO_EXCESS_DELAY_RATIO * (standingDelayNanos - TOLERATED_DELAY_NANOS));
+    if (hasManyShards && unalignedIntervalNanos >= intervalNanos) {
+      // A burst to that many nodes is a queue itself, which would sustain the long interval.
+      nextSendNanos = nowNanos + unalignedIntervalNanos;
+    } else {
       // An interval's last nanosecond, since a timer fires at the end of the tick that holds it.
       nextSendNanos = (nowNanos + 1) | (intervalNanos - 1);
     }

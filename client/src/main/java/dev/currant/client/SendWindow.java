@@ -1,7 +1,5 @@
 package dev.currant.client;
 
-import static dev.currant.client.MonotonicClock.NEVER;
-
 /**
  * Bounds the bytes that a connection has sent and its node has not yet read. Excess load then waits
  * in the client, where refusing it costs the node nothing. A probe's reply confirms every byte
@@ -17,10 +15,6 @@ final class SendWindow {
   private long sentBytes;
   private long sentBytesAtProbe;
   private long confirmedBytes;
-
-  /** The minimum over the connection's life, so that a queue never enlarges the window. */
-  private long shortestRoundTripNanos = NEVER;
-
   private long sizeBytes = MIN_BYTES;
 
   boolean isFull() {
@@ -40,9 +34,8 @@ final class SendWindow {
     sentBytesAtProbe = sentBytes;
   }
 
-  void recordProbeReply(long roundTripNanos) {
+  void recordProbeReply(long shortestRoundTripNanos) {
     confirmedBytes = sentBytesAtProbe;
-    shortestRoundTripNanos = Math.min(shortestRoundTripNanos, roundTripNanos);
     sizeBytes = MIN_BYTES + shortestRoundTripNanos / ROUND_TRIP_NANOS_PER_BYTE;
   }
 }

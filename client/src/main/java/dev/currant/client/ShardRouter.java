@@ -41,9 +41,11 @@ final class ShardRouter {
 
   private final Node[] nodes;
   private final Node localNode;
+  private final ReadDuplicator duplicator = new ReadDuplicator(this);
   private @Nullable Request oldestRequest;
   private @Nullable Request newestRequest;
   private double hedgeCredit;
+  private long lastLocalAttemptNanos;
 
   /** The backlog at the node that new requests go to, or null. */
   private volatile @Nullable Backlog backlog;
@@ -54,8 +56,7 @@ final class ShardRouter {
     this.context = loop.context;
     this.nodes = new Node[context.topology.regions.size()];
     for (int regionIndex = 0; regionIndex < nodes.length; regionIndex++) {
-      nodes[regionIndex] = new Node(this, loop, regionIndex);
-      loop.timers.scheduleTimer(nodes[regionIndex], 0);
+      nodes[regionIndex] = Node.startNode(this, regionIndex, 1 << regionIndex);
     }
     this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
   }
@@ -109,7 +110,7 @@ final class ShardRouter {
       return;
     }
     request.lastError = error;
-    request.refusedMask |= node.regionBit;
+    request.refusedMask |= node.attemptBit;
     if (error.getCode() == ErrorCode.UNAVAILABLE) {
       routeRequest(request, nowNanos);
     } else if (request.attemptMask == 0
@@ -152,6 +153,7 @@ final class ShardRouter {
     for (Node node : nodes) {
       node.closeConnection();
     }
+    duplicator.closeConnections();
     while (oldestRequest != null) {
       finishRequest(oldestRequest, EventLoop.createClosedError(oldestRequest));
     }
@@ -178,16 +180,21 @@ final class ShardRouter {
 
   /** Ensures that {@code node} has an attempt, and that a read has a hedge time if it can. */
   private void ensureAttempt(Request request, Node node, long nowNanos) {
-    boolean remote = node.regionBit != localNode.regionBit;
-    if ((request.attemptMask & node.regionBit) == 0) {
+    boolean remote = node.attemptBit != localNode.attemptBit;
+    if ((request.attemptMask & node.attemptBit) == 0) {
       node.enqueueRequest(request);
       request.hedgeNanos = NEVER;
       if (remote) {
         context.failoverCount.increment();
+      } else {
+        lastLocalAttemptNanos = nowNanos;
+      }
+      if (remote && request.isRead()) {
+        duplicator.duplicateRead(request, node, nowNanos - lastLocalAttemptNanos, nowNanos);
       }
     }
     if (request.isRead() && !request.hedgeDecided && request.hedgeNanos == NEVER) {
-      Node alternative = selectNode(node.regionBit);
+      Node alternative = selectNode(node.attemptBit);
       if (alternative != null) {
         long roundTripNanos =
             alternative.getRoundTripNanos() + (remote ? node.getRoundTripNanos() : 0);
@@ -211,10 +218,13 @@ final class ShardRouter {
 
   /** Returns the preferred one of the healthy replicas that are not in {@code excludedMask}. */
   private @Nullable Node selectNode(int excludedMask) {
+    if (localNode.isReady() && (excludedMask & localNode.attemptBit) == 0) {
+      return localNode;
+    }
     Node best = null;
     for (Node node : nodes) {
       if (node.isHealthy()
-          && (excludedMask & node.regionBit) == 0
+          && (excludedMask & node.attemptBit) == 0
           && (best == null || isPreferred(node, best))) {
         best = node;
       }
@@ -224,11 +234,11 @@ final class ShardRouter {
 
   /** Ranks a ready replica above a degraded one, then the local one first, then the nearest. */
   private boolean isPreferred(Node node, Node other) {
-    if (node.isDegraded() != other.isDegraded()) {
-      return other.isDegraded();
+    if (node.isReady() != other.isReady()) {
+      return node.isReady();
     }
-    return other.regionBit != localNode.regionBit
-        && (node.regionBit == localNode.regionBit
+    return other.attemptBit != localNode.attemptBit
+        && (node.attemptBit == localNode.attemptBit
             || node.getRoundTripNanos() < other.getRoundTripNanos());
   }
 
@@ -244,8 +254,8 @@ final class ShardRouter {
 
   /** Returns whether the request is still active. */
   private static boolean endAttempt(Request request, Node node) {
-    request.attemptMask &= ~node.regionBit;
-    request.sentMask &= ~node.regionBit;
+    request.attemptMask &= ~node.attemptBit;
+    request.sentMask &= ~node.attemptBit;
     return !request.finished;
   }
 

@@ -26,6 +26,19 @@ class FailureDetectorTest {
   }
 
   @Test
+  void lastingQueueDoesNotRaiseTheShortestRoundTrip() {
+    FailureDetector congested = new FailureDetector();
+    for (long index = 0; index < 100; index++) {
+      long sentNanos = index * 1_000_000_000;
+      congested.recordProbeSent(sentNanos);
+      congested.recordProbeReply(
+          sentNanos + (index == 0 ? 100_000 : 40_000_000), FailureDetector.NodeState.READY);
+    }
+    assertThat(congested.getRoundTripNanos()).isEqualTo(40_000_000);
+    assertThat(congested.getShortestRoundTripNanos()).isEqualTo(100_000);
+  }
+
+  @Test
   void suspectsOnlyAfterSilentProbe() throws Exception {
     FailureDetector detector = createServingDetector();
     detector.recordRequestSent(10 * MILLI);

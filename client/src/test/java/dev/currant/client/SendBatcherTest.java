@@ -13,11 +13,8 @@ class SendBatcherTest {
 
   @ParameterizedTest
   @CsvSource({"100000, 262144", "1500000, 2097152"})
-  void holdsForIntervalOfShortestRoundTripEvenUnderCongestion(
-      long roundTripNanos, long expectedHoldNanos) {
-    batcher.recordRoundTrip(roundTripNanos);
-    batcher.recordRoundTrip(10 * SendBatcher.MAX_ROUND_TRIP_NANOS);
-    batcher.recordSend(0, SEND_NANOS);
+  void holdsForIntervalOfShortestRoundTrip(long roundTripNanos, long expectedHoldNanos) {
+    batcher.recordSend(roundTripNanos, 0, SEND_NANOS);
     assertThat(batcher.holdRequests(SEND_NANOS + expectedHoldNanos - 1)).isTrue();
     assertThat(batcher.getHoldEndNanos()).isEqualTo(SEND_NANOS + expectedHoldNanos);
     assertThat(batcher.holdRequests(SEND_NANOS + expectedHoldNanos)).isFalse();
@@ -27,8 +24,7 @@ class SendBatcherTest {
   @Test
   void doublesIntervalForManyShards() {
     SendBatcher wideBatcher = new SendBatcher(SendBatcher.MAX_SHORT_INTERVAL_SHARD_COUNT + 1);
-    wideBatcher.recordRoundTrip(800_000);
-    wideBatcher.recordSend(0, SEND_NANOS);
+    wideBatcher.recordSend(800_000, 0, SEND_NANOS);
     assertThat(wideBatcher.holdRequests(SEND_NANOS)).isTrue();
     assertThat(wideBatcher.getHoldEndNanos())
         .isEqualTo(SEND_NANOS + 2 * SendBatcher.MAX_INTERVAL_NANOS);
@@ -37,10 +33,8 @@ class SendBatcherTest {
   @Test
   void endsHoldsOfAllConnectionsTogether() {
     SendBatcher other = new SendBatcher(1);
-    batcher.recordRoundTrip(800_000);
-    other.recordRoundTrip(1_300_000);
-    batcher.recordSend(0, SEND_NANOS + 100_000);
-    other.recordSend(0, SEND_NANOS + 900_000);
+    batcher.recordSend(800_000, 0, SEND_NANOS + 100_000);
+    other.recordSend(1_300_000, 0, SEND_NANOS + 900_000);
     assertThat(batcher.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
     assertThat(other.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
     assertThat(other.getHoldEndNanos()).isEqualTo(batcher.getHoldEndNanos());
@@ -49,16 +43,24 @@ class SendBatcherTest {
   @ParameterizedTest
   @CsvSource({"0, 21", "1500000, 21", "3000000, 22", "5000000, 23", "20000000, 25"})
   void standingDelayLengthensTheInterval(long standingDelayNanos, int expectedIntervalBits) {
-    batcher.recordRoundTrip(1_500_000);
-    batcher.recordSend(standingDelayNanos, 0);
+    batcher.recordSend(1_500_000, standingDelayNanos, 0);
     assertThat(batcher.holdRequests(0)).isTrue();
     assertThat(batcher.getHoldEndNanos()).isEqualTo((1L << expectedIntervalBits) - 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000000, 3194303", "5000000, 16000000", "20000000, 33554432"})
+  void longQueueWithManyShardsEndsTheAlignment(long standingDelayNanos, long expectedHoldNanos) {
+    SendBatcher wideBatcher = new SendBatcher(313);
+    wideBatcher.recordSend(1_500_000, standingDelayNanos, 1_000_000);
+    assertThat(wideBatcher.holdRequests(1_000_000)).isTrue();
+    assertThat(wideBatcher.getHoldEndNanos()).isEqualTo(1_000_000 + expectedHoldNanos);
+  }
+
   @Test
-  void holdsNothingOnDistantLink() {
-    batcher.recordRoundTrip(SendBatcher.MAX_ROUND_TRIP_NANOS);
-    batcher.recordSend(0, SEND_NANOS);
-    assertThat(batcher.holdRequests(SEND_NANOS)).isFalse();
+  void holdsForOneMillisecondOnDistantLink() {
+    batcher.recordSend(SendBatcher.MAX_ROUND_TRIP_NANOS, 0, SEND_NANOS);
+    assertThat(batcher.holdRequests(SEND_NANOS)).isTrue();
+    assertThat(batcher.getHoldEndNanos()).isEqualTo(SEND_NANOS + (1 << 20));
   }
 }
