@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,28 @@ class CatchUpTest {
 
     assertThat(receiver.getFigure("catch_up_received_rows")).isEqualTo(1002);
     assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest()).startsWith("1000:");
+  }
+
+  @Test
+  void restartedNodeWithSmallCacheLoadsTheKeysThatTheDonorReads() throws IOException {
+    receiver.cacheBytes = 2 << 20;
+    startDonorAndReceiver();
+    donor.saveKeys(0, 25_000, 200);
+    awaitResult(receiver.fetchRows(0));
+    List<Integer> hotKeyIndexes = IntStream.range(0, 100).mapToObj(index -> 250 * index).toList();
+    hotKeyIndexes.forEach(donor::readRow);
+    shard.startNode(1);
+    TestNode.waitUntil(() -> receiver.getFigure("cache_warming") == 0);
+    assertThat(receiver.getFigure("cache_rows")).isLessThan(10_000);
+
+    awaitResult(receiver.fetchRows(0));
+    TestNode.waitUntil(() -> receiver.getFigure("cache_warming") == 0);
+
+    long diskReadCount = receiver.getFigure("cache_disk_reads");
+    for (int keyIndex : hotKeyIndexes) {
+      assertThat(receiver.readRow(keyIndex).version).isEqualTo(donor.readRow(keyIndex).version);
+    }
+    assertThat(receiver.getFigure("cache_disk_reads")).isEqualTo(diskReadCount);
   }
 
   @Test

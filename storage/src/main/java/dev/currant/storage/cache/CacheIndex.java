@@ -18,10 +18,10 @@ final class CacheIndex {
   static final long EMPTY_CELL = 0;
   static final int NOT_FOUND = -1;
   static final int RECORD_BITS = 30;
+  static final int MAX_READ_COUNT = 3;
 
   private static final VarHandle CELL = JAVA_LONG.varHandle();
   private static final int MIN_CELL_COUNT = 1024;
-  private static final int MAX_READ_COUNT = 3;
   private static final long ONE_READ = 1L << RECORD_BITS;
   private static final int MAX_LOAD_PERCENT = 80;
 

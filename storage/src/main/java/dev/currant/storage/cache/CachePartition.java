@@ -3,8 +3,10 @@ package dev.currant.storage.cache;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
+import dev.currant.protocol.Limits;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +18,7 @@ final class CachePartition {
 
   private static final int INDEX_DIVISOR = 16;
   private static final int MAX_READ_ATTEMPTS = 16;
+  private static final int CELLS_PER_SCAN_STEP = 1024;
 
   /** Below this, huge pages would multiply the resident size of a small node. */
   private static final int HUGE_PAGE_THRESHOLD_BYTES = 512 << 10;
@@ -135,6 +138,24 @@ final class CachePartition {
     long record = getRecord(position);
     row.cacheHandle = packHandle(record, records.copyRow(record, row));
     return true;
+  }
+
+  /**
+   * Adds to {@code keys} those with {@code readCount} from a bounded part of the index.
+   *
+   * @return the cell offset at which to continue, or -1 at the end
+   */
+  synchronized int collectKeys(int readCount, int startOffset, List<byte[]> keys) {
+    int cellCount = index.getCellCount();
+    int endOffset = Math.min(cellCount, startOffset + CELLS_PER_SCAN_STEP);
+    byte[] keyBuffer = new byte[Limits.MAX_KEY_BYTES];
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      long cell = index.getCell(cellCount + offset);
+      if (cell != CacheIndex.EMPTY_CELL && CacheIndex.getReadCount(cell) == readCount) {
+        keys.add(Arrays.copyOf(keyBuffer, records.copyKey(CacheIndex.getRecord(cell), keyBuffer)));
+      }
+    }
+    return endOffset == cellCount ? -1 : endOffset;
   }
 
   synchronized boolean hasRoom() {

@@ -3,9 +3,12 @@ package dev.currant.storage.cache;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
+import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -74,6 +77,27 @@ public final class RowCache implements AutoCloseable {
   public void fillRow(Entry entry, long sequence) {
     long hash = hashKey(entry.getKey(), 0, entry.getKey().length);
     getPartition(hash).fillRow((int) hash, entry, sequence);
+  }
+
+  /** Visits the keys that were read, the most often read first. May skip or repeat a few. */
+  public void visitHotKeys(KeySource.Visitor visitor) throws IOException {
+    for (int readCount = CacheIndex.MAX_READ_COUNT; readCount > 0; readCount--) {
+      // The partitions alternate, since a monitor that is taken again at once starves a writer.
+      int[] offsets = new int[partitions.length];
+      while (Arrays.stream(offsets).anyMatch(offset -> offset >= 0)) {
+        List<byte[]> keys = new ArrayList<>();
+        for (int index = 0; index < partitions.length; index++) {
+          if (offsets[index] >= 0) {
+            offsets[index] = partitions[index].collectKeys(readCount, offsets[index], keys);
+          }
+        }
+        for (byte[] key : keys) {
+          if (!visitor.visitKey(key)) {
+            return;
+          }
+        }
+      }
+    }
   }
 
   /** Returns true while new rows displace no others. */

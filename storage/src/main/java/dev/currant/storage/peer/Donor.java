@@ -60,6 +60,8 @@ final class Donor {
       case SNAPSHOT_REQUEST -> sendSnapshot(payload.getLong(), payload.getLong(), connection);
       case DIGEST_REQUEST -> sendDigest(readRange(payload), payload, connection);
       case REPAIR_REQUEST -> sendNewerRows(readRange(payload), payload, connection);
+      case HOT_KEYS_REQUEST ->
+          HotKeyTransfer.sendKeys(rowStore, new RowSender(connection, replica, FrameType.HOT_KEYS));
       case BATCH -> receiveBatch(payload);
       default -> throw new ProtocolException(request.type() + " is not a request");
     }

@@ -40,6 +40,13 @@ enum FrameType {
 
   /** Donor: its clock and, after a replay, its {@code visibleThrough}. */
   END,
+
   /** A staging id and the rows of a batch. It has no answer. */
-  BATCH
+  BATCH,
+
+  /** Empty. {@link #HOT_KEYS} and {@link #END} answer it. */
+  HOT_KEYS_REQUEST,
+
+  /** Donor: its clock, and keys that each follow their 16-bit length. */
+  HOT_KEYS
 }

@@ -23,6 +23,7 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
   private final PeerNetwork network;
   private final SnapshotImport.Target target;
   private final StorageThreads threads;
+  private final OpenConnections hotKeyConnections;
   private final Set<OpenConnections> runningFetches = ConcurrentHashMap.newKeySet();
   private final Map<Integer, ResumePoint> resumePoints = new ConcurrentHashMap<>();
 
@@ -32,10 +33,13 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
   /** Guarded by {@link #fetchLock}. An import evicts the rows of its slots. */
   private boolean cacheNeedsWarming;
 
+  private boolean cacheNeedsHotRows = true;
+
   TcpCatchUpSource(PeerNetwork network, SnapshotImport.Target target, StorageThreads threads) {
     this.network = network;
     this.target = target;
     this.threads = threads;
+    this.hotKeyConnections = new OpenConnections(network);
   }
 
   @Override
@@ -49,6 +53,7 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
   @Override
   public void close() {
     runningFetches.forEach(OpenConnections::close);
+    hotKeyConnections.close();
   }
 
   private void runFetch(
@@ -96,19 +101,31 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
               EntryReceiver.receiveEntries(
                   connection, connections, createReplayConsumer(donorIndex, start, listener));
           listener.observeDonorClock(end.donorClock());
-          if (cacheNeedsWarming) {
-            cacheNeedsWarming = false;
-            target.rowStore().startWarmingCache();
-          }
+          warmCacheIfNeeded(donorIndex);
           return end.visibleThrough();
         }
         plan = SnapshotPlan.readPlan(reply.payload());
       }
       cacheNeedsWarming = true;
+      cacheNeedsHotRows = true;
       new SnapshotImport(target, connections, donorIndex, listener::observeDonorClock)
           .importSnapshot(plan);
     }
     throw new IOException("the donor's log does not reach back to any of its snapshots");
+  }
+
+  private void warmCacheIfNeeded(int donorIndex) throws IOException {
+    if (cacheNeedsWarming) {
+      cacheNeedsWarming = false;
+      target.rowStore().startWarmingCache();
+    }
+    if (cacheNeedsHotRows) {
+      cacheNeedsHotRows = false;
+      target
+          .rowStore()
+          .startLoadingHotRows(
+              visitor -> HotKeyTransfer.receiveKeys(hotKeyConnections, donorIndex, visitor));
+    }
   }
 
   private EntryReceiver.EntryConsumer createReplayConsumer(

@@ -7,6 +7,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.spi.RowStore;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
+import dev.currant.storage.cache.KeySource;
 import dev.currant.storage.cache.RowCache;
 import dev.currant.storage.cache.RowPrefetcher;
 import dev.currant.storage.io.StorageThreads;
@@ -24,6 +25,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
 
   private final RowDatabase database;
   private final RowCache cache;
+  private final long cacheBytes;
   private final UnwrittenRows unwrittenRows;
   private final Consumer<Entry> diskWriter;
   private final RowPrefetcher installPrefetcher;
@@ -37,13 +39,14 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
       RowDatabase database, long cacheBytes, boolean hugePages, StorageThreads threads)
       throws IOException {
     this.database = database;
+    this.cacheBytes = cacheBytes;
     cache = new RowCache(cacheBytes, hugePages, database.readNumber(Metadata.MAX_VERSION));
     unwrittenRows = new UnwrittenRows(database);
     diskWriter = unwrittenRows::addRow;
     installPrefetcher = cache.createPrefetcher();
     loader = new RowLoader(cache, unwrittenRows, database);
     scanner = new RowScanner(database, unwrittenRows);
-    warmer = new CacheWarmer(cache, scanner, threads);
+    warmer = new CacheWarmer(cache, cacheBytes, loader, scanner, threads);
     unwrittenRows.startWriters(threads);
     threads.startThread(
         "cache-pages",
@@ -152,6 +155,18 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
 
   public void startWarmingCache() {
     warmer.startPass();
+  }
+
+  /** Does nothing if the database is so small that {@link #startWarmingCache} loads every row. */
+  public void startLoadingHotRows(KeySource hotKeys) throws IOException {
+    if (database.getSizeBytes() > cacheBytes / 2) {
+      warmer.startLoadingRows(hotKeys);
+    }
+  }
+
+  /** See {@link RowCache#visitHotKeys}. */
+  public void visitHotKeys(KeySource.Visitor visitor) throws IOException {
+    cache.visitHotKeys(visitor);
   }
 
   /** Returns whether the cache is being filled, since less than {@code maxAgeNanos} ago. */
