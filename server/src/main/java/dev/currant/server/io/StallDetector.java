@@ -13,6 +13,7 @@ public final class StallDetector {
   /** The thread polls its sockets between two ticks, so it then knows which have a backlog. */
   private static final int SETTLING_TICK_COUNT = 3;
 
+  private static final long MIN_REFUSAL_NANOS = 100_000_000;
   private static final long RECENT_STALL_NANOS = 1_000_000_000;
 
   private final Runnable stallListener;
@@ -61,6 +62,11 @@ public final class StallDetector {
    */
   boolean isUnaffectedByStall(long sendNanos) {
     return stallEndNanos - sendNanos < TOLERATED_WAIT_NANOS;
+  }
+
+  /** Unlike {@link #isSettling}, this ends on time when the ticks wait behind other tasks. */
+  boolean isRefusingAllWrites() {
+    return stallCount > 0 && lastActiveNanos - stallEndNanos < MIN_REFUSAL_NANOS;
   }
 
   /** Returns true while a socket may hold input from the last stall that was not yet reported. */

@@ -19,7 +19,7 @@ public final class StalledInput {
 
   /** Returns a stall count that is below the thread's if the current input predates a stall. */
   public long getDrainedStallCount() {
-    return passedStallCount > drainedStallCount && !detector.isSettling()
+    return passedStallCount > drainedStallCount && !detector.isRefusingAllWrites()
         ? passedStallCount
         : drainedStallCount;
   }
