@@ -16,7 +16,9 @@ import java.util.concurrent.locks.LockSupport;
 final class WarmUpTraffic {
   private static final long START_TIMEOUT_NANOS = 30_000_000_000L;
   private static final long MIN_TRAFFIC_NANOS = 1_500_000_000;
-  private static final long MAX_TRAFFIC_NANOS = 6_000_000_000L;
+
+  /** Reached only on a starved machine, where interpreted code would miss deadlines. */
+  private static final long MAX_TRAFFIC_NANOS = 20_000_000_000L;
 
   /** About four times the calls after which the JIT compiler optimizes a method. */
   private static final long MIN_COMMAND_COUNT = 20_000;
@@ -65,8 +67,7 @@ final class WarmUpTraffic {
       waitUntilServing(sockets.getFirst());
       long commandCount = 0;
       long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos
-          < (commandCount < MIN_COMMAND_COUNT ? MAX_TRAFFIC_NANOS : MIN_TRAFFIC_NANOS)) {
+      while (needsMoreTraffic(commandCount, System.nanoTime() - startNanos)) {
         commandCount += runRound(sockets.subList(0, 1 + random.nextInt(CONNECTION_COUNT)));
       }
       return commandCount;
@@ -75,6 +76,11 @@ final class WarmUpTraffic {
         socket.close();
       }
     }
+  }
+
+  static boolean needsMoreTraffic(long commandCount, long elapsedNanos) {
+    return elapsedNanos
+        < (commandCount < MIN_COMMAND_COUNT ? MAX_TRAFFIC_NANOS : MIN_TRAFFIC_NANOS);
   }
 
   /** Returns the number of commands. A quarter of the sockets get only the end mark. */
