@@ -109,3 +109,21 @@ On the six cores, one run each: 242,000 rows/s at 1% loss with BBR, 199,000 at r
 - The coordinator logs each row twice. Logging "saved" by version would need a new log format.
 - `bench`'s `bulk` traffic and untagged or forwarded commands still write single entries.
 - Beside reads the ceiling is still a guess from echo delays. The readers' own waiting times would be the better signal.
+
+## Slowing down at once
+Polling `INFO` every 15 ms during a load showed how a slow period starts. One node's gap grew from -4 to 29 ms over 100 ms while the other's stayed closed: its replica thread
+had fallen behind its socket. The rate follows a median over 50 ms and then falls by a fifth, so the full load kept arriving, and the waiting reads added their own work.
+
+Beside reads, the rate now drops to its minimum for as long as the latest sample, taken every 2 ms, shows a queue. The catch-up scenario with 2.5 million rows and the ceiling held at
+11 MB/s or more, on 12 vCPUs of a busy machine, one run each:
+
+| | read p99 in a / b, ms | worst 10 s | failover reads in c | outage |
+| --- | --- | --- | --- | --- |
+| Before | 23 / 59 | 143 / 185 | 118 | 71 s |
+| After | 4.2 / 4.2 | 9.9 / 6.2 | 68 | 63 s |
+
+The same profile had 7% of the replica thread in the timer heap: bulk writes wait longer than the first check of their timeout. They are now checked again instead. That was not timed by itself.
+
+## Loading into a full cache
+Once the cache was full, each row of a batch entered probation and pushed another out: 41% of the replica thread, and no row that was read once survived a load. Such rows now
+go to the disk only. 10 million rows into a cache of 256 MB, in tmpfs on 12 vCPUs, alternating: 412,000, 366,000 and 404,000 rows/s before; 571,000, 578,000 and 540,000 after.

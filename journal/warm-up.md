@@ -65,3 +65,14 @@ idle, the old commit missed only in its first half second. The gains of the last
 A sale on a calm node was suspected of invalidating compiled code. With `-Xlog:deoptimization` on 8 oversubscribed cores, the first sale's p99 rose to 63-141 ms in its first half second, but
 the deoptimizations began 0.3 to 0.4 s into it: 5 to 15 for each node, in paths for a backlog or an entry out of order (`PendingByVersion.addEntry`, `ReplyQueue.isFull`, `AsyncRead.tryResume`). So they follow the first stall, and the
 compiler then takes 0.2 to 0.4 cores for seconds; they do not cause it. The warm-up has no loss and no backlog, and so misses these paths. That was left.
+
+## Hot keys from a peer
+
+With more data than cache, the warmer fills the cache in key order, which says nothing about popularity. After the 50-million-write catch-up, the node started with 9,000 misses/s
+at 33,000 reads/s. Nearly every page waited for the disk, and its first window had a p99 of 10.0 ms.
+
+Such a node now asks its donor for the keys with a read count, and loads those rows from its own disk, up to 1/32 of its cache. Taking the rows themselves from the donor would be faster, but
+a cached row must be the local highest version. Saving the keys locally would not help a node with a new disk. A donor of the earlier release refuses the request, which costs only the misses.
+
+20 million rows, a cache of 1,500 MB, one run each: misses in the first whole second fell from 7,600 to 3,500, and the node was ready 3 s later. Its p99 was 2 to 5 ms either way on that run's
+smaller database. Half of the donor's list was the previous run's keys, since read counts decay only under eviction.

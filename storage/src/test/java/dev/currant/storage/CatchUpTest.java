@@ -82,7 +82,8 @@ class CatchUpTest {
     for (int keyIndex : hotKeyIndexes) {
       assertThat(receiver.readRow(keyIndex).version).isEqualTo(donor.readRow(keyIndex).version);
     }
-    assertThat(receiver.getFigure("cache_disk_reads")).isEqualTo(diskReadCount);
+    // An eviction during a load may keep its row out. Filling in key order alone misses two thirds.
+    assertThat(receiver.getFigure("cache_disk_reads") - diskReadCount).isLessThan(20);
   }
 
   @Test

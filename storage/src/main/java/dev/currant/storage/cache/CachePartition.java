@@ -103,7 +103,7 @@ final class CachePartition {
   }
 
   synchronized void installRow(
-      int hash, Entry entry, HistoryUpdater updater, Consumer<Entry> diskWriter) {
+      int hash, Entry entry, HistoryUpdater updater, Consumer<Entry> diskWriter, boolean mayEvict) {
     if (closed) {
       return;
     }
@@ -111,7 +111,9 @@ final class CachePartition {
     if (position == CacheIndex.NOT_FOUND) {
       diskWriter.accept(entry);
       long history = updater.updateHistory(0, 0, 0, entry.getVersion());
-      if (!uncachedKeys.isNewerThanAll(entry.getVersion()) || !addRow(hash, entry, history)) {
+      if (!uncachedKeys.isNewerThanAll(entry.getVersion())
+          || !(mayEvict || policy.hasRoom())
+          || !addRow(hash, entry, history)) {
         uncachedKeys.noteChange(hash, entry.getVersion());
       }
     } else if (entry.getVersion() > records.getVersion(getRecord(position))) {

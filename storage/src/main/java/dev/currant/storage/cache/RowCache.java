@@ -65,7 +65,13 @@ public final class RowCache implements AutoCloseable {
    */
   public void installRow(Entry entry, HistoryUpdater updater, Consumer<Entry> diskWriter) {
     long hash = hashKey(entry.getKey(), 0, entry.getKey().length);
-    getPartition(hash).installRow((int) hash, entry, updater, diskWriter);
+    getPartition(hash).installRow((int) hash, entry, updater, diskWriter, true);
+  }
+
+  /** As {@link #installRow}, but an uncached key enters only while it displaces no other. */
+  public void installBulkRow(Entry entry, HistoryUpdater updater, Consumer<Entry> diskWriter) {
+    long hash = hashKey(entry.getKey(), 0, entry.getKey().length);
+    getPartition(hash).installRow((int) hash, entry, updater, diskWriter, false);
   }
 
   /** Call this before reading the disk, and pass the result to {@link #fillRow}. */

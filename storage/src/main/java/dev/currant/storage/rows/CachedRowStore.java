@@ -72,8 +72,10 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
             rows.getBytes(), rows.getKeyOffset(index), rows.getKeyLength(index));
       }
       installPrefetcher.prefetchRows();
+      batch.getEntries().forEach(entry -> cache.installBulkRow(entry, historyUpdater, diskWriter));
+    } else {
+      RowStore.super.installRows(payload, historyUpdater);
     }
-    RowStore.super.installRows(payload, historyUpdater);
   }
 
   @Override

@@ -40,6 +40,23 @@ class RowCacheTest {
   }
 
   @Test
+  void bulkRowUpdatesAFullCacheButDoesNotEnterIt() {
+    writeKeys(0, 20_000, 200);
+    long sequence = cache.getChangeSequence();
+    List<Entry> entries =
+        List.of(createEntry(0, ++lastVersion, 200), createEntry(-1, lastVersion + 1, 200));
+    List<Entry> written = new ArrayList<>();
+
+    entries.forEach(entry -> cache.installBulkRow(entry, (_, _, _, _) -> 0, written::add));
+    cache.fillRow(createEntry(-1, DISK_VERSION, 200), sequence);
+
+    assertThat(written).isEqualTo(entries);
+    assertThat(readRow(0, row)).isTrue();
+    assertThat(row.version).isEqualTo(lastVersion);
+    assertThat(readRow(-1, row)).isFalse();
+  }
+
+  @Test
   void fillIsRefusedAfterAnInstallThatItMayHaveMissed() {
     long sequence = cache.getChangeSequence();
     installRow(createEntry(1, 50, 10));
