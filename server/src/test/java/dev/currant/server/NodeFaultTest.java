@@ -140,6 +140,22 @@ final class NodeFaultTest {
   }
 
   @Test
+  void writeIsForwardedUntilAPausedReplicaHasResumed() throws Exception {
+    CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a0")) {
+      cluster.getNode("a0").getSupervisor().getReplicaThread().execute(pauseEnd::join);
+      try {
+        waitUntil("PING reports the pause", () -> client.getText("PING").contains("pause"));
+        assertThat(client.getList("CSET", "key", "value", "DEADLINE", "10000")).hasSize(2);
+      } finally {
+        pauseEnd.complete(null);
+      }
+      assertThat(client.getList("CGET", "key", "DEADLINE", "10000")).startsWith("value");
+    }
+  }
+
+  @Test
   void occupiedClientPortIsReportedBeforeTheReplicaStarts() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of());
         var _ = new ServerSocket(cluster.getPort("a0"), 1, InetAddress.getLoopbackAddress())) {

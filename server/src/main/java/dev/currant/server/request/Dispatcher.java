@@ -156,7 +156,7 @@ public final class Dispatcher {
       return;
     }
     LocalReplicaView replica = getServingView();
-    if (replica == null || !ownsSlot(operation.slot)) {
+    if (replica == null || !ownsSlot(operation.slot) || prefersPeer(operation, replica)) {
       forwardOperation(operation, settings.local ? describeRefusal(operation.slot) : "");
       return;
     }
@@ -172,6 +172,14 @@ public final class Dispatcher {
           .reader()
           .readAsync(operation.key, operation.slot, options, new LocalRead(operation, replica));
     }
+  }
+
+  /** After a pause, the votes for a local write wait behind all that the replica has missed. */
+  private static boolean prefersPeer(Operation operation, LocalReplicaView replica) {
+    RequestSettings settings = operation.request.settings;
+    return operation.write
+        && !(settings.local || settings.options.bulk || operation.overlapping)
+        && replica.instance().replica().isResuming();
   }
 
   boolean rejectLateOperation(Operation operation, long nowNanos) {
