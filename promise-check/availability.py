@@ -58,6 +58,16 @@ def is_documented_refusal(request: Request, timeline: Timeline) -> bool:
     )
 
 
+def find_ending_phase(request: Request, sending_phase: Interval, timeline: Timeline) -> Interval:
+    """A request that is still in flight when a later phase begins meets that phase's fault."""
+    later_phases = (
+        phase
+        for phase in timeline.phases
+        if sending_phase.end_ns <= phase.start_ns <= request.receive_ns
+    )
+    return max(later_phases, key=lambda phase: phase.start_ns, default=sending_phase)
+
+
 def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Counter[str]]:
     """Counts the replies to the requests that have to succeed, per phase and kind.
 
@@ -78,7 +88,8 @@ def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Cou
             ):
                 kind = "writes" if request.command in WRITE_COMMANDS else "reads"
                 kind = "bulk writes" if request.is_bulk else kind
-                outcomes[f"{phase.name} {kind}"][request.message or OK] += 1
+                name = find_ending_phase(request, phase, timeline).name
+                outcomes[f"{name} {kind}"][request.message or OK] += 1
     return outcomes
 
 

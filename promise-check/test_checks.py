@@ -264,6 +264,13 @@ class AvailabilityTest(unittest.TestCase):
         outcomes = availability.count_outcomes(requests, timeline)
         self.assertEqual(1, len(list(availability.check_availability(outcomes))))
 
+    def test_request_counts_once_in_the_phase_in_which_it_ends(self) -> None:
+        timeline = Timeline("abc", 2, phases=[Interval("first", 0, 9), Interval("last", 11, 19)])
+        times = [(1, 2), (8, 10), (8, 12), (12, 13), (18, 25)]
+        outcomes = availability.count_outcomes([Request("GET", *pair) for pair in times], timeline)
+        totals = {name: counts.total() for name, counts in outcomes.items()}
+        self.assertEqual({"first reads": 2, "last reads": 3}, totals)
+
     def test_refusal_after_pause(self) -> None:
         timeline = Timeline("abc", 2, pauses=[Interval("a0", 0, 10**9)])
         refused = Request("SET", 10**9 + 1, 2 * 10**9, "UNAVAILABLE")
