@@ -77,12 +77,14 @@ and `READONLY`. Two needed a condition: DynamoDB's conditional writes and Curran
 ## The second audit
 
 Another model read b2ee76f: the write path with batches and their staging, the stream, idle heartbeats, the estimator, the gate, the row cache, row buffers and sorted files,
-catch-up, requests, reply queues, forwarding, the whole client, the import and the configuration parsers. It found no wrong answer and no lost write.
+catch-up, requests, reply queues, forwarding, the whole client, the import and the configuration parsers. It then read the changes up to c47da22.
+It found no wrong answer and no lost write.
 
 | fault | how it showed | fix |
 | --- | --- | --- |
 | **The Java client took a node that is catching up for a ready one**, since 86383eb | It compared the probe's error with `LOADING`, which `CurrantException` turns into `UNAVAILABLE`. Each request went to that node first and failed over after its refusal, so the existing test, which checks only the answer, passed. | 9748abc. `loadingNodeGetsNoRequests` lets the loading node answer, and fails without the fix. The gain in latency was not measured. |
 | **A DNS outage made the client lose its addresses** | The first audit's fault, in the client. Two nodes with a host name, a seed with an IP address, and the client's `-Djdk.net.hosts.file` emptied while one node restarted: `UnknownHostException` before the fix, the value after. | 9748abc. A refreshed topology keeps the last address of a name. |
+| **An import into a stopped shard did not end**, in the unreleased c47da22 | A slow shard gets one request at a time, so a window failed at 256 rows per 20 s. Three importers ran while their only node got SIGTERM: that one still ran after 221 s, the one from before the change exited after 97 s, and the fixed one after 79 s. A first try with `kill -9` showed nothing; rows that were sent are `UNKNOWN`, and are not repeated. | A request that no replica accepts takes the shard's waiting rows with it. Once a row has failed for good, expired rows are not sent again. |
 | `backup -` and `export -` wrote a local file named `-` | `export -` by hand. In a pipe, the receiver got one line of text, and the exit code was 0. | 2add0fc. `-` is standard output, or input for `import`. |
 | An invalid `MERGETOPOLOGY` argument got `UNAVAILABLE`; a missing file printed a class name; an unknown command listed no commands | About 40 command lines and 50 `redis-cli` commands, most of them wrong on purpose | 2add0fc |
 

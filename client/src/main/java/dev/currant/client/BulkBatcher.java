@@ -85,11 +85,25 @@ final class BulkBatcher {
       backlogged = latencyNanos > BACKLOG_LATENCY_NANOS;
     }
     completionListener.accept(request);
+    if (request.failure instanceof CurrantException.UnavailableException error) {
+      refuseWaitingRows(error);
+    }
     // A refused request completes within submitRequest; recursion would go as deep as the backlog.
     if (unhandledCompletionCount.getAndIncrement() == 0) {
       do {
         submitRequest(pollRequest(1));
       } while (unhandledCompletionCount.decrementAndGet() > 0);
+    }
+  }
+
+  /** While no replica accepts a request, each batch in turn would wait for its whole deadline. */
+  private synchronized void refuseWaitingRows(CurrantException error) {
+    if (!waitingRows.isEmpty()) {
+      BulkRequest unsent = new BulkRequest(router, session, List.copyOf(waitingRows), waitingBytes);
+      waitingRows.clear();
+      waitingBytes = 0;
+      unsent.completeCall(error);
+      completionListener.accept(unsent);
     }
   }
 }

@@ -19,6 +19,9 @@ final class BulkRequest extends Request {
 
   long highestVersion;
 
+  /** The error of the request as a whole, which every row then has. */
+  @Nullable CurrantException failure;
+
   private final CallFuture<BulkRequest> future = new CallFuture<>();
 
   BulkRequest(ShardRouter router, SessionTokens session, List<BulkRow> rows, int sizeBytes) {
@@ -73,6 +76,7 @@ final class BulkRequest extends Request {
 
   @Override
   void completeCall(@Nullable CurrantException error) {
+    failure = error;
     if (error != null) {
       Arrays.fill(errors, error);
     }

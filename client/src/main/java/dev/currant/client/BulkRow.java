@@ -1,5 +1,7 @@
 package dev.currant.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** One row of a {@link WindowedBulkWriter}. An I/O thread reads only its key and its value. */
 final class BulkRow {
   private static final byte[] RELEASED = new byte[0];
@@ -9,8 +11,8 @@ final class BulkRow {
   byte[] key;
   byte[] value;
   long generation;
-  long giveUpNanos;
-  boolean refused;
+  long retryDeadlineNanos;
+  @Nullable CurrantException lastError;
   boolean finished;
 
   BulkRow(long index, long keyHash, byte[] key, byte[] value) {

@@ -91,9 +91,18 @@ final class MultiplexingClient implements CurrantClient {
 
   @Override
   public BulkWriter createBulkWriter(BulkWriter.FailureListener failureListener) {
+    return createBulkWriter(failureListener, WindowedBulkWriter.RETRY_TIMEOUT_NANOS);
+  }
+
+  BulkWriter createBulkWriter(BulkWriter.FailureListener failureListener, long retryTimeoutNanos) {
     int maxRequestCount = Math.max(1, context.config.maxInFlightRequests / 2);
     return new WindowedBulkWriter(
-        context.topology, defaultSession, () -> closed, maxRequestCount, failureListener);
+        context.topology,
+        defaultSession,
+        () -> closed,
+        maxRequestCount,
+        retryTimeoutNanos,
+        failureListener);
   }
 
   @Override

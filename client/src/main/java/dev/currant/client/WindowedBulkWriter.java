@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * calling thread owns all state; I/O threads only add to {@code completedRequests}.
  */
 final class WindowedBulkWriter implements BulkWriter {
-  private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_WINDOW_BYTES = 32 << 20;
@@ -34,6 +34,7 @@ final class WindowedBulkWriter implements BulkWriter {
   private final List<BulkBatcher> batchers;
   private final BooleanSupplier clientClosed;
   private final int maxWindowRows;
+  private final long retryTimeoutNanos;
   private final FailureListener failureListener;
 
   /** Bounded by the window, like {@code refusedRows} and {@code unfinishedKeys}. */
@@ -59,16 +60,21 @@ final class WindowedBulkWriter implements BulkWriter {
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long resumeNanos;
 
+  /** Whether a row was refused past its retry deadline, and none has been saved since. */
+  private boolean retriesExhausted;
+
   WindowedBulkWriter(
       Topology topology,
       ClientSession session,
       BooleanSupplier clientClosed,
       int maxRequestCount,
+      long retryTimeoutNanos,
       FailureListener failureListener) {
     this.topology = topology;
     this.batchers = session.createBatchers(completedRequests::add);
     this.clientClosed = clientClosed;
     this.maxWindowRows = computeMaxWindowRows(maxRequestCount, batchers.size());
+    this.retryTimeoutNanos = retryTimeoutNanos;
     this.failureListener = failureListener;
     this.windowRows = Math.min(INITIAL_WINDOW_ROWS, maxWindowRows);
     this.unfinishedKeys = new KeyHashSet(maxWindowRows);
@@ -152,8 +158,15 @@ final class WindowedBulkWriter implements BulkWriter {
     }
   }
 
-  /** Sends one refused row again, or waits for one completion or for the end of the backoff. */
+  /**
+   * Repeats or fails one refused row, or waits for one completion or for the end of the backoff.
+   */
   private void awaitProgress() throws InterruptedException {
+    BulkRow oldest = refusedRows.peek();
+    if (retriesExhausted && oldest != null && System.nanoTime() - oldest.retryDeadlineNanos >= 0) {
+      handleOutcome(refusedRows.remove(), oldest.lastError);
+      return;
+    }
     int inFlightRowCount = unfinishedRowCount - refusedRows.size();
     boolean canRetry = !refusedRows.isEmpty() && inFlightRowCount < windowRows;
     long timeoutNanos = canRetry ? resumeNanos - System.nanoTime() : Long.MAX_VALUE;
@@ -184,9 +197,6 @@ final class WindowedBulkWriter implements BulkWriter {
         listenerFailure = listenerFailure == null ? exception : listenerFailure;
       }
     }
-    while (!recentRows.isEmpty() && recentRows.getFirst().finished) {
-      recentRows.remove();
-    }
     if (listenerFailure != null) {
       throw listenerFailure;
     }
@@ -204,8 +214,12 @@ final class WindowedBulkWriter implements BulkWriter {
     unfinishedRowCount--;
     unfinishedBytes -= row.getSizeBytes();
     row.markFinished();
+    while (!recentRows.isEmpty() && recentRows.getFirst().finished) {
+      recentRows.remove();
+    }
     if (error == null) {
       savedRowCount++;
+      retriesExhausted = false;
       windowRows = Math.min(maxWindowRows, windowRows + (generation == 0 ? 1 : SLOW_GROWTH_ROWS));
       backoffNanos = MIN_BACKOFF_NANOS;
     } else {
@@ -216,14 +230,17 @@ final class WindowedBulkWriter implements BulkWriter {
 
   /** Only BUSY and UNAVAILABLE guarantee that the earlier attempt never appears. */
   private boolean canRepeatRow(BulkRow row, CurrantException error) {
-    long nowNanos = System.nanoTime();
-    if (!row.refused) {
-      row.refused = true;
-      row.giveUpNanos = nowNanos + RETRY_TIMEOUT_NANOS;
+    if (error.getCode() != ErrorCode.BUSY && error.getCode() != ErrorCode.UNAVAILABLE) {
+      return false;
     }
-    return (error.getCode() == ErrorCode.BUSY || error.getCode() == ErrorCode.UNAVAILABLE)
-        && nowNanos - row.giveUpNanos < 0
-        && !clientClosed.getAsBoolean();
+    long nowNanos = System.nanoTime();
+    if (row.lastError == null) {
+      row.retryDeadlineNanos = nowNanos + retryTimeoutNanos;
+    }
+    row.lastError = error;
+    boolean expired = nowNanos - row.retryDeadlineNanos >= 0;
+    retriesExhausted |= expired;
+    return !expired && !clientClosed.getAsBoolean();
   }
 
   private void reduceWindow(BulkRow refusedRow) {

@@ -8,9 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -115,10 +116,7 @@ class BulkWriterTest {
       CurrantClient client = cluster.connectClient();
       FakeNode node = cluster.getNode(0);
       BulkWriter writer = client.createBulkWriter((rowIndex, key, value, error) -> {});
-      Executor slowExecutor =
-          CompletableFuture.delayedExecutor(
-              BulkBatcher.BACKLOG_LATENCY_NANOS, TimeUnit.NANOSECONDS);
-      node.handler = command -> slowExecutor.execute(() -> replyAllSaved(command));
+      node.handler = BulkWriterTest::replyAfterBacklogLatency;
       writer.writeRow("slow".getBytes(UTF_8), new byte[1]);
       writer.flushRows();
 
@@ -137,6 +135,64 @@ class BulkWriterTest {
       closer.join();
       assertThat(writer.getSavedRowCount()).isEqualTo(201);
     }
+  }
+
+  @Test
+  void unavailableShardRefusesItsWholeBacklogAtOnce() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      CurrantClient client = cluster.connectClient();
+      BlockingQueue<BulkRequest> completions = new LinkedBlockingQueue<>();
+      BulkBatcher batcher =
+          ((ClientSession) client.createSession()).createBatchers(completions::add).get(0);
+      BulkRow row = new BulkRow(0, 0, new byte[1], new byte[1]);
+      cluster.getNode(0).handler = BulkWriterTest::replyAfterBacklogLatency;
+      batcher.addRow(row);
+      assertThat(completions.take().errors).containsOnlyNulls();
+
+      cluster.getNode(0).close();
+      FakeCluster.waitUntil(() -> client.getStatistics().openConnectionCount() == 0);
+      for (int index = 0; index < 1000; index++) {
+        batcher.addRow(row);
+      }
+      // Like its deadline, this fails the unsent request with UNAVAILABLE.
+      client.close();
+      assertThat(completions.take().rows).hasSize(1);
+      assertThat(completions.take().errors)
+          .hasSize(999)
+          .hasOnlyElementsOfType(CurrantException.UnavailableException.class);
+    }
+  }
+
+  @Test
+  void expiredRowsAreNotSentAgainOnceOneHasFailed() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      FakeNode node = cluster.getNode(0);
+      BulkWriter writer =
+          ((MultiplexingClient) cluster.connectClient())
+              .createBulkWriter((rowIndex, key, value, error) -> {}, /* retryTimeoutNanos= */ 1);
+      for (int index = 0; index < 200; index++) {
+        writer.writeRow(("key" + index).getBytes(UTF_8), new byte[1]);
+      }
+      Thread closer = new Thread(writer::close);
+      closer.start();
+      List<FakeNode.Command> firstAttempts = List.of(node.takeCommand(), node.takeCommand());
+      AtomicInteger repeatedRowCount = new AtomicInteger();
+      node.handler =
+          command -> {
+            repeatedRowCount.addAndGet(Integer.parseInt(command.arguments.get(1)));
+            command.replyError("BUSY overloaded");
+          };
+      firstAttempts.forEach(command -> command.replyError("BUSY overloaded"));
+      closer.join();
+      assertThat(writer.getFailedRowCount()).isEqualTo(200);
+      assertThat(writer.getFirstUnfinishedRowIndex()).isEqualTo(200);
+      assertThat(repeatedRowCount).as("rows of the halved window").hasValueBetween(1, 128);
+    }
+  }
+
+  private static void replyAfterBacklogLatency(FakeNode.Command command) {
+    CompletableFuture.delayedExecutor(BulkBatcher.BACKLOG_LATENCY_NANOS, TimeUnit.NANOSECONDS)
+        .execute(() -> replyAllSaved(command));
   }
 
   private static void replyAllSaved(FakeNode.Command command) {
