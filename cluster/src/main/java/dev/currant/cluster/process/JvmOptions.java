@@ -1,7 +1,6 @@
 package dev.currant.cluster.process;
 
 import dev.currant.server.config.NodeConfig;
-import dev.currant.storage.io.NativeFunctions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,10 +19,6 @@ public final class JvmOptions {
 
   private static final int EMULATOR_HEAP_MB = 512;
   private static final int NODE_TOUCHED_HEAP_MB = 1024;
-
-  /** Huge pages add about 60 MiB of resident memory. */
-  private static final int MIN_HUGE_PAGE_MEMORY_MB = 3072;
-
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -73,10 +68,6 @@ public final class JvmOptions {
     options.add("-XX:MaxDirectMemorySize=" + Math.max(1024, share.memoryMb()) + "m");
     // Sizes the pools of GC, compiler and library threads.
     options.add("-XX:ActiveProcessorCount=" + Math.max(2, share.coreCount()));
-    if (NativeFunctions.IS_LINUX && share.memoryMb() >= MIN_HUGE_PAGE_MEMORY_MB) {
-      // Applies to the compiled code. By default Linux denies them to ZGC, of which the JVM warns.
-      options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=error:stderr"));
-    }
     getUserOptions("CURRANT_NODE_JAVA_OPTIONS").forEach(options::add);
     return options;
   }
