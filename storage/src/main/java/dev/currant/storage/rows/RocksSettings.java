@@ -1,5 +1,6 @@
 package dev.currant.storage.rows;
 
+import dev.currant.storage.io.IdleScheduling;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -15,6 +16,7 @@ import org.rocksdb.WriteOptions;
 /** The native option objects of one database. See journal/row-store.md for the choices. */
 final class RocksSettings implements AutoCloseable {
   private static final long MEBIBYTE = 1 << 20;
+  private static final String COMPACTION_THREAD_NAME = "rocksdb:low";
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final long FILE_BYTES_PER_SYNC = 4 * MEBIBYTE;
 
@@ -34,6 +36,7 @@ final class RocksSettings implements AutoCloseable {
 
   RocksSettings() {
     int coreCount = Runtime.getRuntime().availableProcessors();
+    int jobCount = Math.clamp(coreCount / 4, 2, 8);
     options
         .setCreateIfMissing(true)
         .setMergeOperatorName("max")
@@ -49,7 +52,7 @@ final class RocksSettings implements AutoCloseable {
         .setLevel0StopWritesTrigger(2 * LEVEL_0_SLOWDOWN_FILE_COUNT)
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0)
-        .setMaxBackgroundJobs(Math.clamp(coreCount / 4, 2, 8))
+        .setMaxBackgroundJobs(jobCount)
         .setMaxSubcompactions(Math.clamp(coreCount / 2, 1, 4))
         .setBytesPerSync(MEBIBYTE)
         .setAllowFAllocate(false)
@@ -64,7 +67,11 @@ final class RocksSettings implements AutoCloseable {
                 .setNoBlockCache(true)
                 .setFilterPolicy(bloomFilter)
                 .setBlockSize(8 << 10));
-    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+    // Starts the compaction threads now, so that opening the database adds none.
+    options.getEnv().incBackgroundThreadsIfNeeded(jobCount, Priority.LOW);
+    if (!IdleScheduling.setIdlePolicy(COMPACTION_THREAD_NAME)) {
+      options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+    }
   }
 
   Options getOptions() {
