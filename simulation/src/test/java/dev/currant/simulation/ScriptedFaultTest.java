@@ -15,6 +15,8 @@ import dev.currant.simulation.scenario.TrafficPhase;
 import dev.currant.simulation.storage.StorageProfile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -259,6 +261,39 @@ class ScriptedFaultTest {
     runAndCheck(scenario);
 
     assertThat(trace).noneMatch(line -> line.contains("the node was paused"));
+  }
+
+  @Test
+  void votesAfterAStallOfAllDisksDelayNoReadWithoutASession() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.keyCount = 5000;
+    scenario.confidences = List.of(1.0);
+    scenario.remoteRequestProbability = 0;
+    scenario.reconnectProbability = 0;
+    long endNanos = 2600 * MILLISECOND;
+    scenario.trafficPhases.add(
+        new TrafficPhase(0, endNanos, 3000, 0, 0, scenario.keyCount, 0, 0, 0));
+    scenario.trafficPhases.add(
+        new TrafficPhase(1700 * MILLISECOND, endNanos, 0, 70_000, 0, scenario.keyCount, 0, 0, 0));
+    for (int nodeIndex = 0; nodeIndex < scenario.replicaCount; nodeIndex++) {
+      scenario.faults.add(
+          new Fault(
+              FaultKind.THROTTLED_DISK,
+              2 * SECOND,
+              10 * MILLISECOND,
+              nodeIndex,
+              nodeIndex,
+              150 * MILLISECOND));
+    }
+
+    runAndCheck(scenario);
+
+    Pattern readAfterStall =
+        Pattern.compile(" *([\\d.]+) DYNAMIC read .* session none, sent at (2\\d{3}\\.\\d+) ms.*");
+    assertThat(trace.stream().map(readAfterStall::matcher).filter(Matcher::matches))
+        .extracting(read -> Double.parseDouble(read.group(1)) - Double.parseDouble(read.group(2)))
+        .hasSizeGreaterThan(500)
+        .allMatch(latencyMillis -> latencyMillis < 10);
   }
 
   private static Scenario createThreeRegionScenario() {

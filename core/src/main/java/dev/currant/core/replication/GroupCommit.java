@@ -1,10 +1,12 @@
 package dev.currant.core.replication;
 
 import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.Times;
 import java.util.ArrayDeque;
@@ -18,6 +20,7 @@ import java.util.List;
 public final class GroupCommit {
   private static final long MAX_IDLE_NANOS = HybridClock.RESERVATION_NANOS / 5;
   private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final int MAX_FLUSHES_PER_STEP = 256;
   private static final long MAX_DEFERRED_BYTES = 64 << 10;
 
   /** Slightly below 8 ms, so that the fourth poll of the default heartbeat meets it. */
@@ -186,6 +189,42 @@ public final class GroupCommit {
   }
 
   private void completeBatch(List<Flush> flushes, FlushListener listener) {
+    lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
+    reportInSteps(flushes, listener);
+  }
+
+  /**
+   * The batch after a slow flush is large. Reported at once, it would keep this thread from the
+   * peers' watermarks, and its votes would queue ahead of this replica's. See
+   * journal/latency-spikes.md.
+   */
+  private void reportInSteps(List<Flush> flushes, FlushListener listener) {
+    int stepSize = Math.min(flushes.size(), MAX_FLUSHES_PER_STEP);
+    reportFlushes(flushes.subList(0, stepSize), listener);
+    if (stepSize == flushes.size()) {
+      durableClock = inFlightClock;
+      inFlightClock = 0;
+      return;
+    }
+    Runnable nextStep = () -> reportInSteps(flushes.subList(stepSize, flushes.size()), listener);
+    long nowNanos = local.getNowNanos();
+    if (peers.countPeers(peer -> hasSendBacklog(peer, nowNanos)) > 0) {
+      local.timers.scheduleAction(nowNanos + local.config.heartbeatNanos(), nextStep);
+    } else {
+      local.executeUnlessStopped(nextStep);
+    }
+  }
+
+  private boolean hasSendBacklog(Peer peer, long nowNanos) {
+    StreamSender sender = peer.getOutgoing();
+    double bytesPerHeartbeat =
+        peer.pacer.getBytesPerSecond() * local.config.heartbeatNanos() / Times.SECOND;
+    return sender != null
+        && peer.isReachable(nowNanos)
+        && sender.getUnsentBytes() > bytesPerHeartbeat;
+  }
+
+  private void reportFlushes(List<Flush> flushes, FlushListener listener) {
     List<Payload> newlySavedRows = new ArrayList<>();
     for (Flush flush : flushes) {
       if (flush.saved() && !flush.inFlight().visible) {
@@ -196,8 +235,5 @@ public final class GroupCommit {
     for (Flush flush : flushes) {
       listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
     }
-    lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
-    durableClock = inFlightClock;
-    inFlightClock = 0;
   }
 }
