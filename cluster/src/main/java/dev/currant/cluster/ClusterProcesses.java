@@ -35,11 +35,13 @@ record ClusterProcesses(ClusterDirectory directory, ClusterState state) {
 
   /** Spawns a node and records its pid. The caller holds the directory's lock. */
   ClusterProcesses spawnNode(String nodeId) throws IOException {
+    MachineResources machine = MachineResources.detectResources();
+    int nodeCount = state.nodes().size();
     JvmProcess process =
         JvmProcess.spawnJvm(
             NodeMain.class,
-            JvmOptions.createLocalNodeOptions(
-                MachineResources.detectResources(), state.nodes().size()),
+            JvmOptions.createNodeOptions(
+                machine.computeNodeShare(nodeCount), machine.isOversubscribed(nodeCount)),
             List.of(directory.getConfigFile(nodeId).toString()),
             directory.getLogFile(nodeId));
     return recordProcess(process, state.withNodePid(nodeId, process.pid()));

@@ -53,19 +53,8 @@ public final class JvmOptions {
     System.out.println(String.join(" ", options));
   }
 
-  /** Returns the options of one of {@code nodeCount} nodes that share {@code machine}. */
-  public static List<String> createLocalNodeOptions(MachineResources machine, int nodeCount) {
-    boolean isOversubscribed = machine.isOversubscribed(nodeCount);
-    List<String> options = createNodeOptions(machine.computeNodeShare(nodeCount), isOversubscribed);
-    if (isOversubscribed) {
-      // The nodes' optimizing compilers would all run at once, and starve the first requests.
-      options.addFirst("-XX:TieredStopAtLevel=1");
-    }
-    return options;
-  }
-
   /** Returns the options of a node; those in CURRANT_NODE_JAVA_OPTIONS come last and override. */
-  private static List<String> createNodeOptions(MachineResources share, boolean hasSingleCore) {
+  public static List<String> createNodeOptions(MachineResources share, boolean hasSingleCore) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     if (hasSingleCore) {
       options.addAll(SINGLE_CORE_OPTIONS);
