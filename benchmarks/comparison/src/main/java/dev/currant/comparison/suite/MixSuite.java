@@ -148,9 +148,10 @@ public final class MixSuite {
     Measurement reads = result.reads();
     long errorCount = reads.errorCount() + result.writes().errorCount();
     System.err.printf(
-        "  at %,.0f/s: %s; %d failed writes%n    %d sent late, %s%n",
+        "  at %,.0f/s: %s; write p50 %.0f ms, %d failed writes%n    %d sent late, %s%n",
         rate,
         reads,
+        result.writes().getLatencyMillis(50),
         result.writes().errorCount(),
         result.lateRequestCount(),
         probe.describeTrial());
