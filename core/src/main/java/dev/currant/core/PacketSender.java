@@ -1,5 +1,6 @@
 package dev.currant.core;
 
+import dev.currant.core.hold.HoldMargin;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
@@ -90,6 +91,7 @@ final class PacketSender {
     peer.createStatus(
             idleDetector.isLocalIdle(),
             parts.bulkPacer.hasLocalReads(nowNanos),
+            HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
             parts.replicator.getAckDelayNanos())
         .writeTo(peer.writer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);

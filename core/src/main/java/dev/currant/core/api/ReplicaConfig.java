@@ -15,6 +15,7 @@ import dev.currant.protocol.Limits;
  * @param heartbeatNanos the interval between watermarks
  * @param idlePolicy how that interval grows without requests
  * @param holdMarginNanos added to the usual propagation delay to give the hold
+ * @param busyHoldMarginNanos the most that a high read rate adds to {@code holdMarginNanos}
  * @param maxHoldNanos the upper limit of the hold
  * @param maxEstimateGapNanos no read is estimated behind a longer gap; 0 disables the estimator
  * @param streamBufferBytes unacknowledged stream bytes per peer; past it the peer must catch up
@@ -31,6 +32,7 @@ public record ReplicaConfig(
     long heartbeatNanos,
     IdlePolicy idlePolicy,
     long holdMarginNanos,
+    long busyHoldMarginNanos,
     long maxHoldNanos,
     long maxEstimateGapNanos,
     int streamBufferBytes) {
@@ -38,6 +40,7 @@ public record ReplicaConfig(
   public static final long DEFAULT_CLOCK_ERROR_NANOS = 2_000_000;
   public static final long DEFAULT_HEARTBEAT_NANOS = 2_000_000;
   public static final long DEFAULT_HOLD_MARGIN_NANOS = 2_000_000;
+  public static final long DEFAULT_BUSY_HOLD_MARGIN_NANOS = 60_000_000;
   public static final long DEFAULT_MAX_HOLD_NANOS = 400_000_000;
   public static final long DEFAULT_MAX_ESTIMATE_GAP_NANOS = 128_000_000;
   public static final int DEFAULT_STREAM_BUFFER_BYTES = 64 << 20;
@@ -69,6 +72,7 @@ public record ReplicaConfig(
         DEFAULT_HEARTBEAT_NANOS,
         IdlePolicy.DEFAULT,
         DEFAULT_HOLD_MARGIN_NANOS,
+        DEFAULT_BUSY_HOLD_MARGIN_NANOS,
         DEFAULT_MAX_HOLD_NANOS,
         DEFAULT_MAX_ESTIMATE_GAP_NANOS,
         DEFAULT_STREAM_BUFFER_BYTES);

@@ -66,6 +66,11 @@ public final class Estimator implements RowStore.HistoryUpdater {
     return audit.isOverdrawn();
   }
 
+  /** Returns the rate of reads above confidence 0, averaged over about a second. */
+  public double getReadsPerSecond() {
+    return readsPerSecond;
+  }
+
   public long getAuditedStaleCount() {
     return audit.getStaleCount();
   }

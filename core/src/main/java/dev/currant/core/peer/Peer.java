@@ -138,7 +138,8 @@ public final class Peer {
   }
 
   /** A release without batches would take any further flag for {@code voting}. */
-  public PeerStatus createStatus(boolean idle, boolean hasReads, long ackDelayNanos) {
+  public PeerStatus createStatus(
+      boolean idle, boolean hasReads, long holdMarginNanos, long ackDelayNanos) {
     return new PeerStatus(
         local.isVoting(),
         idle,
@@ -150,7 +151,7 @@ public final class Peer {
         newestSample,
         highestPacketNumber,
         receivedPacketCount,
-        watermarkAge.getQuantile() + local.config.holdMarginNanos(),
+        watermarkAge.getQuantile() + holdMarginNanos,
         ackDelayNanos);
   }
 

@@ -101,6 +101,10 @@ public enum Setting {
       createDecimal("0", "40"),
       "The interval between watermarks after a second without a request in the shard. The next"
           + " write is held for up to this much longer. 0 keeps `heartbeat_ms`."),
+  BUSY_HOLD_MARGIN_MS(
+      formatMillis(ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS),
+      createDecimal("0", "1000"),
+      "Added to `hold_margin_ms`: none up to 150,000 reads/s on this node, all from 450,000. Reads then survive longer stalls, and writes can take as long as with all replicas."),
   HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),

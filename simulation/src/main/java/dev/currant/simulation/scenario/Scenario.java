@@ -122,6 +122,7 @@ public final class Scenario {
         heartbeatNanos,
         idlePolicy,
         holdMarginNanos,
+        ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS,
         maxHoldNanos,
         maxEstimateGapNanos,
         streamBufferBytes);
