@@ -61,6 +61,28 @@ emulator cuts clients together with nodes, so no scenario showed it; reading the
 
 Forwarding nodes still probe with `PING`, so a stock client gets `DEADLINE` for such a node's keys.
 
+## Duplicates on a lossy link
+
+At 0.1% loss, a frozen far node's keys had p99 125 ms: two round trips. A lost segment stalls the connection for one, and hundreds of segments are in flight.
+
+| option | verdict |
+| --- | --- |
+| Hedge once the stall shows | It shows a round trip after the send, which is too late. |
+| Race both other replicas | Calculated: the second is 70 ms away and stalls as often, so about 80 ms. |
+| Spread the reads over connections | Calculated: under 1% needs one batch in flight on each, so about 32. |
+| **Send every 1 ms, and each read again on one of eight connections in turn** | Chosen. A read is late only if both stall. |
+
+One shard with `c0` frozen for 8 s, on eight cores, seeds 11 to 13, alternating. Both builds have the 1 ms interval, which by itself gained nothing. Read p99 in `c`, in ms:
+
+| reads/s in `c`; loss | without duplicates | with | `b`'s own reads without; with |
+| --- | --- | --- | --- |
+| 5,000; 0.1% | 125, 123, 126 | 68, 73, 71 | 0.8, 5.1, 3.6; 3.7, 4.0, 4.0 |
+| 33,000; 0.1% | 172, 153, 175 | 116, 111, 123 | 4.3, 5.2, 4.9; 4.7, 3.1, 4.4 |
+| 33,000; 1% | 233, 247, 229 | 194, 189, 184 | 5.7, 6.0, 7.8; **18**, 8.0, 4.7 |
+
+The nodes' CPU time did not differ beyond the noise. The limit of 72 ms is marginal in the first row: one stall of both connections, or one before the extra ones are open, is up to 0.7% of the freeze.
+Duplicates are capped at 23,000 requests/s per shard, and stop on a connection with a standing queue of 16 ms.
+
 ## What remains
 
 - **False suspicions under `ack_hold=off`.** About 100 reads per connection wait at the gate, and each suspicion copies them. Without any
@@ -72,7 +94,4 @@ Forwarding nodes still probe with `PING`, so a stock client gets `DEADLINE` for 
   clock, 31 ms later. Those reads are 0.4% of an 8-second fault, but one of three 4-second runs with a killed node missed the limit
   (27.3 against 22 ms). A token that covers only what the reply needs, or a node that sends its clock to its peers before it
   puts it in a token, would remove the wait. The client cannot.
-- **Failover over a lossy link.** At 1% loss, p99 is 264 ms, since a lost segment stalls the whole connection for a round trip. More connections were
-  calculated, not built. At 33,000 items/s about 470 packets are in flight per 62 ms. With 16 connections, 3% of the reads are behind a loss at 0.1% and 26% at 1%.
-  Sending each read on two of them gives 0.1% and 7%, so it would meet the limit only at 0.1%, and triple the load of the node that takes over. At 1%, one request and one reply
-  already lose 2%. That needs redundant datagrams between client and node, with their own handshake and congestion control.
+- **Failover at a high rate or 1% loss** still misses the limit, as above. That needs redundant datagrams between client and node, with their own handshake and congestion control.
