@@ -17,6 +17,9 @@ minimum round trip. The first request for a shard opens links to all its replica
 needs no handshake and the nearest replica is known. `BUSY` does not cause a failover, which would
 spread an overload to other regions.
 
+The probe is now `HEALTH`, since a node that hears no peer still answers `PING`, and reads waited there until their deadline. A degraded
+node is the last choice, and its reads also go to a ready one. A release without `HEALTH` is probed with `PING`.
+
 ## Measurements
 
 Sequential `TAG 1 GET` through `a0` for a key of `a1`, with a 12 ms round trip to the next replica, on

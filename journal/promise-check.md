@@ -223,15 +223,98 @@ The reads are those at e6a2812. `always` failed there in two phases, and passed 
 
 Neither the system nor the check was changed for these two. The second run of `always` differs in that its cores were free.
 
-11. **`five` failed at bdb12e5, with 98.9% of writes in `erase_all_copies_but_one`. It is not fixed,** and was not run again. 68 writes got `UNKNOWN`, nearly all
+11. **`five` failed at bdb12e5, with 98.9% of writes in `erase_all_copies_but_one`.** The next section has the cause. 68 writes got `UNKNOWN`, nearly all
     at the first erased node to serve, in its first second. For 1.5 s, while the three restarted nodes began to vote, the median write took 0.2 to 1 s on every serving
     node, against 0.08 s afterwards. Five writes of large values were pending meanwhile, for up to 2.9 s. A node that begins to vote restarts its streams, and each new
     stream and finished fetch repeats every pending entry ahead of new votes. That is the likely cause, but it is not shown. The same seed passed at e6a2812;
     86383eb changes only when voting begins, but one run each cannot exclude it.
-12. **`bulk` failed at bdb12e5, with 98.9% of bulk writes in `freeze_nodes`. It is not fixed,** and was not run again. The woken node had 253 bulk commands in its
+12. **`bulk` failed at bdb12e5, with 98.9% of bulk writes in `freeze_nodes`.** The next section has the fix. The woken node had 253 bulk commands in its
     sockets, most of 240 KB, and needed 0.21 s to read them. It refused the 12 that were sent behind them, 0.12 to 0.20 s after the pause. That is the documented
     refusal, which lasts until the socket is empty; the check exempts only 100 ms of it, and that limit stays. With `CLOCK`, a node could tell such a write from an old one.
 
 No run in this section had a lost write, a wrong value, a broken window or session, or a late reply.
 
-`bulk` with seed 2 ran once more, alone on 32 idle vCPUs, to test a refactoring of the check's load processes. It passed. The system was unchanged, so its failure at bdb12e5 remains open.
+`bulk` with seed 2 ran once more, alone on 32 idle vCPUs, to test a refactoring of the check's load processes. It passed. The system was unchanged, so its failure at bdb12e5 remained open.
+
+## The causes of findings 11 and 12
+These runs had 12 of 32 vCPUs, with other work on the rest and at times a build at low priority on the same 12. To get more samples, a
+temporary script repeated single phases in one run. A *slow* write is a tagged one that had to succeed and took over 500 ms of its 1,000.
+The variants ran one after the other, once each, so small differences mean nothing.
+
+### Rejoining nodes (finding 11)
+The miss came back in one of four repeats of `erase_all_copies_but_one` at b2ee76f: 98.64%. A temporary trace then printed each link's rate, backlog and echo age
+every 100 ms, with the replica thread's packets, CPU time and run-queue time.
+
+**The guess was wrong.** When voting began, the traced nodes' new streams held at most about 200 KB. The delay built up afterwards, in the node's own socket.
+
+13. **The replica thread read 32 datagrams a turn instead of 256.** Its packet counts were multiples of 32 while its echoes aged to 440 ms. The limit of 8 was meant
+    to count `recvmmsg` calls, but Netty counts datagrams. With cold code and half a core, the thread read 1,000 to 3,500 a second, and four peers send 2,000 in heartbeats alone.
+14. **That delay took the links from 24 to 6 MB/s,** though they carried under 1 MB/s. The next value of 1 MiB then held up the votes behind it for 0.2 to 1 s.
+    Delay now lowers only the rate of a link that carries more than that or has met its limit.
+
+| variant | slow writes in each repeat | slowest, ms | worst repeat |
+| --- | --- | --- | --- |
+| b2ee76f; the last seven with the trace | 35, 5, 219, 81, 66, 17, 50, 4, 119, 0, 2 | 1,420 | 98.64% |
+| Fix 13 alone (7281618) | 2, 0, 0, 24 | 708 | Above 99.85% |
+| And fix 14 (3f9f764) | 3, 1, 93, 20, 1, 0 | 1,076 | 99.78% |
+| And all other changes up to cd2b83e, among them short scheduler slices, with fix 17 | 0, 0, 18, 1, 3, 24, 0, 0 | 633 | Above 99.85% |
+
+Fix 14 shows in the trace, but these samples show no gain from it. In the repeat with 93, the replica thread waited for a core for up to 85% of the time. Three
+starting JVMs saturate the 12 cores: compilers take 4, and the threads that connect to peers up to 2.
+
+Not built: sending a large value once per replica instead of up to four times, which needs a new stream record; and refusing writes by the age of the echo, which would also refuse
+writes that are only slow.
+
+### Refusals after a pause (finding 12)
+A connection's commands are in order. So the first `CLOCK` that is under 250 ms older than the end of the pause shows that all later input is as recent, and ends the
+refusal (ee419df). The clock is converted with a pair of times from before the pause, since old input distorts the usual baseline. Charging the pause to a
+deadline of 20 s was rejected: the sender may have closed the connection and written the rows elsewhere.
+
+15. **The 100 ms were counted in ticks, and lasted up to 0.45 s.** With ee419df alone, `bulk` and `off` each still had 14 writes refused late. The ticks
+    probably wait behind the backlog's tasks. For a connection with a recent `CLOCK`, time now counts (cd2b83e).
+
+`bulk`, seed 2, bulk writes in `freeze_nodes`: 98.88% at bdb12e5, 99.82% with ee419df, and above 99.85% with both. One more run at b2ee76f was also above 99.85%.
+A few writes, at most 7 in a phase, are still refused just after the 100 ms.
+
+16. **A woken node's writes waited behind its backlog.** `five`, seed 4, passed, but with 78 slow writes in `freeze_nodes`. Repeating that phase gave **97.53%**. The votes
+    for a new write follow 8 s of large values in each stream. The node now forwards writes until its streams are current (5cdcff3).
+
+| eight freezes | failed writes in the worst two | slow writes |
+| --- | --- | --- |
+| Before | 150, 7 | 361, 113, 117, 141, 101, 38, 89, 92 |
+| After | No repeat was below 99.85% | 105, 74, 31, 76, 58, 90, 27, 0 |
+
+In two repeats before and one after, about 0.25% of the reads got `DEADLINE` at the woken nodes; the cause was not isolated. The slow writes that remain in `bulk` all ended
+at one instant, which fits a connection that has reached its limit of waiting reads.
+
+### Starved starts (finding 6)
+17. **Six nodes on 12 cores already reached the warm-up's limit of 6 s.** It is now 20 s (c47da22). That does not fix a starved machine. `always` with three
+    `kill_all_nodes`, on 6 cores for each limit, both at once:
+
+| limit | warm-up requests | late replies | failed writes | until all serve |
+| --- | --- | --- | --- | --- |
+| 6 s | 1,058 to 7,759, and once 20,000 | 2,017 | 0.3% | 28 to 30 s |
+| 20 s | 20,000 | 44 | 2.7%, most at one node in 3 s | 31 to 35 s |
+
+Both runs failed, and the clients themselves were stalled about 250 times in each. The longer limit was kept for its timely replies.
+
+### A change to the check
+A write that is forwarded in the last 0.1 s of a phase gets `UNKNOWN` if the next phase kills or freezes its coordinator. The design requires that, since a sent write is
+never resent. The check charged it to the earlier phase, which may have only 135 bulk writes: one such write gave 99.25% in `always`, seed 3, and two would fail the run.
+A request now counts in the phase in which it ends (b24110c). None is left out. The cost: a timeout that a phase itself causes in its last second now counts in the next one.
+
+### Whole scenarios
+Every run passed. The figure is the lowest of any phase and kind of request, by the earlier rule, which counts a request where it was sent.
+
+| commit | scenario, seed | lowest |
+| --- | --- | --- |
+| 3f9f764 | `always`, 3; `secure`, 4 | 99.25%, 99.65%: forwarded writes at the end of a phase |
+| | `bulk`, 2; `off`, 5 | 99.74%, 99.78%: refusals after a pause |
+| | `five`, 4 | Above 99.85% |
+| cd2b83e with fix 17 | `small-buffers`, 7 | 99.75%: one refusal after a pause |
+| | `upgrade` from b2ee76f, 6 | Above 99.85% |
+| b24110c | `always`, 12; `secure`, 13 | 99.74%, 99.67%: forwarded writes at the end of a phase |
+| | `five`, 3; `bulk`, 2 and 11 | 99.79%, 99.73%, 99.77%: one bulk write refused after a pause |
+| | `adaptive`, 10; `operations`, 8; `replacement`, 9 | Above 99.85% |
+
+The least margin is in latency where JVMs have just started: writes took up to 956 ms in `five`'s `erase_all_copies_but_one`, and 1,171 ms in `secure`'s first phase.

@@ -27,7 +27,7 @@ into its cache, counters and estimator, and could not include writes. A stub rep
 compiled the call sites for the wrong classes. The TLS of forwarding is warmed up before the node listens; see [finding 5](promise-check.md#each-scenario-alone).
 
 A fixed 1.5 s was too short on a busy machine: nodes ran 157 to 9,827 requests in it, and answered `PONG` with interpreted code. The traffic now goes on until 20,000 requests, for at
-most 6 s, on four sockets, since a group of readable sockets takes other code than one. It took 2.6 s in all on idle cores, and 7.4 s beside a loaded cluster on six.
+most 6 s ([later 20](promise-check.md#starved-starts-finding-6)), on four sockets, since a group of readable sockets takes other code than one. It took 2.6 s in all on idle cores, and 7.4 s beside a loaded cluster on six.
 
 `scenarios/fresh-node.yaml` still missed 10 ms: p99 was 67, 155 and 139 ms. In the last run, by half second from the first local reads, p99 was two failures, 204, 73, 13, 20, 57, 12, 12 and 20 ms, and then
 under 10. A node takes its region's whole load at once, with an empty row cache; the share of that and of compilation was not separated. Delaying `PONG` until the cache is filled had not been tried.
