@@ -40,6 +40,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [A saturated node](saturation.md)
 - [Heartbeats of an idle shard](idle-heartbeats.md)
 - [Short time slices for the serving threads](time-slices.md)
+- [Reads while every disk is slow](slow-disks.md)
 - [Hour-long soaks](soak.md)
 - [Review of changed fault tests](test-change-review.md)
 - [The transport of the live stream](transport.md)

@@ -103,7 +103,8 @@ final class AsyncRead implements RequestCallback<ReadResult> {
         usePermit(new WaitingRead.Permit(false, Math.max(0, check.gapNanos)));
       }
     } else if (arrivalNanos < snapshot.causalHorizonNanos()
-        && check.isSessionCovered(options, snapshot)
+        && (check.isSessionCovered(options, snapshot)
+            || !context.shared.table.isSlotPending(check.slot))
         && !context.shared.table.isSlotGated(check.slot)) {
       usePermit(new WaitingRead.Permit(true, 0));
     } else {

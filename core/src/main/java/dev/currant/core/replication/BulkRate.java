@@ -108,13 +108,13 @@ final class BulkRate {
   }
 
   private void raiseRate(boolean hasReads, long nowNanos) {
-    long calmNanos = nowNanos - capacityNanos;
+    long capacityAgeNanos = nowNanos - capacityNanos;
     if (hasReads && bytesPerSecond >= ceilingBytesPerSecond) {
       ceilingBytesPerSecond *=
           nowNanos - ceilingLoweredNanos < CEILING_MEMORY_NANOS ? 1.0004 : 1.008;
     }
     boolean nearCapacity =
-        calmNanos < CAPACITY_MEMORY_NANOS
+        capacityAgeNanos < CAPACITY_MEMORY_NANOS
             && bytesPerSecond > NEAR_CAPACITY_SHARE * capacityBytesPerSecond;
     bytesPerSecond *= nearCapacity ? 1.02 : 1.08;
   }

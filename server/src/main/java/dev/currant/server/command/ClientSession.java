@@ -49,6 +49,11 @@ final class ClientSession implements CommandHandler {
   }
 
   @Override
+  public boolean isDiskSlow() {
+    return executor.isDiskSlow();
+  }
+
+  @Override
   public void prefetchRows() {
     executor.prefetchRows();
   }

@@ -9,6 +9,7 @@ import dev.currant.server.io.IoThread;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.metrics.RequestSample;
 import dev.currant.server.metrics.RequestSampler;
+import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.KeyOrder;
@@ -94,6 +95,11 @@ public final class CommandExecutor {
   /** The view may be an earlier task's, which is harmless: a closed cache stays mapped. */
   void previewBatch() {
     identifyCommands(dispatcher.getServingView());
+  }
+
+  boolean isDiskSlow() {
+    ReplicaInstance instance = services.supervisor().getInstance();
+    return instance != null && instance.storage().isDiskSlow();
   }
 
   void prefetchRows() {

@@ -14,6 +14,9 @@ public interface CommandHandler {
   /** Prefetches the rows of the keys that all handlers of this thread have previewed. */
   void prefetchRows();
 
+  /** Returns whether reads may be waiting for the disk rather than for CPU time. */
+  boolean isDiskSlow();
+
   /** Called before the commands of {@link IoThread#getBatch} are executed. */
   void prepareBatch();
 

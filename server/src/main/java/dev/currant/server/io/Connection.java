@@ -46,6 +46,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean encrypted;
   private boolean resp3;
   private boolean paused;
+  private boolean diskSlow;
   private boolean ignoringInput;
   private boolean closingWhenIdle;
   private long lastReadNanos;
@@ -154,6 +155,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (nowNanos - lastReadNanos > StallDetector.TICK_NANOS) {
       stalledInput.markDrained(paused, nowNanos);
     }
+    diskSlow = (paused || diskSlow) && handler.isDiskSlow();
     if (paused) {
       // Other connections may have released the shared budgets.
       flushes.scheduleFlush();
@@ -304,7 +306,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean canExecute() {
-    boolean draining = stalledInput.hasInputFromRecentStall();
+    boolean draining = diskSlow || stalledInput.hasInputFromRecentStall();
     return !ignoringInput && !output.isFull() && !replies.isFull(draining);
   }
 

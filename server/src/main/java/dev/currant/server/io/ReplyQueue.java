@@ -24,7 +24,9 @@ public final class ReplyQueue {
 
   /**
    * After a stall, new writes are refused until the socket is empty, and the reads ahead of them
-   * share more quorum reads if they wait together. See journal/promise-check.md.
+   * share more quorum reads if they wait together. See journal/promise-check.md. Reads that wait
+   * for a slow disk take no CPU time, and must not stop those of other keys. See
+   * journal/slow-disks.md.
    */
   private static final long MAX_DRAINING_READ_BYTES = 16 << 20;
 
@@ -103,7 +105,7 @@ public final class ReplyQueue {
   /**
    * Returns true if the connection must not read further commands for now.
    *
-   * @param draining whether the socket holds input from before a recent stall
+   * @param draining whether the socket holds input from before a recent stall, or the disk is slow
    */
   boolean isFull(boolean draining) {
     if (taggedReadBytes > (draining ? MAX_DRAINING_READ_BYTES : MAX_STALLED_READ_BYTES)
