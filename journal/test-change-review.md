@@ -21,3 +21,20 @@ from the diffs, the docs and the code at `fb6eef5`, and ran no tests. One change
 - Keep a p = 0 read comparison of the replicas beside `DIGEST`, at least on a sample of keys.
 
 The bulk load rows were then removed, so those reads are under `fault_read_p99_ms` again, and `scenarios/catch-up.yaml` misses it during its bulk phase.
+
+## A request counts in the phase in which it ends (`b24110c`)
+A model that wrote neither the product nor this change reviewed it. **Verdict: the reason is valid, but the change was weaker than the reason requires. It is now tightened.**
+
+The earlier rule was wrong in one case. A forwarded write must get `UNKNOWN` when the next phase stops its coordinator, and the check charged that to a phase that had not caused it.
+But `b24110c` moved every request in flight at a boundary: reads too, with any error, in scenarios without forwarding, and into phases that stop no node.
+Two bulk writes that time out at the end of a phase with 135 of them failed the run before. Moved to a phase with 1,000, they passed.
+
+| rule | requests that count in a later phase |
+| --- | --- |
+| Before `b24110c` | None |
+| `b24110c` | All that are in flight when it starts |
+| Now | A write with `UNKNOWN`, sent to a node of another shard, whose coordinator in that node's region the later phase stopped before the reply and the deadline |
+
+Those writes still count against 99% in the phase that caused their failure. A unit test has one such write and seven similar requests that must stay in their phase.
+Even this exception can pass a run that the first rule fails, so each report also prints the lowest availability by the first rule, and
+[the final record](promise-check.md#the-final-check) gives it. The tightening was committed before those runs, and has had no second reviewer.

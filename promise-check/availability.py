@@ -58,17 +58,29 @@ def is_documented_refusal(request: Request, timeline: Timeline) -> bool:
     )
 
 
-def find_ending_phase(request: Request, sending_phase: Interval, timeline: Timeline) -> Interval:
-    """A request that is still in flight when a later phase begins meets that phase's fault."""
-    later_phases = (
+def find_responsible_phase(request: Request, timeline: Timeline) -> Interval | None:
+    """Returns the phase that stopped a coordinator of a forwarded write before its deadline.
+
+    Such a write has to get UNKNOWN, since a sent write is never resent.
+    """
+    if request.outcome != "UNKNOWN":
+        return None
+    region, node_shard = request.node_id[0], int(request.node_id[1])
+    coordinators = {f"{region}{shard}" for shard in request.shards if shard != node_shard}
+    end_ns = min(request.receive_ns, request.send_ns + request.deadline_ms * 1_000_000)
+    phases = (
         phase
+        for outage in timeline.unresponsive
+        if outage.name in coordinators and request.send_ns <= outage.start_ns < end_ns
         for phase in timeline.phases
-        if sending_phase.end_ns <= phase.start_ns <= request.receive_ns
+        if phase.start_ns <= outage.start_ns < phase.end_ns
     )
-    return max(later_phases, key=lambda phase: phase.start_ns, default=sending_phase)
+    return next(phases, None)
 
 
-def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Counter[str]]:
+def count_outcomes(
+    requests: list[Request], timeline: Timeline, by_send_time_only: bool = False
+) -> dict[str, Counter[str]]:
     """Counts the replies to the requests that have to succeed, per phase and kind.
 
     LOCAL, a deadline below the default and a missing password ask for errors, so these requests
@@ -88,9 +100,15 @@ def count_outcomes(requests: list[Request], timeline: Timeline) -> dict[str, Cou
             ):
                 kind = "writes" if request.command in WRITE_COMMANDS else "reads"
                 kind = "bulk writes" if request.is_bulk else kind
-                name = find_ending_phase(request, phase, timeline).name
-                outcomes[f"{name} {kind}"][request.message or OK] += 1
+                cause = None if by_send_time_only else find_responsible_phase(request, timeline)
+                outcomes[f"{(cause or phase).name} {kind}"][request.message or OK] += 1
     return outcomes
+
+
+def describe_lowest_ratio(outcomes: dict[str, Counter[str]]) -> str:
+    ratios = ((counts[OK] / counts.total(), name) for name, counts in outcomes.items() if counts)
+    ratio, name = min(ratios, default=(0, "no requests"))
+    return f"{ratio:.2%} of {name}"
 
 
 def check_availability(outcomes: dict[str, Counter[str]]) -> Iterator[str]:

@@ -140,6 +140,13 @@ def describe_traffic(
         for request in history.requests
     )
     yield f"{refusal_count} writes refused within 100 ms after a pause (left out of the phases)"
+    by_send_time = availability.count_outcomes(
+        history.requests, recording.timeline, by_send_time_only=True
+    )
+    yield (
+        f"lowest availability: {availability.describe_lowest_ratio(outcomes)}; "
+        f"by send time only: {availability.describe_lowest_ratio(by_send_time)}"
+    )
     for (confidence, scope), flags in sorted(groups.items()):
         if scope == "all":
             worst_count = safety_checks.count_worst_window(flags)

@@ -264,12 +264,29 @@ class AvailabilityTest(unittest.TestCase):
         outcomes = availability.count_outcomes(requests, timeline)
         self.assertEqual(1, len(list(availability.check_availability(outcomes))))
 
-    def test_request_counts_once_in_the_phase_in_which_it_ends(self) -> None:
-        timeline = Timeline("abc", 2, phases=[Interval("first", 0, 9), Interval("last", 11, 19)])
-        times = [(1, 2), (8, 10), (8, 12), (12, 13), (18, 25)]
-        outcomes = availability.count_outcomes([Request("GET", *pair) for pair in times], timeline)
-        totals = {name: counts.total() for name, counts in outcomes.items()}
-        self.assertEqual({"first reads": 2, "last reads": 3}, totals)
+    def test_only_interrupted_forwarded_write_counts_in_later_phase(self) -> None:
+        boundary_ns = 5 * 10**9
+        phases = [Interval("first", 0, boundary_ns), Interval("last", boundary_ns, 10**10)]
+        outage = Interval("a0", boundary_ns + 1, 10**10)
+        timeline = Timeline("abc", 2, phases=phases, unresponsive=[outage])
+
+        def list_phases(request: Request, by_send_time_only: bool = False) -> list[str]:
+            outcomes = availability.count_outcomes([request], timeline, by_send_time_only)
+            return [name.split()[0] for name in outcomes]
+
+        interrupted = Request("SET", boundary_ns - 1, boundary_ns + 2, "UNKNOWN", node_id="a1")
+        self.assertEqual(["last"], list_phases(interrupted))
+        self.assertEqual(["first"], list_phases(interrupted, by_send_time_only=True))
+        for request in (
+            interrupted._replace(outcome="BUSY"),
+            interrupted._replace(command="GET", outcome="DEADLINE"),
+            interrupted._replace(node_id="b0"),
+            interrupted._replace(node_id="b1"),
+            interrupted._replace(shards=(1,)),
+            interrupted._replace(receive_ns=boundary_ns),
+            interrupted._replace(send_ns=boundary_ns - 10**9),
+        ):
+            self.assertEqual(["first"], list_phases(request), request)
 
     def test_refusal_after_pause(self) -> None:
         timeline = Timeline("abc", 2, pauses=[Interval("a0", 0, 10**9)])
