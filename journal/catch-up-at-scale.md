@@ -87,7 +87,7 @@ Every promise held over 135 million reads, the digests agreed, and no node excee
 
 ## Failed requests after the faster bulk ceiling
 
-**Open.** After b6ebbfa and the sorted-file writer, the scenario ran twice on an idle machine. Both runs hit a limit of 15 minutes before their report, so the error messages and latencies are lost.
+The cause was the disk, not the ceiling: see [slow-disks.md](slow-disks.md). After b6ebbfa and the sorted-file writer, the scenario ran twice on an idle machine. Both runs hit a limit of 15 minutes before their report, so the error messages and latencies are lost.
 The second run repeated that mistake with too small a margin.
 
 | commit | load, rows/s | replica serves after | failed reads and writes of the standard mix |
@@ -101,3 +101,9 @@ The suspects are the higher ceiling, which leaves a replica thread little reserv
 The same code did not fail on 16 shared vCPUs (2b682a4, seed 3853258779044426928), where it loaded 45,000 rows/s. Only 80 writes at the kill failed after the warm-up; 60,000 reads got `BUSY` in the warm-up, when the run
 was on 8 busy cores. The replica served after 18 s and was ready after 41.3 s, and the digests agreed. The donors' half-second p99 during the transfer was mostly under 10 ms. The recovered node had one spike of 84 ms about 4 s after it was ready.
 So the rate of the load or the other machine matters; the next step is the old ceiling on that machine, with the report kept.
+
+## With the immediate slowdown of bulk writes
+
+At c0d84de (seed 1194177957669538766, 12 vCPUs of a busy machine) the load ran at 57,600 rows/s, and only the 68 writes in flight at the kill failed. The node was ready after 45.6 s, and the
+digests agreed. The donors' p99 over the outage was 3.4 and 3.6 ms; their worst windows had 49 and 57 ms. The recovered node's first window just exceeded 10 ms, which led to
+[loading a peer's hot keys](warm-up.md#hot-keys-from-a-peer).

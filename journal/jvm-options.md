@@ -55,3 +55,9 @@ has the latencies, and the runs with Shenandoah and without speculative compilat
 
 `cluster start --shards 16` took 79 s at a load average of 90, `status` 3.0 s and `stop` 4.4 s. Ten seconds after the start, with no
 clients, the nodes together used about 9 cores and the emulator 1; the one node sampled had 37 threads and 200 MB resident.
+
+## Uncommon traps and a waking peer
+
+On 12 vCPUs, the second in which a frozen node wakes has a read p99 of 20 to 150 ms at its peers, and the compilers of all three are busy then. A second freeze in the same run was milder, so the guess was
+deoptimization. With `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` on the nodes, that second had 62 and 83 ms in `b`, against 56 and 35 ms without. The flags were dropped. A node of the
+other shard answered `INFO` 20 ms late at the same moment, which points at the shared cores.

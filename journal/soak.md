@@ -30,3 +30,6 @@ The command line was not empty, but truncated. A file in `/proc` has size 0, so 
 millisecond old for dead. Polling in a loop for 2 ms after each of 2,000 spawns gave that answer in 568; with one `read` call, in none.
 The lost run cannot be replayed, so this is the only cause found that fits its logs, not a proven one.
 A process's exit code now goes to its log, if the process that spawned it still runs.
+
+## A short soak at 3f4523d
+Eleven minutes under `ack_hold=off` at 50,000 reads/s, on 8 busy vCPUs (seed 3675015949347915790): 47 faults, every promise kept over 34 million reads, replicas equal.
