@@ -32,6 +32,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Read fan-out](read-fan-out.md)
 - [What a replica must fetch, and when it may vote](recovery-protocol.md)
 - [The request path](request-path.md)
+- [Latency spikes on a half-idle node](latency-spikes.md)
+- [Resident memory](resident-memory.md)
 - [The row cache](row-cache.md)
 - [Writing rows to RocksDB](row-store.md)
 - [Faults and the flash sale on separate machines](separate-machines.md)

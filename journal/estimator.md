@@ -114,6 +114,19 @@ the remainder is spread over write histories, the sampled replay and the model, 
 - **The profiler misled.** It gave 9% under `off`, mostly in the mark's compare-and-set, and I took that for a drained store buffer. But the stacks had `System.nanoTime` below a memory load: the debug
   information of inlined code covered its caller. With the entry points out of line that cost vanished, and 4.3 to 5% remained.
 
+### A third round
+
+Samples in 10 s on the far node under `off`, of about 9,000 for reads; the round began at 4.3 to 5.0%.
+
+| Change | Result |
+| --- | --- |
+| The scorer keeps what depends only on the model, and capped keys are rejected first | 3.7 to 3.9%. The search for the tolerated gap had 121 of 355 samples. |
+| The tolerated gap in closed form; slots sampled in steps of 1/256 instead of powers of two | 3.4 to 3.8%. The closed form still had 100. Under `always`, 1.1 to 2.1% against 1.2 to 2.4%: within the noise. |
+
+I expected the closed form to cut its share by two thirds. It removed most of the instructions and a sixth of the time, so the cost is probably cold code and mispredicted branches: a write's history takes 12 ns in JMH and
+100 to 160 on a node. **The target is still missed.** Under `always`, histories, replay and the model take 0.7, 0.5 and 0.3%. Not built: sampling by time instead of by slot, which would keep the code warm
+but weight the calibration toward hot keys. A profile of a catch-up did not finish within its 170 s on six cores; during its load, the two live nodes had 1.6 and 1.0%.
+
 ## What remains
 
 - `adaptive` needs a round trip to get a hold. Each change of traffic makes about 0.45% of a 10-second window slow at

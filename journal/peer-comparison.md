@@ -31,9 +31,9 @@ replication or waits for a replica before it acknowledges.
 ## Findings
 
 - The capacity search is noisy, because one pause of 30 ms fails a 3-second run. Both stores fail trials by spikes: Cassandra at 60,000 items/s had a p99 of
-  6 ms in one run and 66 ms in another, and Currant had 33 ms at 629,000 items/s on 2.0 of its 4 cores. The cause of Currant's spikes was not found.
+  6 ms in one run and 66 ms in another, and Currant had 33 ms at 629,000 items/s on 2.0 of its 4 cores.
 - Lettuce's p50 in the standard mix is 67 ms against 0.5 ms, because reads wait behind writes on its one ordered connection.
 - The 1,000 writes/s beside the reads cost a one-core node about a fifth of its ratio to Valkey on batches (1.24 and 1.33 without, 0.97 and 1.16 with,
   from separate runs of Zipf keys). They do not explain the rest of the distance to the target of 2.
 - Past its capacity Currant can collapse: at 685,000 items/s with 62,000 writes/s, more than half of the items failed, with 3.1 of 4 cores busy.
-- At 2b682a4 the Zipf ratio to Cassandra was 8.1, after 8.8 and 7.5. The trials just past capacity still failed by spikes (p99 of 24 to 66 ms, with about 2 of 4 cores busy), so CPU time per read is not the limit. The spikes were not profiled.
+- At 2b682a4 the Zipf ratio to Cassandra was 8.1, after 8.8 and 7.5. The trials just past capacity still failed by spikes (p99 of 24 to 66 ms, with about 2 of 4 cores busy), so CPU time per read is not the limit. [latency-spikes.md](latency-spikes.md) has the cause.

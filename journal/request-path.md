@@ -131,4 +131,24 @@ The Java client ends all commands of one system call with the same hundred bytes
 options went from 522, 672 and 785 thousand per CPU-second to 575, 698 and 836, in turns as above. The direct copy into the reply, in the same build, changed nothing for values of 200 bytes:
 `MGET` 1,283, 1,127, 791 before and 1,245, 1,202, 784 after, with Valkey at 752, 667 and 461.
 
-Not built: raw addresses in place of checked memory segments, and reusing the prefetcher's hash. The profile gives them 4% together, which is below the noise.
+### A last round
+
+A one-core node of three with `heartbeat_ms=8`, no writes and 1 million uniform keys, on a busy machine, in turns of 400 ms with Valkey. Thousands per CPU-second:
+
+| request | Currant | Valkey | ratio of medians |
+| --- | --- | --- | --- |
+| `MGET` of 20 | 802, 729, 825 | 647, 631, 642 | 1.25 |
+| `GET`, pipeline 16 | 651, 646, 679 | 474, 599, 478 | 1.36 |
+| `GET` | 71, 76, 78 | 65, 66, 66 | 1.15 |
+
+In the profile of `MGET`, the I/O thread's kernel time was 59%, or 750 ns per item, and the factor of 2 allows 780 for everything. Sends took 48%, of which 31 were the client's TCP input and wake-up on loopback.
+Multishot receives could remove `epoll`'s 1.9% and zero-copy sends 0.9%, so neither was built. The largest part outside the kernel is the cache lookup, of which two variants were built.
+Each figure is the median of six runs of `RowCacheBenchmark`, with values of 100 to 300 bytes:
+
+| lookup | uniform, ns | Zipf, ns |
+| --- | --- | --- |
+| As it is | 357 | 227 |
+| Prefetch exactly the record's lines, by the size in its header | 337 | 224 |
+| The same with raw addresses instead of checked segments | 328 | 227 |
+
+Single runs varied by 100 ns, and 29 ns are 2% of an item. Raw addresses would turn a bug into a crash, so neither was kept.
