@@ -25,8 +25,11 @@ has its traffic, phases and rules.
 | `TAG` | A slow request delays no other | deadlines |
 | Idle shards | Slow heartbeats cost time, never an answer | `end_idle_periods`: confidence, sessions, availability |
 | Security | The promises hold over TLS; a request above its role is denied and has no effect, also on a node that would forward it | `secure`: all checks, permissions |
-| Upgrades | Nodes of 490cc4c and of this release share a shard; old data directories and logs open whole | `upgrade`: all checks |
+| Pauses | A write that is refused after a pause never appears; a recent `CLOCK` ends the refusal; writes that a resuming node forwards keep their order and session | `freeze_nodes`, `pause_nodes_briefly`: values, write order, sessions, availability |
+| Forwarding | A suspected or `DEGRADED` target costs a read only time | `always`, `off`, `secure`: availability. The order of targets is not observed. |
+| Upgrades | Nodes of the previous release (490cc4c, later b2ee76f) and of this release share a shard; old data directories and logs open whole | `upgrade`: all checks |
 | Not checked | Latency, throughput, estimator cost, clock faults, `fdatasync` and failed flushes, the Java client (but for `import`, `export` and `backup`), `HEALTH`, the admin role, metrics, a rollback, the files that `import` and `restore` refuse | |
+| Not checked, new since b2ee76f | Duplicated failover reads, which only the Java client sends; `busy_hold_margin_ms`, which starts at 150,000 reads/s on a node, 20 times this load; reads beside slow disks; the bulk window above 16 shards; the heartbeat of a crowded local cluster; `-` as a file name; the import's time limit | |
 
 ## Design
 - A value is its write's id plus bytes derived from key and id, so any read names its write and shows corruption.
@@ -302,6 +305,7 @@ Both runs failed, and the clients themselves were stalled about 250 times in eac
 A write that is forwarded in the last 0.1 s of a phase gets `UNKNOWN` if the next phase kills or freezes its coordinator. The design requires that, since a sent write is
 never resent. The check charged it to the earlier phase, which may have only 135 bulk writes: one such write gave 99.25% in `always`, seed 3, and two would fail the run.
 A request now counts in the phase in which it ends (b24110c). None is left out. The cost: a timeout that a phase itself causes in its last second now counts in the next one.
+For that reason, [the review](test-change-review.md#a-request-counts-in-the-phase-in-which-it-ends-b24110c) narrowed the rule to the forwarded writes (3aec745).
 
 ### Whole scenarios
 Every run passed. The figure is the lowest of any phase and kind of request, by the earlier rule, which counts a request where it was sent.
@@ -318,3 +322,50 @@ Every run passed. The figure is the lowest of any phase and kind of request, by 
 | | `adaptive`, 10; `operations`, 8; `replacement`, 9 | Above 99.85% |
 
 The least margin is in latency where JVMs have just started: writes took up to 956 ms in `five`'s `erase_all_copies_but_one`, and 1,171 ms in `secure`'s first phase.
+
+## The final check
+A model that wrote none of the product updated [the list of promises](#the-promises), and ran each scenario once at 3aec745, with a random new seed.
+**Nine scenarios passed, and `bulk` failed availability, so the check as a whole failed.** No run was repeated.
+
+`TMPDIR=/dev/shm taskset -c CORES promise-check/run --scenario NAME --seed S`; `upgrade` started on b2ee76f. Two ran at a time, each on 12 of 32 vCPUs of AMD EPYC,
+with other work on the other 8. The lowest availability is that of any phase and kind of request. The last column uses the rule from before b24110c, which gives the same verdicts.
+
+| scenario | seed | reads | saved writes | lowest availability | by send time only |
+| --- | --- | --- | --- | --- | --- |
+| `five` | 102866 | 1,163,333 | 156,149 | 99.84%: reads in `freeze_nodes` | 99.84% |
+| `bulk` | 172230 | 1,045,685 | 262,466 | **98.39%**: writes in `erase_all_copies_but_one` | **98.39%** |
+| `always` | 340430 | 998,878 | 126,513 | 99.87%: writes in `freeze_nodes` | 99.54% |
+| `off` | 43787 | 1,111,074 | 143,766 | 99.80%: bulk writes in `freeze_nodes` | 99.19% |
+| `secure` | 389508 | 1,017,490 | 131,216 | 99.84%: bulk writes in `damage_disks` | 99.80% |
+| `small-buffers` | 888470 | 822,434 | 118,203 | 99.96%: writes in `pause_nodes_briefly` | 99.96% |
+| `adaptive` | 195217 | 831,453 | 116,951 | 99.95%: writes in `kill_all_nodes` | 99.95% |
+| `upgrade` | 472082 | 806,083 | 103,432 | 100% | 100% |
+| `operations` | 818678 | 601,489 | 79,966 | 100% | 100% |
+| `replacement` | 942285 | 343,697 | 60,173 | 100% | 100% |
+
+Every other check passed in all ten runs: no lost write, wrong value, broken window or session, or late reply. No read at p >= 0.99 was stale.
+At p = 0.9, only `off` had stale reads: 256 of 89,088. Every negative control found violations.
+
+18. **`bulk` missed 99% of writes in two phases; the cause was not found.** `run_without_fault` had 98.95% (39 of 3,708 failed), and `erase_all_copies_but_one` 98.39% (87 of 5,417).
+    Both are one episode: the requests were sent 4.5 to 8 s after the first phase began, and the first kill came at 15 s. Nearly all went to c0. They got `UNKNOWN` at their deadline, or
+    `UNAVAILABLE` because a disk was too slow or stalled. All three nodes reported that, although their data was on tmpfs, and none logged anything then.
+    The clients were stalled 12 times in the first 11 s, for 156 to 515 ms, and those of `five`, on other cores, 6 times in its simultaneous first phase.
+    That suggests a stall of the machine, or cold JVMs that compete with the load for 12 cores. It is not shown: no client stall began between 1.8 and 6.6 s, when the first
+    writes failed. A cause in the product, such as too fast a bulk rate on cold nodes, is not excluded.
+
+Two more observations broke no rule:
+
+- In `five`, 30 of 18,533 reads failed in `freeze_nodes`. That resembles the reads under finding 16, whose cause was not isolated.
+- In `bulk`, b0's drift repair pulled one row from c0, about 2 s after a0 woke. Seven writes were in flight at a0 when it froze, and one that is saved 8 s after its stamp is
+  older than the repair's settling time of 5 s. That fits, but the log does not name the key.
+
+### Review of the gate
+The changes to `core/gate` and `core/hold` since b2ee76f were read for a way to a wrong answer. None was found.
+
+| change | why it is safe |
+| --- | --- |
+| A session's read passes at the stream clock if its slot has no pending entry | Every entry saved by that clock is visible or pending. The slot's counts include this node's own entries, fall only after the row is installed, and are read between the snapshot and the row. |
+| A deferred read that an echo covers ignores its token if its slot has no pending entry | All that the session has seen was saved before the read arrived, so the echo covers it. The replica thread already applied this rule. |
+| The tolerated gap is solved instead of searched for | It only decides when the read is scored again. |
+| Calibration skips rows that the exposure cap refuses at every gap | They were never candidates. |
+| The hold grows with the read rate | It changes only the requested hold. A voter limits that to `max_hold_ms`, and never lowers an announced `safe_until`. |
