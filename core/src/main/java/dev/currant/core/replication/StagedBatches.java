@@ -88,8 +88,13 @@ public final class StagedBatches {
     if (staged != null) {
       EntryBatch batch = new EntryBatch(staged.rows(), stagingId, record.version());
       receiveRecord(peer, record.replacePayload(batch), nowNanos);
-    } else if (resolvedIds.contains(stagingId) || table.findEntry(record.version()) != null) {
+    } else if (table.findEntry(record.version()) != null) {
       receiveRecord(peer, record, nowNanos);
+    } else if (resolvedIds.contains(stagingId)) {
+      // Only a visible entry leaves the table, and the peer may have no other way to learn that.
+      if (!record.saved()) {
+        peer.appendRecord(EntryRecord.createSavedNotice(record.version()));
+      }
     } else if (!peer.getIncoming().isBroken()) {
       LOGGER.info("Replica {} refers to discarded rows; requesting a new stream", peer.index);
       peer.getIncoming().markBroken();

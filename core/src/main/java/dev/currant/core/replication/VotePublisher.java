@@ -5,7 +5,6 @@ import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
-import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.StreamRecord;
 import java.util.ArrayList;
@@ -57,7 +56,7 @@ public final class VotePublisher {
     if (inFlight.waitingPeerMask == 0) {
       return;
     }
-    EntryRecord notice = new EntryRecord(inFlight.version, false, true, Times.DISTANT_FUTURE, null);
+    EntryRecord notice = EntryRecord.createSavedNotice(inFlight.version);
     for (Peer peer : peers) {
       if ((inFlight.waitingPeerMask & (1 << peer.index)) != 0) {
         peer.appendRecord(notice);

@@ -4,6 +4,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.Limits;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public record EntryRecord(
 
   public EntryRecord dropPayload() {
     return replacePayload(null);
+  }
+
+  /** Returns a record that reports {@code version} as saved, without a vote. */
+  public static EntryRecord createSavedNotice(long version) {
+    return new EntryRecord(version, false, true, Times.DISTANT_FUTURE, null);
   }
 
   public EntryRecord replacePayload(@Nullable Payload newPayload) {
