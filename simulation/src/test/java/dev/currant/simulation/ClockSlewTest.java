@@ -11,12 +11,14 @@ import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.TimingModel;
 import dev.currant.simulation.scenario.TrafficPhase;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** NTP corrects a skew by changing the rate of the monotonic clock, by up to 83,333 ppm. */
 class ClockSlewTest {
   private static final int FAR_NODE = 2;
+  private static final int SEED_COUNT = 6;
   private static final long SLEW_START_NANOS = 2 * SECOND;
   private static final long SLEW_END_NANOS = 7 * SECOND;
 
@@ -30,7 +32,13 @@ class ClockSlewTest {
     "OFF, 2, 20000"
   })
   void slewedClockGivesNoStaleRead(AckHold ackHold, int nodeIndex, int slewPpm) {
-    Scenario scenario = new Scenario(1, 3, 2);
+    LongStream.rangeClosed(1, SEED_COUNT)
+        .parallel()
+        .forEach(seed -> checkScenario(seed, ackHold, nodeIndex, slewPpm));
+  }
+
+  private static void checkScenario(long seed, AckHold ackHold, int nodeIndex, int slewPpm) {
+    Scenario scenario = new Scenario(seed, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);
     scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
     scenario.ackHold = ackHold;
