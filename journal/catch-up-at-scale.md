@@ -107,3 +107,8 @@ So the rate of the load or the other machine matters; the next step is the old c
 At c0d84de (seed 1194177957669538766, 12 vCPUs of a busy machine) the load ran at 57,600 rows/s, and only the 68 writes in flight at the kill failed. The node was ready after 45.6 s, and the
 digests agreed. The donors' p99 over the outage was 3.4 and 3.6 ms; their worst windows had 49 and 57 ms. The recovered node's first window just exceeded 10 ms, which led to
 [loading a peer's hot keys](warm-up.md#hot-keys-from-a-peer).
+
+At b619eda (seed 4007930018346843601, with every other core busy) the node was ready after 56.8 s, and its worst window had 16 ms, so the hot keys did not show their gain there.
+
+**Open:** 7,745 items of region `c` failed with "session token belongs to another cluster". The test suite ran on the same host, and one of its nodes probably took the dead node's port. The client checks no
+cluster id when it reconnects, so only the token stopped it. Passwords and TLS, which `cluster configure` sets up, also would; a loopback cluster has neither.

@@ -261,3 +261,11 @@ threads in sum.
 | Reads by watermark, estimate and quorum | 467,608,906; 59,453,976; 124,287,180 |
 | Worst window | 9% of its stale budget |
 | Requests to a healthy quorum | 273,174,116, of which 14 failed |
+
+## A forgotten batch
+
+At b619eda, seeds 8032941 and 8038736 of 100,000 from 8000000 failed `AVAILABILITY`; the first also fails at b2ee76f. A recovering node repeated an old pending batch to a replica that had saved and
+forgotten it. That replica voted again, and sent the third one only a reference. The third had forgotten the batch too, knew its staging id as resolved, and said nothing. So the batch gated reads until the
+recovering node could vote. The third replica now answers that it is saved (4a4dacb, `BatchReferenceTest`). The same 100,000 seeds then pass, 1,630 with a whole window and all paths.
+
+`slewed-clock-not-charged` survived its test at that commit: its one seed no longer hit the fault. With six seeds the test catches it again.
