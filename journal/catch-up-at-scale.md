@@ -111,4 +111,4 @@ digests agreed. The donors' p99 over the outage was 3.4 and 3.6 ms; their worst 
 At b619eda (seed 4007930018346843601, with every other core busy) the node was ready after 56.8 s, and its worst window had 16 ms, so the hot keys did not show their gain there.
 
 **Open:** 7,745 items of region `c` failed with "session token belongs to another cluster". The test suite ran on the same host, and one of its nodes probably took the dead node's port. The client checks no
-cluster id when it reconnects, so only the token stopped it. Passwords and TLS, which `cluster configure` sets up, also would; a loopback cluster has neither.
+cluster id when it reconnects, but every read and write carries a token with that id. So the calls failed explicitly, where they should have failed over.

@@ -369,3 +369,21 @@ The changes to `core/gate` and `core/hold` since b2ee76f were read for a way to 
 | The tolerated gap is solved instead of searched for | It only decides when the read is scored again. |
 | Calibration skips rows that the exposure cap refuses at every gap | They were never candidates. |
 | The hold grows with the read rate | It changes only the requested hold. A voter limits that to `max_hold_ms`, and never lowers an announced `safe_until`. |
+
+## The repeat at 4a4dacb
+
+A simulation failure led to one more change of the system, so all ten scenarios ran again with the same seeds and checker. All passed. That change cannot explain the earlier
+failure of `bulk`, which is therefore unexplained rather than fixed. One diagnostic run of its seed before the change also passed, with no stall of the clients.
+
+| scenario | seed | reads | saved writes | lowest availability |
+| --- | --- | --- | --- | --- |
+| `five` | 102866 | 1,095,214 | 146,212 | 99.44% |
+| `bulk` | 172230 | 933,453 | 251,652 | 99.89% |
+| `always` | 340430 | 1,052,293 | 135,934 | 99.89% |
+| `off` | 43787 | 1,098,885 | 143,032 | 99.78% |
+| `secure` | 389508 | 1,013,223 | 129,470 | 99.71% |
+| `small-buffers` | 888470 | 833,522 | 118,597 | 99.42% |
+| `adaptive` | 195217 | 826,428 | 118,290 | 99.98% |
+| `upgrade` | 472082 | 786,963 | 102,810 | 100.00% |
+| `operations` | 818678 | 598,710 | 85,081 | 100.00% |
+| `replacement` | 942285 | 347,371 | 61,975 | 100.00% |
