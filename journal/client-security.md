@@ -74,3 +74,25 @@ number of cases then passed for every target.
 Reading the role checks, the handshake selection and the HTTP endpoint found no way past a role and no leak under the defaults.
 `MERGETOPOLOGY` was missing from the role test, and is now in it. A cluster without `admin_password_file` gives that command, which can
 retire any node for good, to every writer.
+
+## A forgotten `--ca-file` exposed the password
+
+With `CURRANT_PASSWORD` set and no CA, every client sent `AUTH` in plaintext, and only then heard that the node requires TLS. The tests
+checked that error, on loopback, and never what had crossed the wire before it. The simulation has no sockets, and the promise check
+judges only replies.
+
+| Option | Verdict |
+| --- | --- |
+| Ask first whether the node requires TLS | Anyone on the path can answer no. |
+| Warn | The password is already lost. |
+| **Refuse before connecting, unless the address is loopback or the user allows it** | Chosen. It breaks clients of clusters without TLS, which need one option. |
+
+The check uses the resolved address that is then connected to, for seeds and for every node that a topology names. The YCSB binding had
+no way to use TLS at all, and got one.
+
+## Host names with an underscore
+
+Docker Compose makes such names, and DNS resolves them. The JDK's `HostnameChecker` builds an `SNIHostName` before it compares, which
+rejects them. Refusing them in the topology would have stopped clusters that work today with other clients. For these names alone, the
+handshake checks the chain, and `TlsTrust` requires an equal DNS name in the certificate before any data is sent. Its test showed a second
+defect: on a non-blocking connection, a rejected certificate was reported as "the node closed the connection".

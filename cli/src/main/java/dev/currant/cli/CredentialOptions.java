@@ -33,7 +33,10 @@ final class CredentialOptions {
               + " beside the topology file, else no TLS.")
   private @Nullable Path caFile;
 
-  @Option(names = "--no-tls", description = "Ignores the default of --ca-file.")
+  @Option(
+      names = "--no-tls",
+      description =
+          "Connects without TLS, and allows sending the password unencrypted beyond loopback.")
   private boolean withoutTls;
 
   /** Defaults to the read-write password beside {@code topologyFile}. */
@@ -59,7 +62,8 @@ final class CredentialOptions {
         withoutTls || caFile != null ? caFile : findSibling(topologyFile, SecretFiles.CA_FILE_NAME);
     return new ClientCredentials(
         findPassword(defaultPasswordFile),
-        trustedFile == null ? null : TlsTrust.readCaFile(trustedFile));
+        trustedFile == null ? null : TlsTrust.readCaFile(trustedFile),
+        withoutTls);
   }
 
   private @Nullable String findPassword(@Nullable Path defaultFile) {

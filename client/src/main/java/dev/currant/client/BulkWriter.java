@@ -17,7 +17,11 @@ public interface BulkWriter extends AutoCloseable {
     void handleFailure(long rowIndex, byte[] key, byte[] value, CurrantException error);
   }
 
-  /** Starts a write, and blocks while the window is full. The writer keeps both arrays. */
+  /**
+   * Starts a write, and blocks while the window is full. The writer keeps both arrays.
+   *
+   * @throws IllegalArgumentException if {@code key} or {@code value} is null
+   */
   void writeRow(byte[] key, byte[] value) throws InterruptedException;
 
   /** Blocks until every row so far is saved or reported. */

@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.protocol.PlaintextPasswords;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ public final class ClientConfig {
   final @Nullable String region;
   final @Nullable String password;
   final @Nullable TlsTrust tlsTrust;
+  final boolean allowsPlaintextPassword;
   final int ioThreadCount;
   final int maxInFlightRequests;
   final double hedgeBudgetRatio;
@@ -27,8 +29,9 @@ public final class ClientConfig {
   private ClientConfig(Builder builder) {
     seeds = List.copyOf(builder.seeds);
     region = builder.region;
-    password = builder.password;
+    password = builder.password == null || builder.password.isBlank() ? null : builder.password;
     tlsTrust = builder.tlsTrust;
+    allowsPlaintextPassword = builder.allowsPlaintextPassword;
     ioThreadCount = builder.ioThreadCount;
     maxInFlightRequests = builder.maxInFlightRequests;
     hedgeBudgetRatio = builder.hedgeBudgetRatio;
@@ -42,12 +45,20 @@ public final class ClientConfig {
     return new Builder();
   }
 
+  /** Throws if a connection to {@code address} would expose the password. */
+  void checkPasswordProtection(InetSocketAddress address) throws IOException {
+    if (password != null && tlsTrust == null && !allowsPlaintextPassword) {
+      PlaintextPasswords.requireLoopback(address);
+    }
+  }
+
   /** Collects settings. Each setter throws {@link IllegalArgumentException} for a bad value. */
   public static final class Builder {
     private final List<InetSocketAddress> seeds = new ArrayList<>();
     private @Nullable String region;
     private @Nullable String password = System.getenv("CURRANT_PASSWORD");
     private @Nullable TlsTrust tlsTrust;
+    private boolean allowsPlaintextPassword;
     private int ioThreadCount = 1;
     private int maxInFlightRequests = 65_536;
     private double hedgeBudgetRatio = 0.02;
@@ -103,6 +114,16 @@ public final class ClientConfig {
     /** Connects with TLS. Default: no TLS. */
     public Builder setTlsTrust(TlsTrust tlsTrust) {
       this.tlsTrust = tlsTrust;
+      return this;
+    }
+
+    /**
+     * Sets whether the password may be sent without TLS to an address other than loopback. Default:
+     * false, because anyone on the network path could read it. Set it for a cluster that has no
+     * client TLS, on a trusted network (journal/client-security.md).
+     */
+    public Builder setAllowsPlaintextPassword(boolean allowsPlaintextPassword) {
+      this.allowsPlaintextPassword = allowsPlaintextPassword;
       return this;
     }
 

@@ -41,6 +41,7 @@ final class Connection {
       throw new UnknownHostException(address.getHostString());
     }
     ClientConfig config = loop.context.config;
+    config.checkPasswordProtection(address);
     this.node = node;
     this.batcher = new SendBatcher(loop.context.topology.shards.size());
     this.address = address;

@@ -41,6 +41,7 @@ final class TlsChannel implements ByteChannel {
   boolean finishHandshake() throws IOException {
     while (flushOutput()) {
       if (engine.getHandshakeStatus() == HandshakeStatus.NOT_HANDSHAKING) {
+        TlsTrust.finishHostVerification(engine.getSession(), engine.getPeerHost());
         return true;
       }
       if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
@@ -133,6 +134,10 @@ final class TlsChannel implements ByteChannel {
         && result.bytesConsumed() > 0
         && encryptedInput.hasRemaining());
     decryptedInput.flip();
+    if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK && engine.isInboundDone()) {
+      // The task rejected the certificate, and the engine's next call throws the cause.
+      encryptRecord(ByteBuffer.allocate(0));
+    }
     if ((byteCount < 0 || engine.isInboundDone()) && !hasBufferedInput()) {
       throw new EOFException("the node closed the connection");
     }

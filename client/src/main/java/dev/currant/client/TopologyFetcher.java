@@ -73,11 +73,11 @@ final class TopologyFetcher {
 
   private Topology fetchFromNode(
       InetSocketAddress address, @Nullable String region, long deadlineNanos) throws IOException {
+    InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+    config.checkPasswordProtection(resolved);
     try (SocketChannel channel = SocketChannel.open()) {
       Socket socket = channel.socket();
-      socket.connect(
-          new InetSocketAddress(address.getHostString(), address.getPort()),
-          getRemainingMillis(deadlineNanos));
+      socket.connect(resolved, getRemainingMillis(deadlineNanos));
       if (config.tlsTrust != null) {
         socket.setSoTimeout(getRemainingMillis(deadlineNanos));
         socket = config.tlsTrust.secureSocket(socket, address.getHostString());

@@ -90,6 +90,10 @@ final class WindowedBulkWriter implements BulkWriter {
   @Override
   public void writeRow(byte[] key, byte[] value) throws InterruptedException {
     Blocking.checkBlockingAllowed();
+    if (key == null || value == null) {
+      throw new IllegalArgumentException(
+          key == null ? "key must not be null" : "value must not be null; delete removes a key");
+    }
     CurrantException sizeError = ClientSession.checkWriteSize(key, value);
     if (sizeError != null) {
       failedRowCount++;

@@ -2,6 +2,7 @@ package dev.currant.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayList;
@@ -215,6 +216,18 @@ class BulkWriterTest {
         writer.writeRow(new byte[] {2}, new byte[1]);
       }
       assertThat(codes).containsExactly(ErrorCode.UNKNOWN, ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void rejectsNullValue() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1);
+        BulkWriter writer =
+            cluster.connectClient().createBulkWriter((index, key, value, error) -> {})) {
+      assertThatThrownBy(() -> writer.writeRow(new byte[1], null))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("value must not be null");
+      assertThat(writer.getFirstUnfinishedRowIndex()).isZero();
     }
   }
 }

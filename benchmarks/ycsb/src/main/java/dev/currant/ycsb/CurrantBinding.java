@@ -7,6 +7,8 @@ import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -61,8 +63,13 @@ public final class CurrantBinding extends DB {
       ClientConfig.Builder config = ClientConfig.createBuilder();
       Stream.of(properties.getProperty("currant.seeds", "127.0.0.1:7400").split(",", -1))
           .forEach(config::addSeed);
+      if (properties.containsKey("currant.ca_file")) {
+        config.setCaFile(Path.of(properties.getProperty("currant.ca_file")));
+      }
+      config.setAllowsPlaintextPassword(
+          Boolean.parseBoolean(properties.getProperty("currant.no_tls")));
       client = CurrantClient.connect(config.build());
-    } catch (IllegalArgumentException | CurrantException exception) {
+    } catch (IOException | IllegalArgumentException | CurrantException exception) {
       throw new DBException("check the currant.* properties: " + exception.getMessage(), exception);
     }
   }

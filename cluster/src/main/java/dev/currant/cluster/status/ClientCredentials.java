@@ -2,6 +2,7 @@ package dev.currant.cluster.status;
 
 import dev.currant.client.ClientConfig;
 import dev.currant.client.TlsTrust;
+import dev.currant.protocol.PlaintextPasswords;
 import dev.currant.server.config.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,11 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param password null to send no {@code AUTH}
  * @param tlsTrust null for plaintext
+ * @param allowsPlaintextPassword whether the password may be sent without TLS beyond loopback
  */
-public record ClientCredentials(@Nullable String password, @Nullable TlsTrust tlsTrust) {
+public record ClientCredentials(
+    @Nullable String password, @Nullable TlsTrust tlsTrust, boolean allowsPlaintextPassword) {
   public static final ClientCredentials NONE = new ClientCredentials(null, null);
 
+  public ClientCredentials(@Nullable String password, @Nullable TlsTrust tlsTrust) {
+    this(password, tlsTrust, false);
+  }
+
   public ClientConfig.Builder configureClient(ClientConfig.Builder builder) {
+    builder.setAllowsPlaintextPassword(allowsPlaintextPassword);
     if (password != null) {
       builder.setPassword(password);
     }
@@ -27,9 +35,13 @@ public record ClientCredentials(@Nullable String password, @Nullable TlsTrust tl
 
   /** Connects, with TLS if configured, and sets the read timeout. The caller sends {@code AUTH}. */
   public Socket openSocket(Address address, int timeoutMillis) throws IOException {
+    InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+    if (password != null && tlsTrust == null && !allowsPlaintextPassword) {
+      PlaintextPasswords.requireLoopback(resolved);
+    }
     Socket socket = new Socket();
     try {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), timeoutMillis);
+      socket.connect(resolved, timeoutMillis);
       socket.setSoTimeout(timeoutMillis);
       return tlsTrust == null ? socket : tlsTrust.secureSocket(socket, address.host());
     } catch (SSLException exception) {
