@@ -19,6 +19,10 @@ read_keys = client.mget_nonatomic if mode == "cluster" else client.mget
 checks.assertEqual(read_keys(keys), keys)
 checks.assertEqual(client.execute_command("CGET", keys[0], "CONFIDENCE", "1")[0], keys[0])
 checks.assertEqual(set(client.scan_iter(match=f"redis-py:{mode}:*")), set(keys))
+if mode == "standalone":
+    # The default pipeline is a transaction.
+    checks.assertRaisesRegex(redis.ResponseError, "atomic", client.pipeline().set(keys[0], "new").execute)
+    checks.assertEqual(client.get(keys[0]), keys[0])
 checks.assertEqual(client.delete(keys[0]), 1)
 checks.assertIsNone(client.get(keys[0]))
 # A cluster client itself refuses a command that COMMAND does not list.

@@ -79,6 +79,29 @@ final class AuthenticationTest {
   }
 
   @Test
+  void refusedHelloChangesNothing() throws IOException {
+    try (TestClient client = cluster.connectTo("a0")) {
+      assertThat(client.getText("HELLO", "3", "AUTH", "default", PASSWORD, "X")).startsWith("-ERR");
+      assertThat(client.getText("HELLO", "3", "SETNAME", "n")).startsWith("-NOAUTH ");
+      assertThat(client.getText("AUTH", PASSWORD)).isEqualTo("OK");
+      assertThat(client.getText("CLIENT", "GETNAME")).isNull();
+      assertThat(client.getText("RESET")).isEqualTo("RESET");
+      assertThat(client.getText("GET", "k")).startsWith("-NOAUTH ");
+    }
+  }
+
+  @Test
+  void modeRefusedBeforeAuthStillBlocksLaterCommands() throws IOException {
+    for (String line : List.of("MULTI", "SELECT 1")) {
+      try (TestClient client = cluster.connectTo("a0")) {
+        assertThat(client.getText(line.split(" ", -1))).startsWith("-NOAUTH ");
+        client.runCommand("AUTH", PASSWORD);
+        assertThat(client.getText("SET", "k", "v")).matches("-(NOAUTH|ERR not executed).*");
+      }
+    }
+  }
+
+  @Test
   void largeCommandPipelinedAfterAuthIsForwardedOverTls() throws IOException {
     String key = cluster.findKey("large", 1);
     String value = "v".repeat(500_000);

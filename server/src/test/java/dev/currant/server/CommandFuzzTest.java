@@ -22,7 +22,7 @@ final class CommandFuzzTest {
   private static final List<String> NAMES =
       List.of(
           ("GET MGET EXISTS CGET CMGET CEXPLAIN SCAN CSCAN SET MSET DEL UNLINK CSET CDEL CMSET TAG PING ECHO HELLO"
-                  + " AUTH SELECT READONLY CLIENT COMMAND CONFIG CLUSTER TOPOLOGY INFO INCR MULTI NOSUCH")
+                  + " AUTH SELECT READONLY CLIENT COMMAND CONFIG CLUSTER TOPOLOGY INFO INCR MULTI EXEC DISCARD RESET NOSUCH")
               .split(" ", -1));
 
   private static final List<String> WORDS =
@@ -49,6 +49,7 @@ final class CommandFuzzTest {
         try {
           client.sendText(commands);
           client.readReplies(COMMANDS_PER_CASE);
+          assertThat(client.getText("RESET")).isEqualTo("RESET");
           assertThat(client.getText("ECHO", "end")).isEqualTo("end");
         } catch (IOException | RuntimeException | AssertionError failure) {
           throw new AssertionError(

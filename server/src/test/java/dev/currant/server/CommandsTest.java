@@ -315,7 +315,8 @@ final class CommandsTest {
           INCR k                  | read-modify-write
           SET k v NX              | read-modify-write
           SET k v EX 5            | keys do not expire
-          MULTI                   | atomic
+          WATCH k                 | atomic
+          DISCARD                 | without MULTI
           FROB k                  | unknown command 'FROB'
           GET                     | wrong number of arguments for 'get'
           MSET k v k2             | wrong number of arguments for 'mset'
@@ -339,6 +340,39 @@ final class CommandsTest {
     client.sendText(line + "\r\nPING\r\n");
     assertThat((String) client.readReply()).startsWith("-ERR ").contains(expectedText);
     assertThat(client.readReply()).isEqualTo("PONG");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MULTI, atomic, DISCARD, OK",
+    "multi, atomic, exec, -ERR",
+    "TAG 1 MULTI, atomic, RESET, RESET",
+    "SELECT 1, only 0 exists, SELECT 0, OK",
+    "SELECT 1, only 0 exists, RESET, RESET"
+  })
+  void commandsMeantForARefusedModeDoNotRun(
+      String firstLine, String reason, String lastLine, String lastReply) throws IOException {
+    List<String> lines =
+        List.of("SET mode new", "TAG 2 CSET mode new", "DEL mode", "GET mode", "SCAN 0");
+    assertThat(client.getText("SET", "mode", "old")).isEqualTo("OK");
+    client.sendText("%s\n%s\n%s\n".formatted(firstLine, String.join("\n", lines), lastLine));
+    assertThat(client.readReply().toString()).contains("-ERR ", reason);
+    assertThat(client.readReplies(lines.size()))
+        .allMatch(reply -> reply.toString().contains("-ERR not executed"));
+    assertThat((String) client.readReply()).startsWith(lastReply);
+    assertThat(client.getList("CGET", "mode", "QUORUM")).startsWith("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OFF", "skip"})
+  void refusedReplyModeClosesTheConnection(String mode) throws IOException {
+    assertThat(client.getText("CLIENT", "REPLY", "ON")).isEqualTo("OK");
+    try (TestClient refused = cluster.connectTo("a0")) {
+      refused.sendText("CLIENT REPLY " + mode + "\nSET silent 1\n");
+      assertThat((String) refused.readReply()).startsWith("-ERR CLIENT REPLY");
+      assertThatThrownBy(refused::readReply).isInstanceOf(EOFException.class);
+    }
+    assertThat(client.getText("GET", "silent")).isNull();
   }
 
   @Test

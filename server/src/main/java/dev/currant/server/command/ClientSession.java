@@ -18,6 +18,7 @@ final class ClientSession implements CommandHandler {
   final SessionToken token;
 
   final KeyOrder keyOrder;
+  final RefusedModes refusedModes = new RefusedModes();
   @Nullable String name;
 
   private final CommandExecutor executor;

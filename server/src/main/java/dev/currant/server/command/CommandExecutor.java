@@ -152,6 +152,7 @@ public final class CommandExecutor {
       writer.truncateBytes(bodyStart);
       errorCode = exception.getCode();
       writer.writeError(errorCode, exception.getDetail());
+      connectionCommands.observeRefusal(session, types[commandIndex]);
     }
     if (sampler.isSampleDue()) {
       sampleRequest(types[commandIndex], pendingReply, errorCode);
@@ -206,6 +207,7 @@ public final class CommandExecutor {
   }
 
   private @Nullable PendingReply runCommand(ClientSession session, CommandType type) {
+    session.refusedModes.checkCommand(type);
     return switch (type.access) {
       case READ -> keyCommands.executeRead(session, type);
       case WRITE -> keyCommands.createWrite(session, type);

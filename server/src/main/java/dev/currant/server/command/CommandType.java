@@ -32,6 +32,8 @@ enum CommandType {
   HELLO(-1, Role.UNAUTHENTICATED),
   AUTH(-2, Role.UNAUTHENTICATED),
   SELECT(2),
+  DISCARD(1),
+  RESET(1),
   READONLY(1),
   READWRITE(1),
   CLIENT(-2),

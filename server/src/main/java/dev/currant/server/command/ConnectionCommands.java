@@ -46,6 +46,17 @@ final class ConnectionCommands {
                 .formatted(requiredRole.getDisplayName(), role.getDisplayName()));
   }
 
+  /** Keeps the commands after a refused one from running with another meaning than intended. */
+  void observeRefusal(ClientSession session, @Nullable CommandType type) {
+    session.refusedModes.observeRefusal(type, arguments);
+    if (type == CommandType.CLIENT
+        && arguments.matchesName(1, "REPLY")
+        && (arguments.matchesName(2, "OFF") || arguments.matchesName(2, "SKIP"))) {
+      // The client would attribute every later reply to the wrong command.
+      session.connection.closeAfterReplies();
+    }
+  }
+
   void executeCommand(ClientSession session, CommandType type) {
     switch (type) {
       case ECHO -> writer.writeBulk(arguments, 1);
@@ -58,14 +69,33 @@ final class ConnectionCommands {
         if (!arguments.getText(1).equals("0")) {
           throw new CommandException("database is " + arguments.quoteText(1) + "; only 0 exists");
         }
+        session.refusedModes.selectDefaultDatabase();
         writer.writeStatus("OK");
       }
+      case DISCARD -> {
+        if (!session.refusedModes.endTransaction()) {
+          throw new CommandException("DISCARD without MULTI");
+        }
+        writer.writeStatus("OK");
+      }
+      case RESET -> resetSession(session);
       case QUIT -> {
         writer.writeStatus("OK");
         session.connection.closeAfterReplies();
       }
       default -> throw new IllegalArgumentException(type + " is not a connection command");
     }
+  }
+
+  private void resetSession(ClientSession session) {
+    var _ = session.refusedModes.endTransaction();
+    session.refusedModes.selectDefaultDatabase();
+    session.name = null;
+    session.connection.setResp3(false);
+    if (passwords != null) {
+      session.connection.getAuthentication().revokeRole();
+    }
+    writer.writeStatus("RESET");
   }
 
   private void executeAuth(ClientSession session) {
@@ -98,25 +128,30 @@ final class ConnectionCommands {
       writer.writeError("NOPROTO protocol is " + arguments.quoteText(1) + "; it must be 2 or 3");
       return;
     }
+    // A refused HELLO changes nothing, so every option is parsed before any is applied.
+    String name = session.name;
+    int userIndex = 0;
     int index = 2;
     while (index < arguments.getCount()) {
-      String option = arguments.getText(index);
-      if (option.equalsIgnoreCase("AUTH") && index + 2 < arguments.getCount()) {
-        if (!authenticateSession(session, arguments.getText(index + 1), index + 2)) {
-          return;
-        }
+      if (arguments.matchesName(index, "AUTH") && index + 2 < arguments.getCount()) {
+        userIndex = index + 1;
         index += 3;
-      } else if (option.equalsIgnoreCase("SETNAME") && index + 1 < arguments.getCount()) {
-        setName(session, index + 1);
+      } else if (arguments.matchesName(index, "SETNAME") && index + 1 < arguments.getCount()) {
+        name = parseName(index + 1);
         index += 2;
       } else {
         throw new CommandException("syntax error in HELLO option " + arguments.quoteText(index));
       }
     }
+    if (userIndex > 0
+        && !authenticateSession(session, arguments.getText(userIndex), userIndex + 1)) {
+      return;
+    }
     if (!session.connection.getAuthentication().isComplete()) {
       throw new CommandException(
           ErrorCode.NOAUTH, "HELLO needs a previous AUTH, or the option AUTH default PASSWORD");
     }
+    session.name = name;
     session.connection.setResp3(version.equals("3"));
     writer.writeMapHeader(7);
     List.of("server", "currant", "version", REDIS_VERSION, "proto").forEach(writer::writeBulk);
@@ -131,8 +166,17 @@ final class ConnectionCommands {
     switch (arguments.getText(1).toUpperCase(Locale.ROOT) + "/" + arguments.getCount()) {
       case "ID/2" -> writer.writeInteger(session.id);
       case "SETINFO/4" -> writer.writeStatus("OK");
+      case "REPLY/3" -> {
+        if (!arguments.matchesName(2, "ON")) {
+          throw new CommandException(
+              "CLIENT REPLY "
+                  + arguments.quoteText(2)
+                  + " is not supported: a write may fail, and only its reply shows that");
+        }
+        writer.writeStatus("OK");
+      }
       case "SETNAME/3" -> {
-        setName(session, 2);
+        session.name = parseName(2);
         writer.writeStatus("OK");
       }
       case "GETNAME/2" -> {
@@ -148,11 +192,11 @@ final class ConnectionCommands {
     }
   }
 
-  private void setName(ClientSession session, int index) {
+  private @Nullable String parseName(int index) {
     if (arguments.getLength(index) > MAX_NAME_BYTES) {
       throw new CommandException("client name exceeds the limit of " + MAX_NAME_BYTES + " bytes");
     }
-    session.name = arguments.getLength(index) == 0 ? null : arguments.getText(index);
+    return arguments.getLength(index) == 0 ? null : arguments.getText(index);
   }
 
   private void describeCommands() {

@@ -44,7 +44,7 @@ final class UnsupportedCommands {
       case "INCR", "INCRBY", "INCRBYFLOAT", "DECR", "DECRBY", "APPEND", "SETRANGE", "SETBIT" ->
           READ_MODIFY_WRITE;
       case "SETNX", "MSETNX", "GETSET", "GETDEL", "RENAME", "RENAMENX", "COPY" -> READ_MODIFY_WRITE;
-      case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "EVAL", "EVALSHA", "SCRIPT", "FCALL" ->
+      case "MULTI", "EXEC", "WATCH", "UNWATCH", "EVAL", "EVALSHA", "SCRIPT", "FCALL" ->
           "last-writer-wins replication cannot make several operations atomic";
       case "SETEX", "PSETEX", "GETEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT" -> NO_EXPIRY;
       case "TTL", "PTTL", "PERSIST" -> NO_EXPIRY;

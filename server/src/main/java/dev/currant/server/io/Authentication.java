@@ -8,7 +8,7 @@ public final class Authentication {
   private static final int MAX_COMMAND_COUNT = 32;
   private static final long TIMEOUT_NANOS = 10_000_000_000L;
 
-  private final long openedNanos = System.nanoTime();
+  private long startNanos = System.nanoTime();
   private Role role = Role.UNAUTHENTICATED;
   private int commandCount;
 
@@ -24,6 +24,13 @@ public final class Authentication {
     this.role = role;
   }
 
+  /** Returns to the state of a new connection. */
+  public void revokeRole() {
+    role = Role.UNAUTHENTICATED;
+    startNanos = System.nanoTime();
+    commandCount = 0;
+  }
+
   /** Counts a command that has been executed; returns true if the connection must close. */
   boolean exceedsCommandLimit() {
     return !isComplete() && ++commandCount >= MAX_COMMAND_COUNT;
@@ -34,6 +41,6 @@ public final class Authentication {
   }
 
   boolean hasTimedOut(long nowNanos) {
-    return !isComplete() && nowNanos - openedNanos > TIMEOUT_NANOS;
+    return !isComplete() && nowNanos - startNanos > TIMEOUT_NANOS;
   }
 }

@@ -53,6 +53,15 @@ public final class Arguments {
     return new String(getBuffer(), getOffset(index), getLength(index), StandardCharsets.UTF_8);
   }
 
+  /**
+   * Returns whether the argument at {@code index} exists and is {@code name} in any letter case.
+   */
+  public boolean matchesName(int index, String name) {
+    return index < count
+        && getLength(index) == name.length()
+        && getText(index).equalsIgnoreCase(name);
+  }
+
   /** Returns the beginning of an argument in quotes, for an error message. */
   public String quoteText(int index) {
     int length = Math.min(getLength(index), MAX_QUOTED_BYTES);
