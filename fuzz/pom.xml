@@ -12,6 +12,13 @@
   <dependencies>
     <dependency>
       <groupId>dev.currant</groupId>
+      <artifactId>currant-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.currant</groupId>
       <artifactId>currant-server</artifactId>
       <scope>test</scope>
     </dependency>

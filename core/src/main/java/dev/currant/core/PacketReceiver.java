@@ -10,14 +10,16 @@ import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HoldRecord;
 import dev.currant.core.wire.PacketHeader;
+import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PeerStatus;
-import dev.currant.core.wire.Section;
 import dev.currant.core.wire.StagedRecord;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamRecord;
 import dev.currant.core.wire.Watermark;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +41,20 @@ final class PacketReceiver {
     this.header = new PacketHeader(local.config.replicaCount());
   }
 
+  /** An exception from applying a well-formed packet is a bug, and so reaches the caller. */
   void receivePacket(ByteBuffer buffer, long nowNanos) {
+    List<PacketSection> sections = decodePacket(buffer, nowNanos);
+    if (sections != null && mergeIncarnations()) {
+      Peer peer = parts.peers.getPeer(header.senderIndex);
+      applyHeader(peer, nowNanos);
+      for (PacketSection section : sections) {
+        applySection(peer, section, nowNanos);
+      }
+    }
+  }
+
+  /** Fills {@link #header} and returns the sections, or null if the packet must be dropped. */
+  private @Nullable List<PacketSection> decodePacket(ByteBuffer buffer, long nowNanos) {
     try {
       header.decodeFrom(buffer, local.config.shardFingerprint());
       if (header.senderIndex < 0
@@ -47,14 +62,13 @@ final class PacketReceiver {
           || header.senderIndex == local.config.replicaIndex()) {
         throw new IllegalArgumentException("sender index " + header.senderIndex + " is no peer's");
       }
-      if (mergeIncarnations()) {
-        receiveSections(parts.peers.getPeer(header.senderIndex), buffer, nowNanos);
-      }
+      return PacketSection.decodeSections(buffer);
     } catch (IllegalArgumentException | BufferUnderflowException exception) {
       if (nowNanos >= nextWarningNanos) {
         nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
         LOGGER.warn("Dropped a peer packet: {}", exception.toString());
       }
+      return null;
     }
   }
 
@@ -102,7 +116,7 @@ final class PacketReceiver {
         && header.incarnations[localIndex] == local.incarnations[localIndex];
   }
 
-  private void receiveSections(Peer peer, ByteBuffer buffer, long nowNanos) {
+  private void applyHeader(Peer peer, long nowNanos) {
     local.clock.observeClock(header.clock);
     parts.peers.recordIncarnations(peer, header.incarnations);
     boolean wasReachable = peer.isReachable(nowNanos);
@@ -119,16 +133,18 @@ final class PacketReceiver {
         parts.writes.recordPause(lostNanos, nowNanos);
       }
     }
-    while (buffer.hasRemaining()) {
-      switch (Section.decodeSection(buffer.get())) {
-        case STATUS -> peer.recordStatus(header, PeerStatus.decodeFrom(buffer), nowNanos);
-        case STREAM_ACK -> receiveAck(peer, StreamAck.decodeFrom(buffer));
-        case WATERMARK -> receiveWatermark(peer, Watermark.decodeFrom(buffer));
-        case SEGMENT -> receiveSegment(peer, buffer);
-        case STREAM_RESET -> receiveReset(peer, buffer.getInt());
-        case QUORUM_REQUEST -> parts.quorumResponder.receiveRequest(peer, buffer);
-        case QUORUM_REPLY -> parts.quorumReads.receiveReply(peer, buffer, nowNanos);
-      }
+  }
+
+  private void applySection(Peer peer, PacketSection section, long nowNanos) {
+    switch (section) {
+      case PeerStatus status -> peer.recordStatus(header, status, nowNanos);
+      case StreamAck ack -> receiveAck(peer, ack);
+      case Watermark watermark -> receiveWatermark(peer, watermark);
+      case PacketSection.Segment segment -> receiveSegment(peer, segment);
+      case PacketSection.StreamReset reset -> receiveReset(peer, reset.streamId());
+      case PacketSection.QuorumRequest request ->
+          parts.quorumResponder.receiveRequest(peer, request);
+      case PacketSection.QuorumReply reply -> parts.quorumReads.receiveReply(peer, reply, nowNanos);
     }
   }
 
@@ -164,12 +180,10 @@ final class PacketReceiver {
     }
   }
 
-  private static void receiveSegment(Peer peer, ByteBuffer buffer) {
-    IncomingStream stream = peer.resolveIncoming(buffer.getInt());
-    long number = buffer.getLong();
-    byte[] data = EntryRecord.decodeBytes(buffer);
+  private static void receiveSegment(Peer peer, PacketSection.Segment segment) {
+    IncomingStream stream = peer.resolveIncoming(segment.streamId());
     if (stream != null) {
-      stream.receiver.receiveSegment(number, data);
+      stream.receiver.receiveSegment(segment.number(), segment.data());
     }
   }
 }

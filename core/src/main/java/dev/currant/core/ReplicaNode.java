@@ -69,7 +69,7 @@ public final class ReplicaNode implements Replica {
     parts.recovery.advanceState(nowNanos);
     parts.catchUp.startFetchIfNeeded(nowNanos);
     long nextWriteNanos = parts.writes.pollWrites(nowNanos);
-    parts.batchSplitter.splitBatchesIfNeeded(nowNanos);
+
     parts.replicator.pollReplication(nowNanos);
     local.timers.runDueActions(nowNanos);
     long nextRequestNanos = parts.quorumReads.sendDueRequests(nowNanos);

@@ -12,7 +12,6 @@ import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
-import dev.currant.core.replication.BatchSplitter;
 import dev.currant.core.replication.BulkPacer;
 import dev.currant.core.replication.CatchUp;
 import dev.currant.core.replication.EntryTable;
@@ -38,7 +37,7 @@ final class ReplicaParts {
   final VoteHold hold;
   final Replicator replicator;
   final StagedBatches stagedBatches;
-  final BatchSplitter batchSplitter;
+
   final CatchUp catchUp;
   final Recovery recovery;
   final QuorumReads quorumReads;
@@ -63,7 +62,7 @@ final class ReplicaParts {
     replicator =
         new Replicator(local, peers, table, commit, publisher, estimator, gate::getHorizonNanos);
     stagedBatches = new StagedBatches(local, peers, table, replicator);
-    batchSplitter = new BatchSplitter(peers, table, replicator);
+
     catchUp = new CatchUp(local, peers, replicator, publisher);
     recovery = new Recovery(local, peers, commit, replicator);
     quorumReads = new QuorumReads(local, peers, table, replicator);

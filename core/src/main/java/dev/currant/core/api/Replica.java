@@ -77,7 +77,6 @@ public interface Replica {
   /**
    * As {@link #submitWrite} for bulk rows that share one vote and one outcome. Batches have no
    * order among each other. The callback gets the argument of {@link EntryBatch#computeRowVersion}.
-   * While a peer runs a release without batches, the outcome is {@code UNAVAILABLE}.
    */
   void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback);
 

@@ -77,7 +77,7 @@ public final class Gate {
     table.advanceAllGates();
   }
 
-  /** Must run after rows are installed, and before any vote for a pending entry is sent. */
+  /** An earlier snapshot stays right, so the time of this call affects only how many reads wait. */
   public void publishSnapshot(long nowNanos) {
     if (clockConfirmation.updateConfirmation(nowNanos)) {
       resetHorizon();

@@ -69,7 +69,8 @@ final class GateCheck {
     }
     if (options.quorum || !isSessionCovered(options, snapshot)) {
       gapNanos = BLOCKED;
-    } else if (startNanos > snapshot.pendingGateNanos() && table.isSlotGated(slot)) {
+    } else if ((startNanos > snapshot.pendingGateNanos() || table.hasAdvancedGates())
+        && table.isSlotGated(slot)) {
       gapNanos = confidence == 0 ? Times.DISTANT_FUTURE : BLOCKED;
     }
   }

@@ -11,6 +11,7 @@ import dev.currant.core.replication.Replicator;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.Section;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -106,9 +107,9 @@ public final class QuorumReads {
     return Times.DISTANT_FUTURE;
   }
 
-  public void receiveReply(Peer peer, ByteBuffer buffer, long nowNanos) {
-    QuorumRead read = sentById.get(buffer.getLong());
-    EntryRecord record = EntryRecord.decodeFrom(buffer);
+  public void receiveReply(Peer peer, PacketSection.QuorumReply reply, long nowNanos) {
+    QuorumRead read = sentById.get(reply.id());
+    EntryRecord record = reply.record();
     if (read == null) {
       return;
     }

@@ -9,9 +9,9 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.Section;
-import java.nio.ByteBuffer;
 
 /**
  * Answers a peer's quorum read with the highest visible or pending version of the key. Owned by the
@@ -32,10 +32,9 @@ public final class QuorumResponder {
     this.rowLookup = new RowLookup(local);
   }
 
-  public void receiveRequest(Peer peer, ByteBuffer buffer) {
-    long id = buffer.getLong();
-    long knownVersion = buffer.getLong();
-    byte[] key = EntryRecord.decodeBytes(buffer);
+  public void receiveRequest(Peer peer, PacketSection.QuorumRequest request) {
+    long knownVersion = request.knownVersion();
+    byte[] key = request.key();
     if (!local.isVoting()) {
       return;
     }
@@ -58,7 +57,7 @@ public final class QuorumResponder {
             record.encodeTo(
                 peer.writer
                     .beginSection(Section.QUORUM_REPLY, Long.BYTES + record.getEncodedBytes())
-                    .putLong(id));
+                    .putLong(request.id()));
           }
         });
   }

@@ -71,7 +71,7 @@ public final class Peer {
     this.listedIncarnations = new long[local.config.replicaCount()];
     this.outgoingHeader = new PacketHeader(local.config.replicaCount());
     this.writer = new PacketWriter(local.environment.transport(), index, this::writeHeader);
-    this.outgoing = new OutgoingStream(local, pacer, this::acceptsBatches);
+    this.outgoing = new OutgoingStream(local, pacer);
   }
 
   private void writeHeader(ByteBuffer buffer) {
@@ -137,14 +137,13 @@ public final class Peer {
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
   }
 
-  /** A release without batches would take any further flag for {@code voting}. */
   public PeerStatus createStatus(
       boolean idle, boolean hasReads, long holdMarginNanos, long ackDelayNanos) {
     return new PeerStatus(
         local.isVoting(),
         idle,
-        acceptsBatches() && hasReads,
-        acceptsBatches() && local.environment.rowStore().needsBulkPause(),
+        hasReads,
+        local.environment.rowStore().needsBulkPause(),
         local.clock.getShardOffsetNanos(),
         local.clock.getWallOffsetNanos(),
         newestSendNanos,
@@ -272,11 +271,6 @@ public final class Peer {
   /** Returns null while no stream is open. */
   public @Nullable StreamSender getOutgoing() {
     return outgoing.getSender();
-  }
-
-  /** Returns false for a peer of an earlier release, and before the peer's first packet. */
-  public boolean acceptsBatches() {
-    return highestPacketNumber >= PacketHeader.FIRST_PACKET_NUMBER;
   }
 
   /** Appends to the open stream. A batch whose rows the peer holds is only named. */

@@ -102,11 +102,6 @@ public final class PeerSet implements Iterable<Peer> {
     return Integer.bitCount(voterMask & getCountableVoterMask()) >= local.config.writeQuorum();
   }
 
-  /** Returns whether a reachable peer runs a release without batches. */
-  public boolean hasPeerWithoutBatches(long nowNanos) {
-    return countPeers(peer -> peer.isReachable(nowNanos) && !peer.acceptsBatches()) > 0;
-  }
-
   public int countReachableVoters(long nowNanos) {
     return countPeers(peer -> peer.isReachableVoter(nowNanos));
   }

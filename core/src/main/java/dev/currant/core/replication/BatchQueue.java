@@ -122,9 +122,8 @@ final class BatchQueue {
     }
     write.stagingEndNanos = Math.min(write.stagingEndNanos, nowNanos + MAX_STAGING_NANOS);
     for (Peer peer : peers) {
-      if (peer.isReachable(nowNanos)
-          && peer.acceptsBatches()
-          && write.content instanceof WriteRequest.Batch batch) {
+      if (peer.isReachable(nowNanos) && write.content instanceof WriteRequest.Batch batch) {
+
         local.environment.batchTransport().sendBatch(peer.index, write.stagingId, batch.rows());
       }
     }

@@ -1,5 +1,7 @@
 package dev.currant.core.replication;
 
+import static dev.currant.core.api.Invariants.checkInvariant;
+
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
@@ -9,12 +11,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The pending entries of a replica, and the entries that became visible recently. Owned by the
- * replica thread, except {@link #isSlotGated} and {@link #isSlotPending}.
+ * replica thread, except where noted.
  */
 public final class EntryTable {
   /** How long a visible entry is remembered, so that late votes are not taken for new entries. */
@@ -44,7 +47,7 @@ public final class EntryTable {
   private final PendingQueue gatingEntries = new PendingQueue();
 
   /** Counts the gating entries with {@link InFlightEntry#gateAdvanced}. */
-  private int advancedCount;
+  private final AtomicInteger advancedCount = new AtomicInteger();
 
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private final AtomicIntegerArray ownCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
@@ -98,9 +101,17 @@ public final class EntryTable {
     return ownCountBySlot.get(slot) != 0 || isSlotGated(slot);
   }
 
+  /**
+   * Returns whether a gate may be earlier than any published {@link #getEarliestGateNanos}. Readers
+   * ask this directly, so that no vote has to wait for a snapshot. Thread-safe.
+   */
+  public boolean hasAdvancedGates() {
+    return advancedCount.get() > 0;
+  }
+
   /** Returns a time up to which no pending entry can have been acknowledged. */
   public long getEarliestGateNanos() {
-    if (advancedCount > 0) {
+    if (hasAdvancedGates()) {
       return Times.DISTANT_PAST;
     }
     InFlightEntry first = gatingEntries.peekFirst();
@@ -172,7 +183,10 @@ public final class EntryTable {
 
   private InFlightEntry addPending(Payload payload, long nowNanos) {
     InFlightEntry inFlight = new InFlightEntry(payload, nowNanos);
-    entriesByVersion.put(inFlight.version, inFlight);
+    checkInvariant(
+        entriesByVersion.put(inFlight.version, inFlight) == null,
+        "versions are unique",
+        inFlight.version);
     pendingByVersion.addEntry(inFlight);
     pendingBytes += payload.getSizeBytes();
     return inFlight;
@@ -192,7 +206,7 @@ public final class EntryTable {
   void advanceGate(InFlightEntry inFlight, long gateNanos) {
     if (inFlight.gating && !inFlight.visible) {
       inFlight.gateNanos = Math.min(inFlight.gateNanos, gateNanos);
-      advancedCount += inFlight.gateAdvanced ? 0 : 1;
+      advancedCount.addAndGet(inFlight.gateAdvanced ? 0 : 1);
       inFlight.gateAdvanced = true;
     }
   }
@@ -200,11 +214,14 @@ public final class EntryTable {
   /** Call only after the row is installed, since readers check the slot before the row. */
   void markVisible(InFlightEntry inFlight) {
     Payload payload = inFlight.getPayload();
+    checkInvariant(!inFlight.visible, "an entry becomes visible once", inFlight.version);
     inFlight.visible = true;
     pendingByVersion.removeEntry(inFlight);
     pendingBytes -= payload.getSizeBytes();
     if (inFlight.gating) {
-      advancedCount -= inFlight.gateAdvanced ? 1 : 0;
+      if (inFlight.gateAdvanced) {
+        advancedCount.decrementAndGet();
+      }
       gatingByKey.removeEntry(inFlight);
       addToSlotCounts(gatingCountBySlot, payload, -1);
     } else {

@@ -1,12 +1,12 @@
 package dev.currant.core.replication;
 
+import static dev.currant.core.api.Invariants.checkInvariant;
+
 import dev.currant.core.peer.LocalReplica;
-import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Payload;
-import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.Times;
 import java.util.ArrayDeque;
@@ -20,7 +20,7 @@ import java.util.List;
 public final class GroupCommit {
   private static final long MAX_IDLE_NANOS = HybridClock.RESERVATION_NANOS / 5;
   private static final long MAX_QUEUED_BYTES = 16 << 20;
-  private static final int MAX_FLUSHES_PER_STEP = 256;
+
   private static final long MAX_DEFERRED_BYTES = 64 << 10;
 
   /** Slightly below 8 ms, so that the fourth poll of the default heartbeat meets it. */
@@ -46,6 +46,7 @@ public final class GroupCommit {
   private boolean batchRequested = true;
   private long inFlightClock;
   private long durableClock;
+  private long highestWatermarkClock;
   private long lastSubmitNanos = Times.DISTANT_PAST;
   private long lastFlushDurationNanos;
   private boolean sparse;
@@ -69,7 +70,9 @@ public final class GroupCommit {
       return 0;
     }
     long clock = inFlightClock != 0 ? inFlightClock - 1 : local.clock.advanceClock(nowNanos, 0);
-    return Math.min(clock, durableClock + HybridClock.RESERVATION_NANOS);
+    long watermarkClock = Math.min(clock, durableClock + HybridClock.RESERVATION_NANOS);
+    highestWatermarkClock = Math.max(highestWatermarkClock, watermarkClock);
+    return watermarkClock;
   }
 
   /** Returns whether everything that was queued before {@code clock} is on the disk. */
@@ -190,41 +193,10 @@ public final class GroupCommit {
 
   private void completeBatch(List<Flush> flushes, FlushListener listener) {
     lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
-    reportInSteps(flushes, listener);
-  }
-
-  /**
-   * The batch after a slow flush is large. Reported at once, it would keep this thread from the
-   * peers' watermarks, and its votes would queue ahead of this replica's. See
-   * journal/latency-spikes.md.
-   */
-  private void reportInSteps(List<Flush> flushes, FlushListener listener) {
-    int stepSize = Math.min(flushes.size(), MAX_FLUSHES_PER_STEP);
-    reportFlushes(flushes.subList(0, stepSize), listener);
-    if (stepSize == flushes.size()) {
-      durableClock = inFlightClock;
-      inFlightClock = 0;
-      return;
-    }
-    Runnable nextStep = () -> reportInSteps(flushes.subList(stepSize, flushes.size()), listener);
-    long nowNanos = local.getNowNanos();
-    if (peers.countPeers(peer -> hasSendBacklog(peer, nowNanos)) > 0) {
-      local.timers.scheduleAction(nowNanos + local.config.heartbeatNanos(), nextStep);
-    } else {
-      local.executeUnlessStopped(nextStep);
-    }
-  }
-
-  private boolean hasSendBacklog(Peer peer, long nowNanos) {
-    StreamSender sender = peer.getOutgoing();
-    double bytesPerHeartbeat =
-        peer.pacer.getBytesPerSecond() * local.config.heartbeatNanos() / Times.SECOND;
-    return sender != null
-        && peer.isReachable(nowNanos)
-        && sender.getUnsentBytes() > bytesPerHeartbeat;
-  }
-
-  private void reportFlushes(List<Flush> flushes, FlushListener listener) {
+    checkInvariant(
+        inFlightClock > highestWatermarkClock,
+        "a vote has a higher clock than every earlier watermark",
+        inFlightClock);
     List<Payload> newlySavedRows = new ArrayList<>();
     for (Flush flush : flushes) {
       if (flush.saved() && !flush.inFlight().visible) {
@@ -235,5 +207,7 @@ public final class GroupCommit {
     for (Flush flush : flushes) {
       listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
     }
+    durableClock = inFlightClock;
+    inFlightClock = 0;
   }
 }

@@ -32,9 +32,6 @@ public final class InFlightEntry {
   boolean queuedForLog;
   boolean loggedAsSaved;
 
-  /** Whether {@link BatchSplitter} replicates the rows of this batch singly too. */
-  boolean split;
-
   /** Whether {@link PendingByKey} has sorted the entry. */
   boolean indexedByKey;
 

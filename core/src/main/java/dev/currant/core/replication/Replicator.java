@@ -1,5 +1,7 @@
 package dev.currant.core.replication;
 
+import static dev.currant.core.api.Invariants.checkInvariant;
+
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -213,7 +215,7 @@ public final class Replicator {
     }
   }
 
-  void updateEntry(InFlightEntry inFlight, boolean knownSaved) {
+  private void updateEntry(InFlightEntry inFlight, boolean knownSaved) {
     makeVisibleIfSaved(inFlight, knownSaved);
     acknowledgeIfDue(inFlight);
   }
@@ -239,6 +241,10 @@ public final class Replicator {
     long nowNanos = local.getNowNanos();
     if (write.checkVotes(
         peers.getCountableVoterMask(), nowNanos, local.timers, () -> acknowledgeIfDue(inFlight))) {
+      checkInvariant(
+          peers.isWriteQuorum(inFlight.voterMask),
+          "an acknowledged write has W votes",
+          inFlight.version);
       inFlight.write = null;
       shortestAckDelay.addSample(nowNanos - inFlight.arrivalNanos);
       acknowledgedCount += write.getRequest().getRowCount();

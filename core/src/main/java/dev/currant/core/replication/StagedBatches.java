@@ -118,9 +118,7 @@ public final class StagedBatches {
     }
     stagedById.put(stagingId, new Staged(rows, local.getNowNanos()));
     for (Peer peer : peers) {
-      if (peer.acceptsBatches()) {
-        peer.appendRecord(new StagedRecord(stagingId));
-      }
+      peer.appendRecord(new StagedRecord(stagingId));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.currant.core.replication;
 
+import static dev.currant.core.api.Invariants.checkInvariant;
+
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
@@ -38,6 +40,11 @@ public final class VotePublisher {
 
   /** Appends the vote to every stream, and sets {@link InFlightEntry#maturityNanos}. */
   void publishVote(InFlightEntry inFlight, long nowNanos) {
+    checkInvariant(local.isVoting(), "only a recovered replica votes", inFlight.version);
+    checkInvariant(
+        inFlight.visible || !inFlight.gating || inFlight.gateAdvanced,
+        "an entry is visible or gates every read before this replica votes for it",
+        inFlight.version);
     hold.countVotes(inFlight.getPayload().getEntryCount(), nowNanos);
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
     inFlight.maturityNanos = record.maturityNanos();

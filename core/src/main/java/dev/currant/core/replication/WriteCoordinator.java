@@ -210,9 +210,7 @@ public final class WriteCoordinator {
       return "only %d of write_quorum %d replicas are reachable"
           .formatted(voterCount, local.config.writeQuorum());
     }
-    if (request.content instanceof WriteRequest.Batch && peers.hasPeerWithoutBatches(nowNanos)) {
-      return "a peer runs a release without batches";
-    }
+
     return null;
   }
 

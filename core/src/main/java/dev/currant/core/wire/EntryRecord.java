@@ -42,11 +42,6 @@ public record EntryRecord(
     return new EntryRecord(version, voted, saved, maturityNanos, newPayload);
   }
 
-  /** Returns the same statement about one row of the payload. */
-  public EntryRecord describeRow(Entry row) {
-    return new EntryRecord(row.getVersion(), voted, saved, maturityNanos, row);
-  }
-
   @Override
   public int getEncodedBytes() {
     int bytes = 1 + 2 * Long.BYTES;

@@ -4,14 +4,8 @@ import java.nio.ByteBuffer;
 
 /** The start of every packet. Mutable for reuse. */
 public final class PacketHeader {
-  /**
-   * A replica that accepts batches numbers its packets from here. Earlier releases start at 0 and
-   * use only differences, so both can share a shard during a rolling upgrade.
-   */
-  public static final long FIRST_PACKET_NUMBER = 1L << 61;
-
-  /** Changes with any format change that an earlier release cannot ignore. */
-  private static final byte FORMAT_VERSION = 2;
+  /** Changes with the peer protocol. Nodes with different values do not form a shard. */
+  private static final byte FORMAT_VERSION = 3;
 
   public long shardFingerprint;
   public int senderIndex;
@@ -20,7 +14,7 @@ public final class PacketHeader {
   public final long[] incarnations;
 
   /** Counts the sender's packets on this link, so that it can learn the loss rate. */
-  public long packetNumber = FIRST_PACKET_NUMBER;
+  public long packetNumber;
 
   /** The sender's monotonic time. */
   public long sendNanos;
@@ -46,7 +40,9 @@ public final class PacketHeader {
   public void decodeFrom(ByteBuffer buffer, long expectedFingerprint) {
     byte formatVersion = buffer.get();
     if (formatVersion != FORMAT_VERSION) {
-      throw new IllegalArgumentException("packet format " + formatVersion + " is unknown");
+      throw new IllegalArgumentException(
+          "the sender has peer protocol version %d and this node has %d; run one release on all nodes of a shard"
+              .formatted(formatVersion, FORMAT_VERSION));
     }
     shardFingerprint = buffer.getLong();
     if (shardFingerprint != expectedFingerprint) {

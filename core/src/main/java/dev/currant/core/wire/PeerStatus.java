@@ -30,16 +30,15 @@ public record PeerStatus(
     long highestPacketNumber,
     long receivedPacketCount,
     long requestedHoldNanos,
-    long ackDelayNanos) {
-  private static final int STATE_MASK = 3;
+    long ackDelayNanos)
+    implements PacketSection {
+  private static final int VOTING = 1;
+  private static final int IDLE = 2;
   private static final int HAS_READS = 4;
   private static final int PAUSES_BULK = 8;
 
-  /** Releases without the idle state take any value but 0 for "voting", and never send this one. */
-  private static final byte IDLE_STATE = 2;
-
   public void writeTo(PacketWriter writer) {
-    int state = voting ? (idle ? IDLE_STATE : 1) : 0;
+    int state = voting ? VOTING | (idle ? IDLE : 0) : 0;
     writer
         .beginSection(Section.STATUS, 1 + 8 * Long.BYTES)
         .put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
@@ -55,10 +54,10 @@ public record PeerStatus(
 
   public static PeerStatus decodeFrom(ByteBuffer buffer) {
     int flags = buffer.get();
-    int state = flags & STATE_MASK;
+
     return new PeerStatus(
-        state != 0,
-        state == IDLE_STATE,
+        (flags & VOTING) != 0,
+        (flags & IDLE) != 0,
         (flags & HAS_READS) != 0,
         (flags & PAUSES_BULK) != 0,
         buffer.getLong(),

@@ -10,7 +10,8 @@ import java.util.List;
  * @param appliedSegmentCount the sender may discard this many segments
  * @param missingRanges the first segments that were transmitted but have not arrived
  */
-public record StreamAck(int streamId, long appliedSegmentCount, List<Range> missingRanges) {
+public record StreamAck(int streamId, long appliedSegmentCount, List<Range> missingRanges)
+    implements PacketSection {
   public static final int MAX_RANGE_COUNT = 96;
 
   /** Segment numbers from {@code start} to {@code end}, exclusive. */

@@ -19,7 +19,8 @@ public record Watermark(
     long sendNanos,
     long echoNanos,
     HoldPromise promise,
-    long clock) {
+    long clock)
+    implements PacketSection {
 
   public void writeTo(PacketWriter writer) {
     stream

@@ -6,14 +6,12 @@ import dev.currant.core.api.ReplicaState;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.RowBatch;
-import dev.currant.core.wire.PacketHeader;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.SimulatedStorage;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,8 +25,7 @@ public final class NodeProcess {
   private final Shard shard;
   private final SimulationContext context;
   private final Node node;
-  private final long shardFingerprint;
-  private final boolean isEarlierRelease;
+
   private final ProcessScheduler scheduler;
   private final SimulatedThread replicaThread;
   private final SimulatedThread catchUpThread;
@@ -45,10 +42,7 @@ public final class NodeProcess {
     this.shard = shard;
     this.context = shard.getContext();
     this.node = node;
-    this.shardFingerprint = scenario.createReplicaConfig(node.getIndex()).shardFingerprint();
-    isEarlierRelease =
-        scenario.earlierReleaseProbability > 0
-            && context.drawBoolean(scenario.earlierReleaseProbability);
+
     scheduler = new ProcessScheduler(context, scenario.meanPointsPerPreemption);
     replicaThread = scheduler.createThread(scenario.socketBufferPacketCount, this::pollReplica);
     catchUpThread = scheduler.createThread(0, () -> {});
@@ -74,8 +68,7 @@ public final class NodeProcess {
             environment,
             node.getDisk().recoverState());
     for (int count = 0; count < READER_THREAD_COUNT; count++) {
-      requestHandlers.add(
-          new RequestHandler(shard, scheduler, replica, storage.getRowStore(), !isEarlierRelease));
+      requestHandlers.add(new RequestHandler(shard, scheduler, replica, storage.getRowStore()));
     }
     replicaThread.scheduleIteration();
   }
@@ -87,12 +80,7 @@ public final class NodeProcess {
 
   private void sendPacket(int peerIndex, byte[] packet, int length) {
     scheduler.passPreemptionPoint();
-    if (isEarlierRelease) {
-      PacketHeader header = new PacketHeader(shard.getScenario().replicaCount);
-      header.decodeFrom(ByteBuffer.wrap(packet), shardFingerprint);
-      header.packetNumber -= PacketHeader.FIRST_PACKET_NUMBER;
-      header.encodeTo(ByteBuffer.wrap(packet));
-    }
+
     shard
         .getNetwork()
         .sendDatagram(node.getIndex(), peerIndex, packet, length, peerSockets.get(peerIndex));

@@ -6,7 +6,6 @@ import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
-import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
@@ -37,7 +36,7 @@ public final class RequestHandler {
   private final KeySpace keySpace;
   private final ProcessScheduler scheduler;
   private final Replica replica;
-  private final boolean usesBatches;
+
   private final SimulatedThread thread;
   private final ReplicaReader reader;
   private final List<Exchange> batch = new ArrayList<>();
@@ -47,13 +46,7 @@ public final class RequestHandler {
   private final List<Exchange> batchedWrites = new ArrayList<>();
   private RowBatch batchedRows = new RowBatch(0);
 
-  RequestHandler(
-      Shard shard,
-      ProcessScheduler scheduler,
-      Replica replica,
-      RowStore rowStore,
-      boolean usesBatches) {
-    this.usesBatches = usesBatches;
+  RequestHandler(Shard shard, ProcessScheduler scheduler, Replica replica, RowStore rowStore) {
     this.context = shard.getContext();
     this.rowStore = rowStore;
     this.keySpace = shard.getKeySpace();
@@ -122,7 +115,7 @@ public final class RequestHandler {
             : exchange.clockTracker.measureLostNanos(clientClockNanos);
     byte[] key = keySpace.getKey(request.getKeyIndex());
     int slot = keySpace.getSlot(request.getKeyIndex());
-    if (usesBatches && request.getBatchId() != Request.NO_BATCH) {
+    if (request.getBatchId() != Request.NO_BATCH) {
       while (!batchedRows.tryAddRow(key, request.getValue(), slot)) {
         submitBatchedRows();
       }
@@ -150,10 +143,8 @@ public final class RequestHandler {
         batchedWrites.stream()
             .map(write -> write.<Long>createCallback(write.request::replyToWrite))
             .toList();
-    RowBatch rows = batchedRows;
-    RequestOptions rowOptions = options.copyOptions();
     replica.submitBatch(
-        rows,
+        batchedRows,
         options,
         new RequestCallback<>() {
           @Override
@@ -165,14 +156,7 @@ public final class RequestHandler {
 
           @Override
           public void onFailure(ErrorCode code, String message) {
-            for (int index = 0; index < callbacks.size(); index++) {
-              if (message.endsWith("without batches")) {
-                Entry row = rows.createEntry(index, 0);
-                replica.submitWrite(row.getKey(), row.getValue(), rowOptions, callbacks.get(index));
-              } else {
-                callbacks.get(index).onFailure(code, message);
-              }
-            }
+            callbacks.forEach(callback -> callback.onFailure(code, message));
           }
         });
     batchedRows = new RowBatch(0);

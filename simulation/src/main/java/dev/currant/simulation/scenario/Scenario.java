@@ -38,9 +38,6 @@ public final class Scenario {
   public long maxHoldNanos = ReplicaConfig.DEFAULT_MAX_HOLD_NANOS;
   public long maxEstimateGapNanos = ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS;
 
-  /** The share of processes that appear to their peers as a release without batches. */
-  public double earlierReleaseProbability;
-
   public int streamBufferBytes = ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES;
 
   public TimingModel timingModel = TimingModel.SYNCHRONIZED_WALL_CLOCKS;

@@ -48,7 +48,7 @@ public final class ScenarioGenerator {
     new FaultGenerator(generator.choices, generator.scenario).addFaults();
     generator.drawTraffic();
     generator.drawIdlePolicy();
-    generator.scenario.earlierReleaseProbability = generator.choices.drawBoolean(0.15) ? 0.25 : 0;
+
     return generator.scenario;
   }
 

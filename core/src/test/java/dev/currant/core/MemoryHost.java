@@ -2,7 +2,6 @@ package dev.currant.core;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaConfig;
@@ -29,19 +28,32 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
-/** A replica whose disk is instant and in memory. Owned by the test's thread. */
+/**
+ * A replica whose disk is in memory, and instant unless it is stalled. Owned by the test's thread.
+ */
 final class MemoryHost implements RowStore, CatchUpSource {
   final Replica replica;
+  final ReplicaReader reader;
+
+  /** While set, the replica thread handles no packet or task; readers go on. */
+  boolean threadStalled;
+
+  /** While set, no flush completes. */
+  boolean diskStalled;
+
+  /** Runs before each read of a row. */
+  Runnable rowReadListener = () -> {};
+
+  private final Queue<Runnable> flushes = new ArrayDeque<>();
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Map<String, Entry> rows = new HashMap<>();
-  private final ReplicaReader reader;
   private int successCount;
 
-  MemoryHost(
-      int index, AckHold ackHold, Clock clock, SplittableRandom random, PeerTransport transport) {
-    ReplicaConfig config = ReplicaConfig.createDefault(index, ackHold);
+  MemoryHost(ReplicaConfig config, Clock clock, SplittableRandom random, PeerTransport transport) {
+
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
             clock,
@@ -49,7 +61,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
             tasks::add,
             transport,
             (_, _, _) -> {},
-            (_, onDurable) -> tasks.add(onDurable),
+            (_, onDurable) -> flushes.add(onDurable),
             this,
             this);
     replica = new ReplicaNode(config, environment, new RecoveredState(0, 0, true, List.of()));
@@ -61,10 +73,46 @@ final class MemoryHost implements RowStore, CatchUpSource {
   }
 
   void pollReplica() {
+    if (threadStalled) {
+      return;
+    }
+    while (!diskStalled && !flushes.isEmpty()) {
+      flushes.remove().run();
+    }
     for (int remaining = tasks.size(); remaining > 0; remaining--) {
       tasks.remove().run();
     }
     replica.poll();
+  }
+
+  /** Starts a write that must succeed, and passes its version to {@code onAcknowledged}. */
+  void startWrite(byte[] key, byte[] value, LongConsumer onAcknowledged) {
+    replica.submitWrite(
+        key,
+        value,
+        new RequestOptions(),
+        new RequestCallback<>() {
+          @Override
+          public void onSuccess(Long version) {
+            onAcknowledged.accept(version);
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            throw new AssertionError(code + " " + message);
+          }
+        });
+  }
+
+  /** Returns the answer that a reader thread gives at confidence 1 without waiting, or null. */
+  ReadResult tryRead(byte[] key) {
+    RequestOptions options = new RequestOptions();
+    options.confidence = 1;
+    ReadResult result = new ReadResult();
+    reader.beginBatch();
+    return reader.tryRead(key, 0, key.length, Slots.computeSlot(key), options, result)
+        ? result
+        : null;
   }
 
   /** Starts a write and a quorum read, which between them cause every kind of packet section. */
@@ -78,6 +126,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
   @Override
   public void installRow(Entry entry, HistoryUpdater historyUpdater) {
+
     rows.merge(
         new String(entry.getKey(), ISO_8859_1),
         entry,
@@ -91,6 +140,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
   @Override
   public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
+    rowReadListener.run();
     Entry entry = rows.get(new String(keyBuffer, keyOffset, keyLength, ISO_8859_1));
     row.version = entry == null ? 0 : entry.getVersion();
     return true;

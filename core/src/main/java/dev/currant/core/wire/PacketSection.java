@@ -1,0 +1,55 @@
+package dev.currant.core.wire;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One decoded {@link Section} of a packet. */
+public sealed interface PacketSection
+    permits PeerStatus,
+        StreamAck,
+        Watermark,
+        PacketSection.Segment,
+        PacketSection.StreamReset,
+        PacketSection.QuorumRequest,
+        PacketSection.QuorumReply {
+  /** Bytes of a stream. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record Segment(int streamId, long number, byte[] data) implements PacketSection {}
+
+  /** See {@link Section#STREAM_RESET}. */
+  record StreamReset(int streamId) implements PacketSection {}
+
+  /** Asks for the highest version of {@code key}, and for its value above {@code knownVersion}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record QuorumRequest(long id, long knownVersion, byte[] key) implements PacketSection {}
+
+  /** The answer to the {@link QuorumRequest} with the same {@code id}. */
+  record QuorumReply(long id, EntryRecord record) implements PacketSection {}
+
+  /**
+   * Decodes the rest of {@code buffer}, and changes no other state.
+   *
+   * @throws IllegalArgumentException if a section is malformed
+   * @throws java.nio.BufferUnderflowException if the packet is truncated
+   */
+  static List<PacketSection> decodeSections(ByteBuffer buffer) {
+    List<PacketSection> sections = new ArrayList<>();
+    while (buffer.hasRemaining()) {
+      sections.add(
+          switch (Section.decodeSection(buffer.get())) {
+            case STATUS -> PeerStatus.decodeFrom(buffer);
+            case STREAM_ACK -> StreamAck.decodeFrom(buffer);
+            case WATERMARK -> Watermark.decodeFrom(buffer);
+            case SEGMENT ->
+                new Segment(buffer.getInt(), buffer.getLong(), EntryRecord.decodeBytes(buffer));
+            case STREAM_RESET -> new StreamReset(buffer.getInt());
+            case QUORUM_REQUEST ->
+                new QuorumRequest(
+                    buffer.getLong(), buffer.getLong(), EntryRecord.decodeBytes(buffer));
+            case QUORUM_REPLY -> new QuorumReply(buffer.getLong(), EntryRecord.decodeFrom(buffer));
+          });
+    }
+    return sections;
+  }
+}

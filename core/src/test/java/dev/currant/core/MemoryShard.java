@@ -1,0 +1,119 @@
+package dev.currant.core;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.PeerTransport;
+import dev.currant.core.time.Times;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+
+/** Three replicas that exchange real packets, on one manual clock. Owned by the test's thread. */
+final class MemoryShard implements Clock {
+  private static final int MAX_WAIT_STEP_COUNT = 5_000;
+
+  private record Delivery(long dueNanos, Runnable action) {}
+
+  final List<MemoryHost> hosts = new ArrayList<>();
+
+  /** Applied to each packet on arrival. */
+  UnaryOperator<byte[]> packetFilter = UnaryOperator.identity();
+
+  private final List<Queue<Delivery>> sockets = new ArrayList<>();
+  private final long oneWayNanos;
+  private long nowNanos = 1_000 * Times.SECOND;
+
+  MemoryShard(int writeQuorum, AckHold ackHold, long oneWayMillis, SplittableRandom random) {
+    this.oneWayNanos = oneWayMillis * Times.MILLISECOND;
+    for (int index = 0; index < 3; index++) {
+      sockets.add(new ArrayDeque<>());
+      hosts.add(
+          new MemoryHost(
+              createConfig(index, writeQuorum, ackHold), this, random.split(), this::sendPacket));
+    }
+  }
+
+  /** Advances the clock by one millisecond. */
+  void runStep() {
+    nowNanos += Times.MILLISECOND;
+    for (int index = 0; index < hosts.size(); index++) {
+      Queue<Delivery> socket = sockets.get(index);
+      while (!hosts.get(index).threadStalled
+          && !socket.isEmpty()
+          && socket.element().dueNanos() <= nowNanos) {
+        socket.remove().action().run();
+      }
+      hosts.get(index).pollReplica();
+    }
+  }
+
+  void runSteps(int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
+      runStep();
+    }
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    for (int step = 0; !condition.getAsBoolean(); step++) {
+      if (step == MAX_WAIT_STEP_COUNT) {
+        throw new AssertionError("the condition is false after " + step + " steps");
+      }
+      runStep();
+    }
+  }
+
+  void runUntilServing() {
+    runUntil(
+        () -> hosts.stream().allMatch(host -> host.replica.getState() == ReplicaState.SERVING));
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getWallNanos() {
+    return nowNanos + 1_700_000_000 * Times.SECOND;
+  }
+
+  private static ReplicaConfig createConfig(int index, int writeQuorum, AckHold ackHold) {
+    ReplicaConfig base = ReplicaConfig.createDefault(index, ackHold);
+    return new ReplicaConfig(
+        index,
+        3,
+        writeQuorum,
+        3,
+        0,
+        ackHold,
+        base.readFanOut(),
+        base.clockErrorNanos(),
+        base.heartbeatNanos(),
+        base.idlePolicy(),
+        base.holdMarginNanos(),
+        base.busyHoldMarginNanos(),
+        base.maxHoldNanos(),
+        base.maxEstimateGapNanos(),
+        base.streamBufferBytes());
+  }
+
+  private void sendPacket(int receiverIndex, byte[] buffer, int length) {
+    byte[] packet = Arrays.copyOf(buffer, length);
+    Runnable action =
+        () -> {
+          byte[] bytes = packetFilter.apply(packet);
+          hosts
+              .get(receiverIndex)
+              .replica
+              .receivePacket(bytes, Math.min(bytes.length, PeerTransport.MAX_PACKET_BYTES));
+        };
+    sockets.get(receiverIndex).add(new Delivery(nowNanos + oneWayNanos, action));
+  }
+}
