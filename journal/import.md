@@ -77,3 +77,31 @@ merge of two streams that finds missing, changed and extra keys.
 - **`export /dev/stdout >> file` erased the file's earlier content.** The path resolved to a regular file, which was then replaced.
   Descriptors are now appended to.
 - The warning for a sum row missed `TOTAL`. It and the warning for an empty file now have tests.
+
+## Files from other systems
+
+Outside checks found silent misreads with exit code 0. Neither the simulation nor the promise check reads such files: both start from valid
+rows, and the format tests read back our own exports and spreadsheet variants of them.
+
+**Two inch marks merged three rows.** An unquoted TSV in which one cell starts with `"` and a later one ends with `"` is valid RFC 4180.
+
+| Option | Verdict |
+| --- | --- |
+| Read every TSV as unquoted | Silently misreads what spreadsheets save, which is quoted. |
+| Require an option for every cell that spans lines | Refuses each postal address and description that imports today. |
+| **Stop only if the record's lines could be rows themselves** | Chosen: two lines have one cell per column, or the cell holds a tab in a TSV. Exports and JSON cells are exempt. |
+
+A file that is invalid as RFC 4180 in its first MiB is tried with backslash escapes, then as unquoted TSV. Later than that, rows have been
+saved under one reading, so the import stops and names `--quoting`. The CSV library has no escape character; since it sees one character per
+byte, an escaped byte passes as a character above 255.
+
+**A shop's export repeats its key** for each variant and image, and the last row erased the title. "The last row wins" is documented, so it
+stays, with a report. A set of 400 million keys does not fit in the heap, a Bloom filter reports keys that are not repeated, and the
+existing filter sees only 32,768 rows. Keys are therefore partitioned into a temporary file, which is exact with 16 MiB of buffers.
+
+**Standard output was not only data.** The JVM printed a heap warning to descriptor 1. Options that move its log do not cover a user's
+`-Xlog`, an agent or a thread dump, so the launcher moves standard output to another descriptor, and points 1 at standard error. Output
+goes to that descriptor with `write`: reopening `/dev/stdout` had its own offset, and the shell's next output overwrote the rows.
+
+**An existing `NAME.partial` gave the backup its mode.** Changing the mode would not help against a reader that has it open, so it is deleted
+and created anew, under a separate lock file.

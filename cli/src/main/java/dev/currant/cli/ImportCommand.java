@@ -4,9 +4,10 @@ import dev.currant.client.CurrantClient;
 import dev.currant.transfer.CheckpointFile;
 import dev.currant.transfer.Importer;
 import dev.currant.transfer.ProgressDisplay;
+import dev.currant.transfer.RepeatedKeyFinder;
 import dev.currant.transfer.format.FileFormat;
+import dev.currant.transfer.format.Quoting;
 import dev.currant.transfer.format.ReadOptions;
-import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     description =
-        "Saves the rows of a CSV or JSON Lines file. After an interruption, run it again to resume.")
+        "Saves the rows of a CSV, JSON Lines or JSON array file. After an interruption, run it again to resume.")
 final class ImportCommand implements Callable<Integer> {
   static final String FORMAT_DESCRIPTION =
       "csv or jsonl. Default: jsonl for a name that ends in .jsonl, .ndjson or .json, else csv.";
@@ -52,6 +53,13 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--trim", description = "Removes white space around unquoted CSV cells.")
   private boolean trim;
 
+  @Option(
+      names = "--quoting",
+      paramLabel = "STYLE",
+      description =
+          "How CSV cells are quoted: double (RFC 4180), backslash or none. Default: detected; an ambiguous line stops the import.")
+  private @Nullable Quoting quoting;
+
   @Mixin private LoadOptions load = new LoadOptions();
 
   @Override
@@ -62,22 +70,36 @@ final class ImportCommand implements Callable<Integer> {
     file = StandardStreams.resolveInput(file);
     ProgressDisplay display = ConnectionOptions.createDisplay(command);
     FileFormat fileFormat = format == null ? FileFormat.inferFormat(file) : format;
-    ReadOptions options = new ReadOptions(keyColumn, trim);
+    ReadOptions options = new ReadOptions(keyColumn, trim, quoting);
     long startNanos = System.nanoTime();
+    long startOffset = Files.isRegularFile(file) ? ProgressDisplay.getStartOffset(file) : 0;
     Importer.Summary summary;
+    RepeatedKeyFinder.Report repeatedKeys;
     try (InputStream input = display.openFile("importing", file);
-        CurrantClient client = connection.connectClient()) {
-      RowReader reader = fileFormat.createReader(input, options, display);
+        CurrantClient client = connection.connectClient();
+        RepeatedKeyFinder reader =
+            new RepeatedKeyFinder(
+                fileFormat.createReader(input, options, display), load.findDirectory())) {
       CheckpointFile checkpoint =
           Files.isRegularFile(file)
-              ? load.openCheckpoint(client, file, fileFormat + " " + options, display)
+              ? load.openCheckpoint(
+                  client, file, fileFormat + " " + options + " from " + startOffset, display)
               : null;
       summary = load.loadRows(client, checkpoint, reader);
       if (checkpoint != null) {
         checkpoint.deleteCheckpoint();
       }
+      repeatedKeys = reader.findRepeatedKeys();
     }
     printSummary(summary, (System.nanoTime() - startNanos) / 1e9);
+    if (repeatedKeys.keyCount() > 0) {
+      display.printMessage(
+          "warning: %d keys are repeated, and their last rows replaced %d earlier rows; for example %s"
+              .formatted(
+                  repeatedKeys.keyCount(),
+                  repeatedKeys.replacedRowCount(),
+                  String.join(", ", repeatedKeys.examples())));
+    }
     if (summary.rowCount() == 0) {
       display.printMessage("warning: " + file + " has no valid row");
     }

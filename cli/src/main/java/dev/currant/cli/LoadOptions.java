@@ -70,7 +70,7 @@ final class LoadOptions {
     }
   }
 
-  private Path findDirectory() {
+  Path findDirectory() {
     if (checkpointDirectory != null) {
       return checkpointDirectory;
     }

@@ -1,7 +1,9 @@
 package dev.currant.cli;
 
 import dev.currant.client.CurrantException;
+import dev.currant.transfer.DescriptorOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -46,7 +48,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    CommandLine commandLine = createCommandLine();
+    int descriptor = DescriptorOutputStream.STANDARD_OUTPUT;
+    if (descriptor != 1) {
+      commandLine.setOut(
+          new PrintWriter(new DescriptorOutputStream(descriptor), true, System.out.charset()));
+    }
+    System.exit(commandLine.execute(arguments));
   }
 
   static CommandLine createCommandLine() {

@@ -78,7 +78,8 @@ class TransferEndToEndTest {
         awaitKey(client, "item:12000");
         ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly();
         assertThat(rerun.get().errorOutput())
-            .contains("resuming", "line 4: not imported", "1 bad rows");
+            .contains("resuming", "line 4: not imported", "1 bad rows")
+            .contains("1 keys are repeated", "'twice' (2 rows)");
         assertThat(rerun.get().exitCode()).isEqualTo(2);
         assertThat(rerun.get().output()).contains("imported " + (ROW_COUNT + 2) + " rows");
 
@@ -92,16 +93,31 @@ class TransferEndToEndTest {
   }
 
   @Test
-  void hyphenNamesStandardInputAndOutput() throws Exception {
-    Path file = Files.writeString(directory.resolve("rows.csv"), "key,value\nitem,1\n");
+  void standardStreamsCarryOnlyDataAndShareTheShellsOffset() throws Exception {
+    Files.writeString(directory.resolve("rows.csv"), "value,key\nkey,value\nitem,1\n");
     try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
       cluster.startCluster("--regions", "1").assertSuccess();
-      String address = "--address=" + getAddress(cluster, "a");
+      String script =
+          """
+          set -e
+          { read -r line; "$0" import - "$1" --checkpoint-dir=.; } <rows.csv >summary
+          export CURRANT_JAVA_OPTIONS='-Xmx512m -Xlog:gc -XX:+PrintCommandLineFlags'
+          { echo first; "$0" export - "$1"; "$0" export /dev/fd/3 "$1" 3>&1; echo last; } >output
+          "$0" backup - "$1" | cat >backup
+          "$0" restore backup "$1" --compare-only
+          """;
       ExternalProgram.runProgram(
-          createProcessBuilder(List.of("import", "-", address, "--checkpoint-dir=" + directory))
-              .redirectInput(file.toFile()));
-      assertThat(ExternalProgram.runProgram(createProcessBuilder(List.of("export", "-", address))))
-          .isEqualToNormalizingNewlines("key,value,encoding\nitem,1,");
+          ExternalProgram.createBuilder(
+                  "bash",
+                  "-c",
+                  script,
+                  Path.of("../currant").toAbsolutePath(),
+                  "--address=" + getAddress(cluster, "a"))
+              .directory(directory.toFile()));
+      assertThat(directory.resolve("summary")).content().startsWith("imported 1 rows");
+      assertThat(directory.resolve("output"))
+          .content()
+          .isEqualTo("first\n" + "key,value,encoding\r\nitem,1,\r\n".repeat(2) + "last\n");
       assertThat(directory.resolve("-")).doesNotExist();
     }
   }

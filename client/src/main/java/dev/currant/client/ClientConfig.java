@@ -1,6 +1,5 @@
 package dev.currant.client;
 
-import dev.currant.protocol.PlaintextPasswords;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package dev.currant.transfer;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedOutputStream;
@@ -13,40 +14,56 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An output file that appears under its name only when it is complete and on disk. Only its owner
- * can read it, unless it replaces a file that others could. A pipe or device is written directly.
+ * can read it, unless it replaces a file of the same owner and group that others could. A pipe,
+ * device or descriptor is written directly.
  */
 final class AtomicOutputFile implements Closeable {
   private static final int BUFFER_BYTES = 1 << 18;
-  private static final List<String> DESCRIPTOR_PATHS =
-      List.of("/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self/fd");
 
   private final Path target;
-  private final FileChannel channel;
+  private final OutputStream sink;
   private final OutputStream stream;
 
-  /** Null for a pipe or device, and after the commit, when the name may be another writer's. */
-  private @Nullable Path partialFile;
+  /** Both are null if the target is written directly. */
+  private @Nullable FileChannel partialChannel;
+
+  private @Nullable FileChannel lockChannel;
 
   AtomicOutputFile(Path path) throws IOException {
-    boolean isStream = isStream(path);
-    target = !isStream && Files.exists(path) ? path.toRealPath() : path.toAbsolutePath();
-    partialFile = isStream ? null : Path.of(target + ".partial");
-    channel = partialFile == null ? FileChannel.open(target, APPEND) : openExclusively(partialFile);
-    stream = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
+    if (isStream(path)) {
+      Integer descriptor = DescriptorOutputStream.findDescriptor(path);
+      target = path;
+      sink =
+          descriptor == null
+              ? Files.newOutputStream(path, APPEND)
+              : new DescriptorOutputStream(descriptor);
+    } else {
+      target = Files.exists(path) ? path.toRealPath() : path.toAbsolutePath();
+      lockChannel = acquireLock();
+      try {
+        partialChannel = createPartialFile();
+      } catch (IOException exception) {
+        releaseLock();
+        throw exception;
+      }
+      sink = Channels.newOutputStream(partialChannel);
+    }
+    stream = new BufferedOutputStream(sink, BUFFER_BYTES);
   }
 
   /** Includes a descriptor that the shell redirected to a file, whose earlier content must stay. */
-  static boolean isStream(Path path) {
-    return DESCRIPTOR_PATHS.stream().anyMatch(path::startsWith)
+  static boolean isStream(Path path) throws IOException {
+    return DescriptorOutputStream.findDescriptor(path) != null
         || (Files.exists(path) && !Files.isRegularFile(path));
   }
 
@@ -56,13 +73,12 @@ final class AtomicOutputFile implements Closeable {
 
   void commitFile() throws IOException {
     stream.flush();
-    if (partialFile != null) {
+    if (partialChannel != null) {
       if (Files.exists(target)) {
-        Files.setPosixFilePermissions(partialFile, Files.getPosixFilePermissions(target));
+        copyPermissions();
       }
-      channel.force(true);
-      Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
-      partialFile = null;
+      partialChannel.force(true);
+      Files.move(getPartialFile(), target, StandardCopyOption.ATOMIC_MOVE);
       try (FileChannel directory = FileChannel.open(target.getParent())) {
         directory.force(true);
       }
@@ -71,32 +87,69 @@ final class AtomicOutputFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (channel) {
-      if (partialFile != null) {
-        Files.deleteIfExists(partialFile);
+    try (sink;
+        Closeable _ = this::releaseLock) {
+      if (partialChannel != null) {
+        Files.deleteIfExists(getPartialFile());
       }
     }
   }
 
-  /** Two writers of one file would each commit a mix of both outputs. */
-  private static FileChannel openExclusively(Path file) throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            file,
-            Set.of(CREATE, WRITE, LinkOption.NOFOLLOW_LINKS),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  private Path getPartialFile() {
+    return Path.of(target + ".partial");
+  }
+
+  private Path getLockFile() {
+    return Path.of(target + ".partial.lock");
+  }
+
+  /** With another owner or group, the same mode would give access to other users. */
+  private void copyPermissions() throws IOException {
+    PosixFileAttributes replaced = Files.readAttributes(target, PosixFileAttributes.class);
+    PosixFileAttributes created = Files.readAttributes(getPartialFile(), PosixFileAttributes.class);
+    if (replaced.owner().equals(created.owner()) && replaced.group().equals(created.group())) {
+      Files.setPosixFilePermissions(getPartialFile(), replaced.permissions());
+    }
+  }
+
+  /** An existing file is never reused: others may own it, have it open, or have a link to it. */
+  private FileChannel createPartialFile() throws IOException {
+    if (Files.isRegularFile(getPartialFile(), LinkOption.NOFOLLOW_LINKS)) {
+      Files.delete(getPartialFile());
+    }
+    return openPrivateFile(getPartialFile(), CREATE_NEW);
+  }
+
+  /** Without the lock, one of two writers would commit the other's incomplete output. */
+  private FileChannel acquireLock() throws IOException {
+    FileChannel channel = openPrivateFile(getLockFile(), CREATE);
     try {
-      // If the name is gone, the opened file is now another run's finished output.
-      if (channel.tryLock() == null || !Files.exists(file)) {
+      // If the name is gone, the lock excludes no later run.
+      if (channel.tryLock() == null || !Files.exists(getLockFile())) {
         throw new OverlappingFileLockException();
       }
-      return channel.truncate(0);
+      return channel;
     } catch (OverlappingFileLockException exception) {
       channel.close();
-      throw new IOException("another run is writing " + file, exception);
+      throw new IOException("another run is writing " + getPartialFile(), exception);
     } catch (IOException exception) {
       channel.close();
       throw exception;
     }
+  }
+
+  private void releaseLock() throws IOException {
+    try (FileChannel channel = lockChannel) {
+      if (channel != null) {
+        Files.deleteIfExists(getLockFile());
+      }
+    }
+  }
+
+  private static FileChannel openPrivateFile(Path file, OpenOption creation) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(creation, WRITE, LinkOption.NOFOLLOW_LINKS),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 }

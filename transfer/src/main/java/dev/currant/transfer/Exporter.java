@@ -20,7 +20,7 @@ public final class Exporter {
   private Exporter() {}
 
   /** Returns whether {@code path} is written directly, so that it may be standard output. */
-  public static boolean isStream(Path path) {
+  public static boolean isStream(Path path) throws IOException {
     return AtomicOutputFile.isStream(path);
   }
 

@@ -1,12 +1,14 @@
 package dev.currant.transfer;
 
 import dev.currant.transfer.format.InputListener;
+import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -37,12 +39,26 @@ public final class ProgressDisplay implements InputListener {
 
   /** Opens a file or pipe whose bar follows the bytes read, and ends when the stream is closed. */
   public InputStream openFile(String taskName, Path file) throws IOException {
-    InputStream input = new FileInputStream(file.toFile());
+    InputStream input =
+        isStandardInput(file)
+            ? new FileInputStream(FileDescriptor.in)
+            : new FileInputStream(file.toFile());
     long sizeBytes = Files.isRegularFile(file) ? Files.size(file) : -1;
     boolean large = sizeBytes < 0 || sizeBytes > 10_000_000;
     ProgressBar bar =
         createBar(taskName, sizeBytes).setUnit(large ? " MB" : " B", large ? 1_000_000 : 1).build();
     return new ProgressBarWrappedInputStream(input, bar);
+  }
+
+  /** Returns the offset at which {@link #openFile} starts to read the regular file {@code file}. */
+  public static long getStartOffset(Path file) throws IOException {
+    return isStandardInput(file)
+        ? new FileInputStream(FileDescriptor.in).getChannel().position()
+        : 0;
+  }
+
+  private static boolean isStandardInput(Path file) throws IOException {
+    return Objects.equals(DescriptorOutputStream.findDescriptor(file), 0);
   }
 
   public void printMessage(String message) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,18 @@ class AtomicOutputFileTest {
       file.commitFile();
     }
     assertThat(path).hasContent("a");
+  }
+
+  @Test
+  void doesNotReuseAnExistingPartialFile() throws IOException {
+    Path partialFile = Files.createFile(directory.resolve("rows.partial"));
+    Files.setPosixFilePermissions(partialFile, PosixFilePermissions.fromString("rw-rw-rw-"));
+    Path link = Files.createLink(directory.resolve("link"), partialFile);
+    writeFile(directory.resolve("rows"));
+    assertThat(Files.getPosixFilePermissions(directory.resolve("rows")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    assertThat(link).isEmptyFile();
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("link", "rows");
   }
 
   @Test
@@ -53,7 +66,7 @@ class AtomicOutputFileTest {
   @EnabledOnOs(OS.LINUX)
   void appendsToTheFileBehindADescriptor() throws Exception {
     Path path = Files.writeString(directory.resolve("rows"), "a");
-    try (var _ = Files.newInputStream(path);
+    try (var _ = Files.newOutputStream(path, StandardOpenOption.APPEND);
         Stream<Path> descriptors = Files.list(Path.of("/dev/fd"))) {
       writeFile(
           descriptors.filter(descriptor -> isSameFile(descriptor, path)).findAny().orElseThrow());

@@ -1,8 +1,8 @@
 package dev.currant.cluster.status;
 
 import dev.currant.client.ClientConfig;
+import dev.currant.client.PlaintextPasswords;
 import dev.currant.client.TlsTrust;
-import dev.currant.protocol.PlaintextPasswords;
 import dev.currant.server.config.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;

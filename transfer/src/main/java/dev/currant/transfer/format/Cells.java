@@ -19,8 +19,7 @@ public final class Cells {
   static final String ENCODING_FIELD = "encoding";
   static final String BASE64_ENCODING = "base64";
 
-  /** The three bytes of U+FEFF in UTF-8, one per character. */
-  static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
+  static final int BYTE_ORDER_MARK_BYTES = 3;
 
   /** Holds the largest value even if JSON escapes every byte of it. */
   static final int MAX_RECORD_BYTES = 8 * Limits.MAX_VALUE_BYTES;
@@ -29,6 +28,7 @@ public final class Cells {
 
   private static final String BASE64_PREFIX = BASE64_ENCODING + ":";
   private static final byte[] BASE64_PREFIX_BYTES = BASE64_PREFIX.getBytes(US_ASCII);
+  private static final byte[] BYTE_ORDER_MARK = "\ufeff".getBytes(UTF_8);
   private static final int MAX_QUOTED_CHARACTERS = 60;
 
   private Cells() {}
@@ -46,6 +46,10 @@ public final class Cells {
     } catch (CharacterCodingException exception) {
       return false;
     }
+  }
+
+  static boolean hasByteOrderMark(byte[] bytes) {
+    return hasPrefix(bytes, BYTE_ORDER_MARK);
   }
 
   /** Returns whether the bytes are text that other programs pass on unchanged. */
@@ -121,8 +125,11 @@ public final class Cells {
   }
 
   private static boolean hasBase64Prefix(byte[] bytes) {
-    int length = BASE64_PREFIX_BYTES.length;
-    return bytes.length >= length
-        && Arrays.equals(bytes, 0, length, BASE64_PREFIX_BYTES, 0, length);
+    return hasPrefix(bytes, BASE64_PREFIX_BYTES);
+  }
+
+  private static boolean hasPrefix(byte[] bytes, byte[] prefix) {
+    return bytes.length >= prefix.length
+        && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
   }
 }

@@ -28,25 +28,36 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
   private final BitSet paddedIndexes = new BitSet();
   private long sizeBytes;
   private boolean blank;
+  private boolean hasLineBreak;
 
   CsvCells(boolean trimsCells) {
     this.trimsCells = trimsCells;
   }
 
-  CsvReader<CsvCells> createParser(InputStream input, char separator) {
+  CsvReader<CsvCells> createParser(
+      InputStream input, char separator, Quoting quoting, boolean isTruncated) {
     return CsvReader.builder()
         .fieldSeparator(separator)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .allowUnclosedQuote(false)
+        .quoteCharacter(quoting == Quoting.NONE ? Character.MAX_VALUE : '"')
+        .allowUnclosedQuote(isTruncated)
         .skipEmptyLines(false)
         .maxBufferSize(Cells.MAX_RECORD_BYTES)
-        .build(this, new InputStreamReader(input, ISO_8859_1));
+        .build(
+            this,
+            quoting == Quoting.BACKSLASH
+                ? new BackslashReader(input, separator)
+                : new InputStreamReader(input, ISO_8859_1));
   }
 
   /** Returns whether the record holds nothing but separators and white space. */
   boolean isBlank() {
     return blank;
+  }
+
+  boolean hasLineBreak() {
+    return hasLineBreak;
   }
 
   /** Returns whether the cell is unquoted and starts or ends with white space. */
@@ -65,6 +76,7 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
     paddedIndexes.clear();
     sizeBytes = 0;
     blank = true;
+    hasLineBreak = false;
   }
 
   @Override
@@ -88,7 +100,14 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
       start = offset;
       end = offset + length;
     }
-    cells.add(new String(buffer, start, end - start).getBytes(ISO_8859_1));
+    byte[] cell = new byte[end - start];
+    for (int index = 0; index < cell.length; index++) {
+      cell[index] = (byte) buffer[start + index];
+    }
+    for (int index = 0; quoted && !hasLineBreak && index < cell.length; index++) {
+      hasLineBreak = cell[index] == '\n' || cell[index] == '\r';
+    }
+    cells.add(cell);
   }
 
   @Override

@@ -8,6 +8,8 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,16 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param names without surrounding white space; a column without a name has an empty one
  */
 record CsvHeader(int lineNumber, char separator, List<String> names) {
-  private static final int SAMPLE_BYTES = 1 << 20;
+  static final int SAMPLE_BYTES = 1 << 20;
   private static final int MAX_LINE_NUMBER = 50;
   private static final String SEPARATORS = ",;\t|";
 
   /** Leaves {@code input} at the start of the header. Returns null for a blank file. */
   static @Nullable CsvHeader findHeader(
       InputStream input, ReadOptions options, InputListener listener) throws IOException {
-    input.mark(SAMPLE_BYTES);
-    byte[] sample = input.readNBytes(SAMPLE_BYTES);
-    input.reset();
+    byte[] sample = peekSample(input);
     // Each line keeps its terminator, so that the lengths add up to offsets.
     String[] lines =
         new String(sample, ISO_8859_1).split("(?<=\n)|(?<=\r)(?!\n)", MAX_LINE_NUMBER + 1);
@@ -74,12 +74,56 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
                 titlesByLineNumber.values().stream().findFirst().orElse("blank")));
   }
 
+  /** Returns the next bytes of {@code input} without consuming them. */
+  static byte[] peekSample(InputStream input) throws IOException {
+    input.mark(SAMPLE_BYTES);
+    byte[] sample = input.readNBytes(SAMPLE_BYTES);
+    input.reset();
+    return sample;
+  }
+
+  /** Returns whether this is the header that {@link CsvRowWriter} writes. */
+  boolean isExportHeader() {
+    return separator == ','
+        && names.equals(List.of(Cells.KEY_FIELD, Cells.VALUE_FIELD, Cells.ENCODING_FIELD));
+  }
+
+  /** Returns whether {@code line}, with its quotes taken as text, has one cell per column. */
+  boolean matchesCellCount(String line) {
+    int cellCount = (int) line.chars().filter(character -> character == separator).count() + 1;
+    return cellCount <= names.size()
+        && names.subList(cellCount, names.size()).stream().allMatch(String::isEmpty);
+  }
+
+  /**
+   * Returns the column that each non-blank cell of {@code record} names, or null unless it names
+   * every column and holds nothing else.
+   */
+  @Nullable List<Integer> findNamedColumns(CsvCells record) {
+    List<Integer> columns = new ArrayList<>();
+    for (int index = 0; index < record.cells.size(); index++) {
+      // After a byte-order mark, the parser takes quotes for text.
+      String text = record.getText(index);
+      String name = text.startsWith("\ufeff") ? text.substring(1).replace("\"", "") : text;
+      if (!name.isBlank()) {
+        int column = findColumn(name);
+        if (column < 0 || columns.contains(column)) {
+          return null;
+        }
+        columns.add(column);
+      }
+    }
+    return columns.size() == names.size() - Collections.frequency(names, "") ? columns : null;
+  }
+
   /** Returns -1 if no column has the name. */
   int findColumn(String name) {
-    return IntStream.range(0, names.size())
-        .filter(index -> Cells.matchesName(names.get(index), name))
-        .findFirst()
-        .orElse(-1);
+    for (int index = 0; index < names.size(); index++) {
+      if (Cells.matchesName(names.get(index), name)) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private boolean hasRequiredColumns(ReadOptions options) {
@@ -106,7 +150,8 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
   private static List<String> parseNames(byte[] sample, int offset, char separator)
       throws IOException {
     InputStream input = new ByteArrayInputStream(sample, offset, sample.length - offset);
-    try (CsvReader<CsvCells> parser = new CsvCells(true).createParser(input, separator)) {
+    try (CsvReader<CsvCells> parser =
+        new CsvCells(true).createParser(input, separator, Quoting.DOUBLE, false)) {
       return parser.stream()
           .findFirst()
           .map(

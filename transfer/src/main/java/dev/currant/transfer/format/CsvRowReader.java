@@ -6,9 +6,9 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -22,7 +22,7 @@ final class CsvRowReader implements RowReader {
   private final CsvCells record;
   private final Iterator<CsvCells> records;
   private final int keyIndex;
-  private final byte[] keyColumnName;
+  private final boolean isQuotingDetected;
 
   /** -1 if the value is a JSON object of the other columns. */
   private final int valueIndex;
@@ -38,12 +38,22 @@ final class CsvRowReader implements RowReader {
     CsvHeader foundHeader = CsvHeader.findHeader(input, options, listener);
     header = Objects.requireNonNullElse(foundHeader, new CsvHeader(1, ',', List.of()));
     record = new CsvCells(options.trimsCells());
-    records = record.createParser(input, header.separator()).iterator();
+    Quoting quoting = options.quoting();
+    isQuotingDetected = quoting == null;
+    if (quoting == null) {
+      quoting = QuotingDetector.detectQuoting(input, header);
+      if (quoting != Quoting.DOUBLE) {
+        listener.reportWarning(
+            header.lineNumber(),
+            "the quotes do not follow RFC 4180; reading with --quoting "
+                + quoting.name().toLowerCase(Locale.ROOT));
+      }
+    }
+    records = record.createParser(input, header.separator(), quoting, false).iterator();
     if (foundHeader != null) {
       records.next();
     }
     keyIndex = header.findColumn(options.getKeyFieldName());
-    keyColumnName = keyIndex < 0 ? new byte[0] : record.cells.get(keyIndex);
     valueIndex = options.keyColumn() == null ? header.findColumn(Cells.VALUE_FIELD) : -1;
     encodingIndex = options.keyColumn() == null ? header.findColumn(Cells.ENCODING_FIELD) : -1;
     int lastRequiredIndex = -1;
@@ -68,7 +78,7 @@ final class CsvRowReader implements RowReader {
   public @Nullable Row readRow() {
     while (readRecord()) {
       try {
-        if (!record.isBlank()) {
+        if (!record.isBlank() && !skipRepeatedHeader()) {
           Row row = convertRecord();
           reportSuspectKey(row.key());
           return row;
@@ -82,25 +92,52 @@ final class CsvRowReader implements RowReader {
 
   /** Spreadsheets add rows that are not data, but such a key may also be meant. */
   private void reportSuspectKey(byte[] key) {
-    boolean isTotal =
-        key.length == TOTAL_KEY.length() && new String(key, UTF_8).equalsIgnoreCase(TOTAL_KEY);
-    if (isTotal || Arrays.equals(key, keyColumnName)) {
+    if (key.length == TOTAL_KEY.length() && new String(key, UTF_8).equalsIgnoreCase(TOTAL_KEY)) {
       listener.reportWarning(
-          getLineNumber(),
-          "imported, but the key " + Cells.quoteBytes(key) + " suggests a sum or a second header");
+          getLineNumber(), "imported, but the key " + Cells.quoteBytes(key) + " suggests a sum");
     }
+  }
+
+  /** Returns whether the record is the header of another file that was appended to the first. */
+  private boolean skipRepeatedHeader() {
+    List<Integer> columns = header.findNamedColumns(record);
+    if (columns == null) {
+      return false;
+    }
+    if (!columns.equals(columns.stream().sorted().toList())) {
+      throw createStopError(
+          "the header is repeated with its columns in another order",
+          "import each part separately");
+    }
+    listener.reportWarning(getLineNumber(), "skipped a repeated header");
+    return true;
   }
 
   private boolean readRecord() {
     try {
-      return records.hasNext() && records.next() != null;
+      if (!records.hasNext()) {
+        return false;
+      }
+      records.next();
     } catch (CsvParseException exception) {
       // After a misplaced quote, a line break may be inside a cell or between rows.
-      throw new IllegalArgumentException(
-          "line %d: a quote is misplaced or not closed, or the row exceeds %d bytes, so this line and those after it were not read"
-              .formatted(getLineNumber(), Cells.MAX_RECORD_BYTES),
-          exception);
+      throw createStopError(
+          "a quote is misplaced or not closed, or the row exceeds %d bytes"
+              .formatted(Cells.MAX_RECORD_BYTES),
+          "pass --quoting none if quotes are text, or --quoting backslash if they are escaped as \\\"");
     }
+    if (isQuotingDetected && QuotingDetector.mayMergeRows(record, header)) {
+      throw createStopError(
+          "a quote opens a cell that spans lines, which could also be separate rows",
+          "pass --quoting none if each line is a row, else --quoting double (or backslash)");
+    }
+    return true;
+  }
+
+  private IllegalArgumentException createStopError(String cause, String remedy) {
+    return new IllegalArgumentException(
+        "line %d: %s; %s. This line and those after it were not read"
+            .formatted(getLineNumber(), cause, remedy));
   }
 
   private long getLineNumber() {
@@ -109,6 +146,10 @@ final class CsvRowReader implements RowReader {
 
   private Row convertRecord() throws BadRowException {
     List<byte[]> cells = record.cells;
+    if (Cells.hasByteOrderMark(cells.getFirst()) && !header.isExportHeader()) {
+      throw new BadRowException(
+          "the row starts with a byte-order mark, as where files were joined; remove it");
+    }
     if (cells.size() < requiredCellCount) {
       throw new BadRowException(
           "the row has %d cells, but the header has %d".formatted(cells.size(), requiredCellCount));

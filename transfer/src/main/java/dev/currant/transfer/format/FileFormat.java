@@ -23,13 +23,16 @@ public enum FileFormat {
   public RowReader createReader(InputStream input, ReadOptions options, InputListener listener)
       throws IOException {
     InputStream text = new BufferedInputStream(input);
-    text.mark(Cells.BYTE_ORDER_MARK.length());
-    byte[] prefix = text.readNBytes(Cells.BYTE_ORDER_MARK.length());
-    if (!new String(prefix, ISO_8859_1).equals(Cells.BYTE_ORDER_MARK)) {
-      text.reset();
+    byte[] sample = CsvHeader.peekSample(text);
+    int start = Cells.hasByteOrderMark(sample) ? Cells.BYTE_ORDER_MARK_BYTES : 0;
+    text.skipNBytes(start);
+    String prefix = new String(sample, start, sample.length - start, ISO_8859_1);
+    UnsupportedFormat.checkPrefix(prefix);
+    if (this == CSV) {
+      return new CsvRowReader(text, options, listener);
     }
-    return this == CSV
-        ? new CsvRowReader(text, options, listener)
+    return JsonStreamReader.matchesPrefix(prefix)
+        ? new JsonStreamReader(text, options, listener)
         : new JsonLinesReader(text, options, listener);
   }
 

@@ -2,39 +2,29 @@ package dev.currant.transfer.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
 /** Reads one JSON object per line. Each line has its own parser, so an error ends only that row. */
 final class JsonLinesReader implements RowReader {
-  private static final int MAX_REPORTED_FIELD_COUNT = 20;
-
   private final JsonFactory factory = new JsonFactory();
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final LineReader lines;
-  private final ReadOptions options;
+  private final JsonRowParser rowParser;
   private final InputListener listener;
-  private final Set<String> reportedFieldNames = new HashSet<>();
-  private final ByteArrayOutputStream jsonBytes = new ByteArrayOutputStream();
   private char[] characters = new char[0];
 
   JsonLinesReader(InputStream input, ReadOptions options, InputListener listener) {
     this.lines = new LineReader(input);
-    this.options = options;
+    this.rowParser = new JsonRowParser(options, listener);
     this.listener = listener;
   }
 
@@ -74,8 +64,11 @@ final class JsonLinesReader implements RowReader {
         .isError()) {
       throw new BadRowException(Cells.NOT_UTF8_CAUSE);
     }
+    // Each of several joined files may start with a byte-order mark.
+    int start = line.position() > 0 && characters[0] == '\ufeff' ? 1 : 0;
     try (JsonParser parser =
-        factory.createParser(ObjectReadContext.empty(), characters, 0, line.position())) {
+        factory.createParser(
+            ObjectReadContext.empty(), characters, start, line.position() - start)) {
       if (parser.nextToken() == null) {
         return null;
       }
@@ -83,112 +76,11 @@ final class JsonLinesReader implements RowReader {
         throw new BadRowException(
             "the line is not a JSON object; JSON Lines has one object per line");
       }
-      Row row = options.keyColumn() == null ? parseKeyAndValue(parser) : parseKeyAndObject(parser);
+      Row row = rowParser.parseObject(parser, lines.lineNumber);
       if (parser.nextToken() != null) {
         throw new BadRowException("the line has more than one JSON value");
       }
       return row;
     }
-  }
-
-  private Row parseKeyAndValue(JsonParser parser) throws BadRowException {
-    byte[] key = null;
-    byte[] value = null;
-    String encoding = "";
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      JsonToken token = parser.nextToken();
-      if (Cells.matchesName(name, Cells.KEY_FIELD)) {
-        key = readKey(parser, key);
-      } else if (Cells.matchesName(name, Cells.VALUE_FIELD)) {
-        value = readField(parser, Cells.VALUE_FIELD, value);
-      } else if (Cells.matchesName(name, Cells.ENCODING_FIELD) && token.isScalarValue()) {
-        encoding = token == JsonToken.VALUE_NULL ? "" : parser.getString();
-      } else {
-        parser.skipChildren();
-        if (reportedFieldNames.size() < MAX_REPORTED_FIELD_COUNT && reportedFieldNames.add(name)) {
-          listener.reportWarning(
-              lines.lineNumber,
-              "the field "
-                  + Cells.quoteText(name)
-                  + " is not imported; --key-column keeps every field");
-        }
-      }
-    }
-    return Cells.createRow(
-        requireField(key, Cells.KEY_FIELD), requireField(value, Cells.VALUE_FIELD), encoding);
-  }
-
-  private Row parseKeyAndObject(JsonParser parser) throws BadRowException {
-    byte[] key = null;
-    jsonBytes.reset();
-    try (JsonGenerator generator = factory.createGenerator(ObjectWriteContext.empty(), jsonBytes)) {
-      generator.writeStartObject();
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        parser.nextToken();
-        if (Cells.matchesName(name, options.getKeyFieldName())) {
-          key = readKey(parser, key);
-        } else {
-          generator.writeName(name);
-          copyValue(parser, generator);
-        }
-      }
-      generator.writeEndObject();
-    }
-    return Cells.createRow(
-        requireField(key, options.getKeyFieldName()), jsonBytes.toByteArray(), "");
-  }
-
-  private byte[] readKey(JsonParser parser, byte @Nullable [] earlierKey) throws BadRowException {
-    if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.currentToken().isNumeric()) {
-      throw new BadRowException("the key must be a string or a number");
-    }
-    return readField(parser, options.getKeyFieldName(), earlierKey);
-  }
-
-  /** Returns the text of a string, and the JSON form of anything else. */
-  private byte[] readField(JsonParser parser, String name, byte @Nullable [] earlierValue)
-      throws BadRowException {
-    if (earlierValue != null || parser.hasToken(JsonToken.VALUE_NULL)) {
-      throw new BadRowException(
-          "the field "
-              + Cells.quoteText(name)
-              + (earlierValue != null ? " occurs twice" : " is null"));
-    }
-    if (parser.currentToken().isScalarValue()) {
-      String text = parser.getString();
-      byte[] bytes = text.getBytes(UTF_8);
-      // getBytes replaces an unpaired surrogate with '?'.
-      if (!new String(bytes, UTF_8).equals(text)) {
-        throw new BadRowException(
-            "the field " + Cells.quoteText(name) + " has an unpaired surrogate");
-      }
-      return bytes;
-    }
-    jsonBytes.reset();
-    try (JsonGenerator generator = factory.createGenerator(ObjectWriteContext.empty(), jsonBytes)) {
-      copyValue(parser, generator);
-    }
-    return jsonBytes.toByteArray();
-  }
-
-  /** Copies numbers as they are spelled, so that none is rounded. */
-  private static void copyValue(JsonParser parser, JsonGenerator generator) {
-    int depth = 0;
-    do {
-      JsonToken token = parser.currentToken();
-      depth += (token.isStructStart() ? 1 : 0) - (token.isStructEnd() ? 1 : 0);
-      if (token.isNumeric()) {
-        generator.writeNumber(parser.getString());
-      } else {
-        generator.copyCurrentEvent(parser);
-      }
-    } while (depth > 0 && parser.nextToken() != null);
-  }
-
-  private static byte[] requireField(byte @Nullable [] bytes, String name) throws BadRowException {
-    if (bytes == null) {
-      throw new BadRowException("the object has no field " + Cells.quoteText(name));
-    }
-    return bytes;
   }
 }

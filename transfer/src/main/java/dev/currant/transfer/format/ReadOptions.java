@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyColumn if not null, this field is the key and the others become a JSON object
  * @param trimsCells whether white space around unquoted CSV cells is removed
+ * @param quoting null to detect it, and to stop where it is ambiguous
  */
-public record ReadOptions(@Nullable String keyColumn, boolean trimsCells) {
+public record ReadOptions(
+    @Nullable String keyColumn, boolean trimsCells, @Nullable Quoting quoting) {
   String getKeyFieldName() {
     return keyColumn == null ? Cells.KEY_FIELD : keyColumn;
   }

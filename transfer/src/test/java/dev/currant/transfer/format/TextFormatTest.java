@@ -1,6 +1,7 @@
 package dev.currant.transfer.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,17 +13,22 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TextFormatTest {
-  private static final ReadOptions DEFAULT_OPTIONS = new ReadOptions(null, false);
+  private static final ReadOptions DEFAULT_OPTIONS = new ReadOptions(null, false, null);
+  private static final ReadOptions ID_OPTIONS = new ReadOptions("id", false, null);
 
   private final List<String> badRows = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
@@ -44,12 +50,12 @@ class TextFormatTest {
   @Test
   void warnsOfSumRowsAndRepeatedHeaders() throws IOException {
     String text = "Key,Value\nTotal,1\nTOTAL,2\nKey,Value\ntotal:1,3\n";
-    assertThat(readText(FileFormat.CSV, text, DEFAULT_OPTIONS)).hasSize(4);
+    assertThat(readText(FileFormat.CSV, text, DEFAULT_OPTIONS)).hasSize(3);
     assertMessages(
         warnings,
         "2: imported, but the key 'Total'",
         "3: imported, but the key 'TOTAL'",
-        "4: imported, but the key 'Key'");
+        "4: skipped a repeated header");
   }
 
   @Test
@@ -90,6 +96,139 @@ class TextFormatTest {
         .hasMessageStartingWith("line 3: a quote");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", ",", ";", "|"})
+  void neverMergesRowsBetweenTwoLiteralQuotes(String separator) throws IOException {
+    for (int opening = 0; opening < 9; opening++) {
+      for (int closing = opening / 3 * 3 + 3; closing < 12; closing++) {
+        StringBuilder text = new StringBuilder(String.join(separator, "id", "title", "price\n"));
+        for (int index = 0; index < 12; index++) {
+          text.append(index == opening ? "\"" : "").append(index);
+          text.append(index == closing ? "\"" : "").append(index % 3 == 2 ? "\n" : separator);
+        }
+        assertThatThrownBy(() -> readText(FileFormat.CSV, text.toString(), ID_OPTIONS))
+            .hasMessageStartingWith("line " + (2 + opening / 3) + ": a quote")
+            .hasMessageContaining("--quoting none");
+        assertThat(
+                readText(
+                    FileFormat.CSV, text.toString(), new ReadOptions("id", false, Quoting.NONE)))
+            .hasSize(4);
+      }
+    }
+  }
+
+  @Test
+  void readsCellsThatSpanLines() throws IOException {
+    assertThat(readText(FileFormat.CSV, "id,address,n\n1,\"Main St\nTown, IL\",2\n", ID_OPTIONS))
+        .containsExactly("1={\"address\":\"Main St\\nTown, IL\",\"n\":\"2\"}");
+    assertThat(
+            readText(
+                FileFormat.CSV,
+                "key,value\na,\"{\n\"\"b\"\": 1,\n\"\"c\"\": 2}\"",
+                DEFAULT_OPTIONS))
+        .containsExactly("a={\n\"b\": 1,\n\"c\": 2}");
+    assertThat(
+            readText(
+                FileFormat.CSV,
+                "key,value\na,\"1\nb,2\"",
+                new ReadOptions(null, false, Quoting.DOUBLE)))
+        .containsExactly("a=1\nb,2");
+  }
+
+  @Test
+  void detectsUnquotedTsv() throws IOException {
+    assertThat(readText(FileFormat.CSV, "key\tvalue\na\t\"Oak\" desk\nb\t9\"\n", DEFAULT_OPTIONS))
+        .containsExactly("a=\"Oak\" desk", "b=9\"");
+    assertThatThrownBy(
+            () ->
+                readText(
+                    FileFormat.CSV, "key\tvalue\na\t\"Oak\" desk\nb\t\"9\"\n", DEFAULT_OPTIONS))
+        .hasMessageContainingAll("line 2: a quote", "--quoting none");
+  }
+
+  @Test
+  void detectsBackslashEscapesAcrossBufferBoundaries() throws IOException {
+    String line = "k,\"{\\\"p\\\":\\\"1,\\n\\\\\\\"}\"\n";
+    assertThat(readText(FileFormat.CSV, "key,value\n" + line.repeat(70_000), DEFAULT_OPTIONS))
+        .hasSize(70_000)
+        .allMatch("k={\"p\":\"1,\\n\\\"}"::equals);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\ufeffid,n", "\ufeff\"id\",\"n\"", "ID, n,"})
+  void skipsHeaderOfAppendedFile(String header) throws IOException {
+    assertThat(readText(FileFormat.CSV, "id,n\na,1\n" + header + "\nb,2\n", ID_OPTIONS))
+        .containsExactly("a={\"n\":\"1\"}", "b={\"n\":\"2\"}");
+    assertThat(badRows).isEmpty();
+  }
+
+  @Test
+  void misreadsNoAppendedFile() throws IOException {
+    assertThatThrownBy(() -> readText(FileFormat.CSV, "id,n\na,1\nn,id\n2,b\n", ID_OPTIONS))
+        .hasMessageStartingWith("line 3: the header is repeated with its columns in another order");
+    assertThat(readText(FileFormat.JSONL, "{\"id\":1}\n\ufeff{\"id\":2}", ID_OPTIONS))
+        .containsExactly("1={}", "2={}");
+    assertThat(readText(FileFormat.CSV, "id,n\n\ufeffa,1\n", ID_OPTIONS)).isEmpty();
+    assertMessages(badRows, "2: the row starts with a byte-order mark");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[\n{\"id\":1,\"t\":[2]},\n{\"id\":3}\n]\n",
+        "\ufeff [{\"id\":1,\"t\":[2]}][{\"id\":3}]",
+        "{\r\n  \"id\": 1,\r\n  \"t\": [2]\r\n}\r\n{\r\n  \"id\": 3\r\n}"
+      })
+  void readsJsonArraysAndIndentedObjects(String text) throws IOException {
+    assertThat(readText(FileFormat.JSONL, text, ID_OPTIONS))
+        .containsExactly("1={\"t\":[2]}", "3={}");
+    assertThat(badRows).isEmpty();
+  }
+
+  @Test
+  void reportsBadArrayElementsAndTruncation() throws IOException {
+    assertThat(
+            readText(
+                FileFormat.JSONL,
+                "[{\"id\":{\"id\":1}},\n[{\"id\":2}],\n{},\n{\"id\":3}]",
+                ID_OPTIONS))
+        .containsExactly("3={}");
+    assertMessages(badRows, "1: the key must be", "2: the element is not", "3: the object has no");
+    assertThatThrownBy(() -> readText(FileFormat.JSONL, "[{\"id\":1},\n{\"id\":2}", ID_OPTIONS))
+        .hasMessageStartingWith("line 2: the JSON is invalid");
+    assertThatThrownBy(
+            () ->
+                readRows(
+                    FileFormat.JSONL, "[{\"id\":\"\u00e9\"}]".getBytes(ISO_8859_1), ID_OPTIONS))
+        .hasMessageContaining("not valid UTF-8");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void namesUnsupportedFormats(FileFormat format) throws IOException {
+    ByteArrayOutputStream gzip = new ByteArrayOutputStream();
+    new GZIPOutputStream(gzip).close();
+    ByteArrayOutputStream workbook = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(workbook)) {
+      zip.putNextEntry(new ZipEntry("xl/workbook.xml"));
+    }
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    new BackupWriter(backup).finishFile();
+    Map.of(
+            "gzip",
+            gzip.toByteArray(),
+            "xlsx",
+            workbook.toByteArray(),
+            "backup",
+            backup.toByteArray(),
+            "UTF-16",
+            "key,value".getBytes(UTF_16))
+        .forEach(
+            (name, file) ->
+                assertThatThrownBy(() -> readRows(format, file, DEFAULT_OPTIONS))
+                    .hasMessageContainingAll("the file is", name));
+  }
+
   @Test
   void refusesAmbiguousHeaders() {
     assertThatThrownBy(() -> readText(FileFormat.CSV, "a,1\u001b\nb,2\n", DEFAULT_OPTIONS))
@@ -100,7 +239,7 @@ class TextFormatTest {
 
   @Test
   void buildsJsonObjectsAroundTheKeyColumn() throws IOException {
-    ReadOptions options = new ReadOptions("sku", true);
+    ReadOptions options = new ReadOptions("sku", true, null);
     assertThat(
             readText(
                 FileFormat.CSV, "SKU\nName;SKU;Price\n\"\u00e9 \"\"x\"\"\"; 007 ;1,50\n", options))
@@ -199,7 +338,7 @@ class TextFormatTest {
                 .toList())
         .isEqualTo(rows.stream().map(TextFormatTest::formatRow).toList());
     assertThat(badRows).isEmpty();
-    assertThat(warnings).allMatch(warning -> warning.contains("the key 'key' suggests"));
+    assertThat(warnings).isEmpty();
   }
 
   @ParameterizedTest

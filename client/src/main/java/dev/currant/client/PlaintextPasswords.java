@@ -1,4 +1,4 @@
-package dev.currant.protocol;
+package dev.currant.client;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
