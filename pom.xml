@@ -248,6 +248,7 @@
       <!-- These need other projects' libraries, so the product's own build leaves them out. -->
       <modules>
         <module>fuzz</module>
+        <module>stress</module>
         <module>benchmarks/comparison</module>
         <module>benchmarks/ycsb</module>
       </modules>

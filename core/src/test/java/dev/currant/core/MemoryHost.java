@@ -21,17 +21,18 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * A replica whose disk is in memory, and instant unless it is stalled. Owned by the test's thread.
+ * A replica whose disk is in memory, and instant unless it is stalled. Owned by the test's thread;
+ * another may own {@link #reader}.
  */
 final class MemoryHost implements RowStore, CatchUpSource {
   final Replica replica;
@@ -43,13 +44,16 @@ final class MemoryHost implements RowStore, CatchUpSource {
   /** While set, no flush completes. */
   boolean diskStalled;
 
-  /** Runs before each read of a row. */
+  /** Runs after each read of a row. */
   Runnable rowReadListener = () -> {};
+
+  /** Runs before each install of a row. */
+  Runnable rowInstallListener = () -> {};
 
   private final Queue<Runnable> flushes = new ArrayDeque<>();
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final Map<String, Entry> rows = new HashMap<>();
+  private final Map<String, Entry> rows = new ConcurrentHashMap<>();
   private int successCount;
 
   MemoryHost(ReplicaConfig config, Clock clock, SplittableRandom random, PeerTransport transport) {
@@ -126,7 +130,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
   @Override
   public void installRow(Entry entry, HistoryUpdater historyUpdater) {
-
+    rowInstallListener.run();
     rows.merge(
         new String(entry.getKey(), ISO_8859_1),
         entry,
@@ -140,9 +144,9 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
   @Override
   public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
-    rowReadListener.run();
     Entry entry = rows.get(new String(keyBuffer, keyOffset, keyLength, ISO_8859_1));
     row.version = entry == null ? 0 : entry.getVersion();
+    rowReadListener.run();
     return true;
   }
 

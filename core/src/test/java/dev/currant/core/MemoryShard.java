@@ -28,7 +28,7 @@ final class MemoryShard implements Clock {
 
   private final List<Queue<Delivery>> sockets = new ArrayList<>();
   private final long oneWayNanos;
-  private long nowNanos = 1_000 * Times.SECOND;
+  private volatile long nowNanos = 1_000 * Times.SECOND;
 
   MemoryShard(int writeQuorum, AckHold ackHold, long oneWayMillis, SplittableRandom random) {
     this.oneWayNanos = oneWayMillis * Times.MILLISECOND;
@@ -42,7 +42,7 @@ final class MemoryShard implements Clock {
 
   /** Advances the clock by one millisecond. */
   void runStep() {
-    nowNanos += Times.MILLISECOND;
+    nowNanos = getMonotonicNanos() + Times.MILLISECOND;
     for (int index = 0; index < hosts.size(); index++) {
       Queue<Delivery> socket = sockets.get(index);
       while (!hosts.get(index).threadStalled
