@@ -29,6 +29,7 @@ public final class SharedShard {
   // Owned by the reading thread.
   private final RequestOptions options = new RequestOptions();
   private final ReadResult result = new ReadResult();
+  private Acknowledgement sessionWrite;
 
   public SharedShard(int writeQuorum) {
     shard = new MemoryShard(writeQuorum, AckHold.ALWAYS, ONE_WAY_MILLIS, random);
@@ -40,6 +41,7 @@ public final class SharedShard {
     while (lastAcknowledgement == null) {
       advanceOneStep();
     }
+    sessionWrite = lastAcknowledgement;
   }
 
   /** Starts a write, advances the clock by a millisecond, and polls the replicas. */
@@ -61,11 +63,15 @@ public final class SharedShard {
     return readKey(lastAcknowledgement);
   }
 
+  /** Repeats one session's read until it is answered, so that it meets the deciding snapshot. */
   public ReadOutcome readAcknowledgedKeyInSession() {
-    Acknowledgement write = lastAcknowledgement;
     options.confidence = 0;
-    options.sessionClock = write.sessionClock();
-    return readKey(write);
+    options.sessionClock = sessionWrite.sessionClock();
+    ReadOutcome outcome = readKey(sessionWrite);
+    if (outcome != ReadOutcome.NO_ANSWER) {
+      sessionWrite = lastAcknowledgement;
+    }
+    return outcome;
   }
 
   private ReadOutcome readKey(Acknowledgement write) {
