@@ -25,8 +25,10 @@ final class StatusReport {
     }
     status.put("reads_failed", Long.toString(parts.readers.getFailureCount()));
     status.put("reads_waiting", Integer.toString(parts.waitingReads.getWaitingCount()));
-    status.put("reads_audited_stale", Long.toString(parts.estimator.getAuditedStaleCount()));
-    status.put("audit_overdrawn", parts.estimator.isAuditOverdrawn() ? "1" : "0");
+    status.put(
+        "reads_audited_stale",
+        Long.toString(parts.estimator.getErrorBudget().getTotalStaleCount()));
+    status.put("audit_overdrawn", parts.estimator.getErrorBudget().isExhausted() ? "1" : "0");
     status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
     status.put("pending_entries", Integer.toString(parts.table.getPendingCount()));
     status.put(

@@ -11,6 +11,8 @@ import dev.currant.simulation.traffic.TrafficRun;
 import dev.currant.simulation.traffic.TrafficScenario;
 import dev.currant.simulation.traffic.TrafficSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A few traffic scenarios on the headline geometry at 1% loss, with short warm-ups. */
 class TrafficScenarioTest {
@@ -47,6 +49,22 @@ class TrafficScenarioTest {
     TrafficResult result = runAndCheck(TrafficScenario.FOLLOWERS_1000, AckHold.OFF, 10);
 
     assertThat(result.report().findWorstBudgetShare()).isBetween(0.05, 1.0);
+  }
+
+  /** No news of the burst can arrive in time. The far node has a third of the budget. */
+  @Test
+  void burstJustPastTheHorizonSpendsAtMostOneShare() {
+    TrafficResult result = runAndCheck(TrafficScenario.BURST_AT_STALL, AckHold.ALWAYS, 10);
+
+    assertThat(result.report().findWorstBudgetShare()).isBetween(0.1, 1 / 3.0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OFF", "ADAPTIVE"})
+  void outageDoesNotWidenTheAllowedGap(AckHold ackHold) {
+    TrafficResult result = runAndCheck(TrafficScenario.FOLLOWERS_AFTER_CUT, ackHold, 10);
+
+    assertThat(result.followerSpanMillis()).isLessThan(45);
   }
 
   @Test

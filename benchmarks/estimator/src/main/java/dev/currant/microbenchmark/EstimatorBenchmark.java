@@ -43,7 +43,7 @@ public class EstimatorBenchmark {
 
   public EstimatorBenchmark() {
     SplittableRandom random = new SplittableRandom(1);
-    model = estimator.refreshModel(nowNanos, CLOCK, GAP_NANOS, 0);
+    model = estimator.refreshModel(nowNanos, CLOCK, 2 * GAP_NANOS);
     for (int index = 0; index < ROW_COUNT; index++) {
       Row row = new Row();
       long intervalNanos = 1L << random.nextInt(28, 42);
@@ -55,7 +55,7 @@ public class EstimatorBenchmark {
       row.readMark =
           scorer
               .prepareReads(model, markClock, GAP_NANOS, GAP_NANOS, CONFIDENCE)
-              .recordCandidate(row, false, evidence);
+              .recordCandidate(row, evidence);
       rows[index] = row;
     }
     for (int rebuildCount = 0; rebuildCount < 200; rebuildCount++) {
@@ -82,7 +82,7 @@ public class EstimatorBenchmark {
   /** Runs for every estimated read, and for at most one in 16 of the others. */
   @Benchmark
   public int recordCandidate() {
-    return scorer.recordCandidate(getNextRow(), true, evidence);
+    return scorer.recordCandidate(getNextRow(), evidence);
   }
 
   /** Runs for every write. */
@@ -97,7 +97,7 @@ public class EstimatorBenchmark {
   public RiskModel rebuildModel() {
     recordCandidate();
     nowNanos += REBUILD_INTERVAL_NANOS;
-    return estimator.refreshModel(nowNanos, CLOCK, GAP_NANOS, 0);
+    return estimator.refreshModel(nowNanos, CLOCK, 2 * GAP_NANOS);
   }
 
   private Row getNextRow() {

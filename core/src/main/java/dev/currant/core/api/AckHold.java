@@ -4,8 +4,8 @@ package dev.currant.core.api;
 public enum AckHold {
   /**
    * Acknowledges at W votes. Gains the lowest write latency. Not the default, because hot keys in
-   * the far region then wait for a watermark. Use it where writes matter more than read latency.
-   * See journal/acknowledgement-hold.md.
+   * the far region then wait for a watermark, and the stale bound is only statistical. Use it where
+   * writes matter more than read latency. See journal/acknowledgement-hold.md.
    */
   OFF,
   /**

@@ -8,7 +8,8 @@ import dev.currant.protocol.Limits;
  * @param replicaIndex the index of this replica's region, from 0 to N-1
  * @param replicaCount N
  * @param writeQuorum W
- * @param shardCount shards in the cluster, which share one stale-read budget
+ * @param answeringNodeCount the nodes of the cluster that answer reads, and so share one error
+ *     budget
  * @param shardFingerprint a hash of the cluster id, slot map, shard, N and W; packets with another
  *     fingerprint are dropped
  * @param clockErrorNanos the bound of the timing assumption
@@ -24,7 +25,7 @@ public record ReplicaConfig(
     int replicaIndex,
     int replicaCount,
     int writeQuorum,
-    int shardCount,
+    int answeringNodeCount,
     long shardFingerprint,
     AckHold ackHold,
     ReadFanOut readFanOut,
@@ -64,7 +65,7 @@ public record ReplicaConfig(
         replicaIndex,
         /* replicaCount= */ 3,
         /* writeQuorum= */ 2,
-        /* shardCount= */ 1,
+        /* answeringNodeCount= */ 3,
         /* shardFingerprint= */ 0,
         ackHold,
         ReadFanOut.LAZY,

@@ -21,11 +21,6 @@ final class Calibration {
     }
   }
 
-  /** Forgets all but the short memory, after the traffic has changed. */
-  void discardOldEvidence() {
-    System.arraycopy(shortCounts, 0, longCounts, 0, longCounts.length);
-  }
-
   /**
    * Returns the risk per class and bucket: the upper confidence bound of the long memory, or a
    * lower bound if that is higher, which means that the traffic has changed.
@@ -59,9 +54,7 @@ final class Calibration {
     double longReads = longCounts[ReadEvidence.getClassIndex(riskClass)];
     double shortReads = shortCounts[ReadEvidence.getClassIndex(riskClass)];
     double otherReads = hasRate ? Math.max(0, totalReads - longReads) : 0;
-    double audited =
-        longCounts[ReadEvidence.getAuditIndex(riskClass)]
-            + unknownWeight * longCounts[ReadEvidence.getAuditIndex(WriteHistory.UNKNOWN_CLASS)];
+    double audited = longCounts[ReadEvidence.getAuditIndex(riskClass)];
     double longReplayed = 0;
     double shortReplayed = 0;
     for (int bucket = 0; bucket < GapBuckets.COUNT; bucket++) {

@@ -4,7 +4,6 @@ import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.RowStore;
-import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
@@ -26,32 +25,28 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private static final int INSIGNIFICANT_REPLAY_COUNT = 4;
 
   private static final double RATE_MEMORY_SECONDS = 1;
-  private static final int GAP_WINDOW_SIZE = 128;
 
   private final ReplicaConfig config;
   private final List<ReadEvidence> readerEvidence = new CopyOnWriteArrayList<>();
   private final Calibration calibration = new Calibration();
-  private final Audit audit;
-  private final RecentQuantile usualGap = new RecentQuantile(GAP_WINDOW_SIZE, 0.5);
+  private final ErrorBudget errorBudget;
+  private final GapLimit gapLimit;
   private final long[] newCounts = new long[ReadEvidence.SIZE];
-
-  private final long[] newLevelCounts = new long[ReadEvidence.getLevelIndex(Audit.LEVEL_COUNT)];
   private RiskModel model = RiskModel.EMPTY;
   private long clock;
-  private long ackDelayNanos;
   private long lastRebuildNanos = Times.DISTANT_PAST;
   private long lastEvidenceNanos = Times.DISTANT_PAST;
   private long newWriteCount;
   private double readsPerSecond;
   private double writesPerSecond;
-  private boolean creditOverdrawn;
-  private boolean staleReadFound;
+  private long calibratedStaleCount;
   private double replaysPerNano;
   private float[] riskTable = model.getRiskTable();
 
   public Estimator(ReplicaConfig config) {
     this.config = config;
-    this.audit = new Audit(config.shardCount());
+    this.errorBudget = new ErrorBudget(config);
+    this.gapLimit = new GapLimit(config);
   }
 
   /** Registers a reader thread, whose dynamic reads {@code readCounter} counts. Thread-safe. */
@@ -61,9 +56,8 @@ public final class Estimator implements RowStore.HistoryUpdater {
     return evidence;
   }
 
-  /** Returns whether stale estimates have suspended estimates at some confidence. */
-  public boolean isAuditOverdrawn() {
-    return audit.isOverdrawn();
+  public ErrorBudget getErrorBudget() {
+    return errorBudget;
   }
 
   /** Returns the rate of reads above confidence 0, averaged over about a second. */
@@ -71,67 +65,41 @@ public final class Estimator implements RowStore.HistoryUpdater {
     return readsPerSecond;
   }
 
-  public long getAuditedStaleCount() {
-    return audit.getStaleCount();
-  }
-
   @Override
   public long updateHistory(
       long previousVersion, long previousHistory, int previousMark, long version) {
     newWriteCount++;
-    if (Versions.getCoordinatorIndex(version) == config.replicaIndex()) {
-      return WriteHistory.appendWrite(previousVersion, previousHistory, version, -1);
-    }
-    // A stamp runs ahead of shard time by up to the clock error, and a mark is rounded down.
-    long earliestAckClock = version + ackDelayNanos - 2 * config.clockErrorNanos();
-    int estimatedLevel = ReadMark.getEstimatedLevel(previousMark);
-    long history =
-        WriteHistory.appendWrite(
-            previousVersion, previousHistory, version, Math.max(0, clock - version));
-    if (estimatedLevel != 0
-        && ReadMark.getAgeNanos(previousMark, earliestAckClock) <= 0
-        && !isWrittenSinceMark(previousVersion, previousHistory, previousMark)) {
-      staleReadFound = true;
-      creditOverdrawn |= audit.chargeStaleRead(estimatedLevel);
-      newCounts[ReadEvidence.getAuditIndex(WriteHistory.getPreviousClass(history))]++;
-    }
-    return history;
-  }
-
-  /** A stale read is charged for the first write that it missed, not for every one. */
-  private static boolean isWrittenSinceMark(long version, long history, int mark) {
-    long arrivalClock = WriteHistory.getArrivalClock(version, history);
-    return arrivalClock != 0 && ReadMark.getAgeNanos(mark, arrivalClock) > 0;
+    boolean coordinatedHere = Versions.getCoordinatorIndex(version) == config.replicaIndex();
+    return WriteHistory.appendWrite(
+        previousVersion,
+        previousHistory,
+        version,
+        coordinatedHere ? -1 : Math.max(0, clock - version));
   }
 
   /**
    * Returns the current model, rebuilt if it is due.
    *
    * @param clock the current shard time
-   * @param gapNanos the current gap, negative while the watermark is ahead
-   * @param ackDelayNanos the shortest recent delay from stamp to acknowledgement at any peer
+   * @param roundTripNanos to the nearest N-W live peers, or the distant future without them
    */
-  public RiskModel refreshModel(long nowNanos, long clock, long gapNanos, long ackDelayNanos) {
+  public RiskModel refreshModel(long nowNanos, long clock, long roundTripNanos) {
     this.clock = clock;
-    this.ackDelayNanos = ackDelayNanos;
-    if (nowNanos - lastRebuildNanos < REBUILD_INTERVAL_NANOS && !creditOverdrawn) {
+    if (nowNanos - lastRebuildNanos < REBUILD_INTERVAL_NANOS) {
       return model;
     }
     double elapsedSeconds = (double) Math.max(1, nowNanos - lastRebuildNanos) / Times.SECOND;
     lastRebuildNanos = nowNanos;
-    usualGap.addSample(Math.clamp(gapNanos, 0, GapBuckets.MAX_NANOS));
+    gapLimit.recordRoundTrip(roundTripNanos, nowNanos);
+    errorBudget.expireStaleReads();
 
     long newReadCount = 0;
     long newReplayCount = 0;
     for (ReadEvidence evidence : readerEvidence) {
       newReadCount += evidence.takeReadCount();
       newReplayCount += evidence.getNewReplayCount();
-      evidence.collectLevelsInto(newLevelCounts);
     }
-    // Deferred credit would escape the limit on credit.
-    audit.earnCredit(newLevelCounts);
-    Arrays.fill(newLevelCounts, 0);
-    if (creditOverdrawn || (newReadCount > 0 && isCalibrationDue(newReplayCount, nowNanos))) {
+    if (newReadCount > 0 && isCalibrationDue(newReplayCount, nowNanos)) {
       recalibrateRisk(newReplayCount, nowNanos);
     }
     double weight = 1 - Math.exp(-elapsedSeconds / RATE_MEMORY_SECONDS);
@@ -144,8 +112,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
             riskTable,
             readsPerSecond,
             Math.max(writesPerSecond, recentWritesPerSecond),
-            computeMaxGap(nowNanos),
-            audit.getSuspendedLevelMask());
+            computeMaxGap(nowNanos));
     return model;
   }
 
@@ -153,12 +120,12 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private boolean isCalibrationDue(long replayCount, long nowNanos) {
     long elapsedNanos = nowNanos - lastEvidenceNanos;
     return elapsedNanos >= STEADY_CALIBRATION_NANOS
-        || staleReadFound
+        || errorBudget.getTotalStaleCount() > calibratedStaleCount
         || replayCount > INSIGNIFICANT_REPLAY_COUNT + 2 * replaysPerNano * elapsedNanos;
   }
 
   private void recalibrateRisk(long replayCount, long nowNanos) {
-    staleReadFound = false;
+    calibratedStaleCount = errorBudget.getTotalStaleCount();
     // A rise counts as usual only gradually, so that each model follows it meanwhile.
     double elapsedNanos = (double) Math.max(1, nowNanos - lastEvidenceNanos);
     replaysPerNano +=
@@ -168,19 +135,11 @@ public final class Estimator implements RowStore.HistoryUpdater {
     lastEvidenceNanos = nowNanos;
 
     Arrays.fill(newCounts, 0);
-    if (creditOverdrawn) {
-      creditOverdrawn = false;
-      calibration.discardOldEvidence();
-    }
     riskTable = calibration.computeRiskTable();
   }
 
   /** Returns 0 after a second without reads, until new evidence has aged the calibration. */
   private long computeMaxGap(long nowNanos) {
-    return nowNanos - lastEvidenceNanos > Times.SECOND
-        ? 0
-        : Math.min(
-            config.maxEstimateGapNanos(),
-            usualGap.getQuantile() * 3 / 2 + RiskModel.GAP_MARGIN_NANOS);
+    return nowNanos - lastEvidenceNanos > Times.SECOND ? 0 : gapLimit.getMaxGapNanos();
   }
 }

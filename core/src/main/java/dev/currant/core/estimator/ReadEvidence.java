@@ -8,8 +8,8 @@ import java.util.function.LongSupplier;
  * without synchronization.
  */
 public final class ReadEvidence {
-  private static final int LEVEL_BASE = 0;
-  private static final int CLASS_BASE = LEVEL_BASE + Audit.LEVEL_COUNT;
+
+  private static final int CLASS_BASE = 0;
   private static final int REPLAY_TOTAL_INDEX = CLASS_BASE + WriteHistory.CLASS_COUNT;
   private static final int REPLAY_BASE = REPLAY_TOTAL_INDEX + 1;
   private static final int AUDIT_BASE = REPLAY_BASE + WriteHistory.CLASS_COUNT * GapBuckets.COUNT;
@@ -22,11 +22,6 @@ public final class ReadEvidence {
 
   ReadEvidence(LongSupplier readCounter) {
     this.readCounter = readCounter;
-  }
-
-  /** Returns the index of the count of candidates at a budget level. */
-  static int getLevelIndex(int level) {
-    return LEVEL_BASE + level;
   }
 
   /** Returns the index of the count of candidates in a risk class. */
@@ -44,9 +39,12 @@ public final class ReadEvidence {
     return AUDIT_BASE + riskClass;
   }
 
-  void countCandidate(int level, int riskClass) {
-    incrementCount(getLevelIndex(level));
+  void countCandidate(int riskClass) {
     incrementCount(getClassIndex(riskClass));
+  }
+
+  public void countStaleEstimate(int riskClass) {
+    incrementCount(getAuditIndex(riskClass));
   }
 
   void countReplay(int riskClass, int bucket) {
@@ -66,18 +64,9 @@ public final class ReadEvidence {
     return counts.getOpaque(REPLAY_TOTAL_INDEX) - collectedCounts[REPLAY_TOTAL_INDEX];
   }
 
-  /** Adds the new candidates per level to {@code totals}. For the replica thread. */
-  void collectLevelsInto(long[] totals) {
-    collectRange(totals, LEVEL_BASE, CLASS_BASE);
-  }
-
-  /** Adds all else that was counted since the last call. For the replica thread. */
+  /** Adds all that was counted since the last call. For the replica thread. */
   void collectInto(long[] totals) {
-    collectRange(totals, CLASS_BASE, SIZE);
-  }
-
-  private void collectRange(long[] totals, int startIndex, int endIndex) {
-    for (int index = startIndex; index < endIndex; index++) {
+    for (int index = 0; index < SIZE; index++) {
       long count = counts.getOpaque(index);
       totals[index] += count - collectedCounts[index];
       collectedCounts[index] = count;

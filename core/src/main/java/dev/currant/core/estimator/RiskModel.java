@@ -14,9 +14,6 @@ public final class RiskModel {
   /** The share of 1-p that a read may use: a gate that runs at p breaks half of all windows. */
   static final double BUDGET_SHARE = 0.5;
 
-  /** History is trusted behind at most 1.5 times the usual gap, plus this. */
-  static final long GAP_MARGIN_NANOS = 8 * Times.MILLISECOND;
-
   /** The exposure cap allows for this many times the measured write rate. */
   private static final double WRITE_RATE_MARGIN = 2;
 
@@ -30,26 +27,20 @@ public final class RiskModel {
   private static final int MAX_SAMPLED_GROUP_COUNT = 16;
 
   /** Refuses every read. */
-  static final RiskModel EMPTY = new RiskModel(new Calibration().computeRiskTable(), 0, 0, 0, 0);
+  static final RiskModel EMPTY = new RiskModel(new Calibration().computeRiskTable(), 0, 0, 0);
 
   private final float[] calibratedRisk;
   private final double readsPerNano;
   private final double writesPerSecond;
   private final long maxGapNanos;
-  private final int suspendedLevelMask;
   private final int sampledGroupCount;
 
   RiskModel(
-      float[] calibratedRisk,
-      double readsPerSecond,
-      double writesPerSecond,
-      long maxGapNanos,
-      int suspendedLevelMask) {
+      float[] calibratedRisk, double readsPerSecond, double writesPerSecond, long maxGapNanos) {
     this.calibratedRisk = calibratedRisk;
     this.readsPerNano = readsPerSecond / Times.SECOND;
     this.writesPerSecond = writesPerSecond;
     this.maxGapNanos = Math.min(maxGapNanos, GapBuckets.MAX_NANOS);
-    this.suspendedLevelMask = suspendedLevelMask;
     double groupCount = Math.ceil(SLOT_GROUP_COUNT * MIN_SAMPLES_PER_SECOND / readsPerSecond);
     this.sampledGroupCount = Math.clamp((long) groupCount, 1, MAX_SAMPLED_GROUP_COUNT);
   }
@@ -99,15 +90,6 @@ public final class RiskModel {
             < computeCapIntervalNanos(usualGapNanos, computeBudgetIntervalNanos(1 - confidence))
         || computeWriteRate(row, clock) * WriteHistory.toSeconds(usualGapNanos)
             > computeRiskLimit(confidence);
-  }
-
-  /** Returns whether the audit has stopped estimates at this confidence, or never allows them. */
-  public boolean isSuspended(double confidence) {
-    return isLevelSuspended(Audit.findLevel(1 - confidence));
-  }
-
-  boolean isLevelSuspended(int level) {
-    return ((suspendedLevelMask >>> level) & 1) != 0;
   }
 
   /** Returns the time in which the node answers 1 / {@code budget} reads. */

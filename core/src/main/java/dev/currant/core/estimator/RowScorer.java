@@ -9,16 +9,11 @@ import dev.currant.core.time.Times;
  * one thread.
  */
 public final class RowScorer {
-  /** Within the model's gap margin, 10,000 followers a second stay within this budget. */
-  private static final double FULL_MARGIN_BUDGET = 1e-3;
-
   // These change with the model or the confidence.
   private RiskModel model = RiskModel.EMPTY;
   private double confidence = Double.NaN;
   private float[] riskTable = {};
   private double riskLimit;
-  private int level;
-  private long maxScoredGapNanos;
   private double budgetIntervalNanos;
   private long minCapIntervalNanos;
 
@@ -66,7 +61,7 @@ public final class RowScorer {
     float silence = WriteHistory.toSeconds(readClock - gapNanos - row.version);
     float rate = WriteHistory.computeRate(row.writeHistory, silence);
     long markAgeNanos = ReadMark.getDistanceNanos(row.readMark, readClock);
-    long limitNanos = Math.min(Math.min(gapNanos, maxScoredGapNanos), markAgeNanos / 2);
+    long limitNanos = Math.min(Math.min(gapNanos, model.getMaxGapNanos()), markAgeNanos / 2);
     limitNanos = Math.min(limitNanos, (long) (riskLimit * Times.SECOND / rate));
     if (ReadMark.isBurstUsed(row.readMark)) {
       limitNanos =
@@ -82,7 +77,7 @@ public final class RowScorer {
 
   /** Returns the confidence of an answer from {@code row}, or {@link RiskModel#REFUSED}. */
   public double scoreRead(Row row) {
-    if (gapNanos > maxScoredGapNanos || !passesExposureCap(row)) {
+    if (gapNanos > model.getMaxGapNanos() || !passesExposureCap(row)) {
       return RiskModel.REFUSED;
     }
     double risk = computeRisk(row);
@@ -112,14 +107,19 @@ public final class RowScorer {
     return passesCap(row, clock, minMarkAgeNanos, capIntervalNanos);
   }
 
+  /** Returns the class in which calibration counts a read of {@code row}. */
+  public int findRiskClass(Row row) {
+    float silence = WriteHistory.toSeconds(clock - row.version);
+    return WriteHistory.findClass(
+        row.version, WriteHistory.computeRate(row.writeHistory, silence), silence);
+  }
+
   /**
    * Counts an answered read for calibration, and returns the row's new mark. Only reads that pass
    * the exposure cap are counted, since only those are ever estimated.
    */
-  public int recordCandidate(Row row, boolean estimated, ReadEvidence evidence) {
-    float silence = WriteHistory.toSeconds(clock - row.version);
-    float rate = WriteHistory.computeRate(row.writeHistory, silence);
-    evidence.countCandidate(level, WriteHistory.findClass(row.version, rate, silence));
+  public int recordCandidate(Row row, ReadEvidence evidence) {
+    evidence.countCandidate(findRiskClass(row));
     long slackNanos = Math.min(Math.max(0, -gapNanos), model.getMaxGapNanos());
     long sinceArrivalNanos =
         clock - WriteHistory.getArrivalClock(row.version, row.writeHistory) - slackNanos;
@@ -131,7 +131,7 @@ public final class RowScorer {
     }
     long refillNanos = ReadMark.isBurstUsed(row.readMark) ? 2 * capIntervalNanos : capIntervalNanos;
     boolean burstUsed = ReadMark.getDistanceNanos(row.readMark, clock) < refillNanos;
-    return ReadMark.createMark(clock, burstUsed, estimated ? level : 0);
+    return ReadMark.createMark(clock, burstUsed);
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal model only repeats the computation.
@@ -144,11 +144,6 @@ public final class RowScorer {
     double budget = 1 - confidence;
     riskTable = model.getRiskTable();
     riskLimit = RiskModel.computeRiskLimit(confidence);
-    level = Audit.findLevel(budget);
-    maxScoredGapNanos =
-        model.isLevelSuspended(level)
-            ? Long.MIN_VALUE
-            : model.getMaxGapNanos() - computeMarginCutNanos(budget);
     budgetIntervalNanos = model.computeBudgetIntervalNanos(budget);
     minCapIntervalNanos = model.computeCapIntervalNanos(0, budgetIntervalNanos);
   }
@@ -172,10 +167,5 @@ public final class RowScorer {
     long markAgeNanos = ReadMark.getDistanceNanos(row.readMark, clock);
     return markAgeNanos >= minMarkAgeNanos
         && (!ReadMark.isBurstUsed(row.readMark) || markAgeNanos >= capIntervalNanos);
-  }
-
-  /** No audit arrives during a stall, so the margin shrinks in proportion to a smaller budget. */
-  private static long computeMarginCutNanos(double budget) {
-    return (long) (RiskModel.GAP_MARGIN_NANOS * Math.max(0, 1 - budget / FULL_MARGIN_BUDGET));
   }
 }

@@ -78,11 +78,7 @@ final class DeferredReads {
   private void scheduleTimer() {
     if (!timerScheduled) {
       timerScheduled = true;
-      long dueNanos = local.getNowNanos() + local.config.heartbeatNanos();
-      local.executeUnlessStopped(
-          () ->
-              local.timers.scheduleAction(
-                  dueNanos, () -> context.executor.execute(this::handleTimer)));
+      context.scheduleTask(local.config.heartbeatNanos(), this::handleTimer);
     }
   }
 

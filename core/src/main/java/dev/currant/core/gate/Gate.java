@@ -93,6 +93,8 @@ public final class Gate {
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
       watermarkExpiry.updateExpiry(
           clockConfirmation.getConfirmedNanos(), horizonNanos, holdSequence, nowNanos);
+    } else if (peers.isFirstBoot()) {
+      estimator.getErrorBudget().markFirstBoot();
     }
     snapshot = createSnapshot(nowNanos);
     heldKeys.confirmRequests(holdSequence);
@@ -129,7 +131,6 @@ public final class Gate {
 
   private GateSnapshot createSnapshot(long nowNanos) {
     long expectedHorizonNanos = DISTANT_FUTURE;
-    long shortestAckDelayNanos = DISTANT_FUTURE;
     for (Peer peer : peers) {
       PeerStatus status = peer.getStatus();
       Watermark watermark = peer.getTrustedWatermark();
@@ -139,7 +140,6 @@ public final class Gate {
               ? DISTANT_PAST
               : peer.convertToEarliest(watermark.sendNanos(), nowNanos);
       expectedHorizonNanos = Math.min(expectedHorizonNanos, sendNanos + ackDelayNanos);
-      shortestAckDelayNanos = Math.min(shortestAckDelayNanos, ackDelayNanos);
     }
     long shardOffsetNanos = local.clock.getShardOffsetNanos();
     long clockConfirmedNanos =
@@ -158,7 +158,7 @@ public final class Gate {
         clockConfirmedNanos,
         shardOffsetNanos,
         estimator.refreshModel(
-            nowNanos, nowNanos + shardOffsetNanos, nowNanos - horizonNanos, shortestAckDelayNanos));
+            nowNanos, nowNanos + shardOffsetNanos, peers.getLiveRoundTripNanos(nowNanos)));
   }
 
   private static long getTrustedEchoNanos(Peer peer) {

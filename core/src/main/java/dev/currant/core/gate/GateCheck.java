@@ -17,6 +17,10 @@ final class GateCheck {
 
   GateSnapshot snapshot;
   long nowNanos;
+  long startNanos;
+  byte[] keyBuffer = {};
+  int keyOffset;
+  int keyLength;
   int slot;
   double confidence;
 
@@ -58,8 +62,14 @@ final class GateCheck {
     this.confidence = options.confidence;
     this.unheldBucket = NO_BUCKET;
     this.keyHeld = false;
-    long startNanos = batchNanos + options.lostNanos;
+    this.startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();
+    if (gapNanos > 0) {
+      // Only the audit of an estimate needs the key, and storing a reference costs a GC barrier.
+      this.keyBuffer = keyBuffer;
+      this.keyOffset = keyOffset;
+      this.keyLength = keyLength;
+    }
     if (gapNanos > 0 && holdsAdaptive && confidence > 0 && !options.quorum) {
       int bucket = HoldRecord.findBucket(keyBuffer, keyOffset, keyLength);
       keyHeld = gate.heldKeys.renewIfHeld(bucket);
@@ -69,10 +79,16 @@ final class GateCheck {
     }
     if (options.quorum || !isSessionCovered(options, snapshot)) {
       gapNanos = BLOCKED;
-    } else if ((startNanos > snapshot.pendingGateNanos() || table.hasAdvancedGates())
-        && table.isSlotGated(slot)) {
+    } else if (awaitsPendingEntry(table, snapshot, startNanos, slot)) {
       gapNanos = confidence == 0 ? Times.DISTANT_FUTURE : BLOCKED;
     }
+  }
+
+  /** Returns whether an entry pending in the slot may have been acknowledged before the start. */
+  static boolean awaitsPendingEntry(
+      EntryTable table, GateSnapshot snapshot, long startNanos, int slot) {
+    return (startNanos > snapshot.pendingGateNanos() || table.hasAdvancedGates())
+        && table.isSlotGated(slot);
   }
 
   /** Returns whether every entry of this slot that the session can have seen is visible. */
@@ -100,7 +116,7 @@ final class GateCheck {
 
   /** Returns for how long within {@code gap} an acknowledged write is likely to be missing. */
   long computeExposure(long gap) {
-    long startNanos = Math.max(nowNanos, snapshot.horizonNanos() + gap);
-    return Math.clamp(startNanos - snapshot.expectedHorizonNanos(), gap / 2, gap);
+    long readNanos = Math.max(nowNanos, snapshot.horizonNanos() + gap);
+    return Math.clamp(readNanos - snapshot.expectedHorizonNanos(), gap / 2, gap);
   }
 }

@@ -43,6 +43,7 @@ final class GatedReader implements ReplicaReader {
     batchNanos = local.getNowNanos();
     serving = local.getState() == ReplicaState.SERVING;
     snapshot = context.shared.gate.getSnapshot();
+    context.scorer.audit.verifyEstimates(snapshot);
   }
 
   @Override
@@ -106,7 +107,12 @@ final class GatedReader implements ReplicaReader {
             context.executor.execute(
                 () ->
                     callback.onSuccess(
-                        ReadExplanation.explainRead(row, readCheck, sessionCovered, quorum))),
+                        ReadExplanation.explainRead(
+                            row,
+                            readCheck,
+                            context.shared.estimator.getErrorBudget(),
+                            sessionCovered,
+                            quorum))),
         callback);
   }
 

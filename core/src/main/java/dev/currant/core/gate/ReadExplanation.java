@@ -1,5 +1,6 @@
 package dev.currant.core.gate;
 
+import dev.currant.core.estimator.ErrorBudget;
 import dev.currant.core.estimator.RiskModel;
 import dev.currant.core.estimator.RowScorer;
 import dev.currant.core.spi.Row;
@@ -14,12 +15,17 @@ final class ReadExplanation {
   private ReadExplanation() {}
 
   static SequencedMap<String, String> explainRead(
-      Row row, GateCheck check, boolean sessionCovered, boolean quorumRequested) {
+      Row row,
+      GateCheck check,
+      ErrorBudget errorBudget,
+      boolean sessionCovered,
+      boolean quorumRequested) {
     RiskModel model = check.snapshot.model();
     long gapNanos =
         check.gapNanos < Times.DISTANT_FUTURE ? check.gapNanos : check.getUnheldGapNanos();
     long scoredGapNanos = Math.clamp(gapNanos, 0, Times.SECOND);
     long exposureNanos = check.computeExposure(scoredGapNanos);
+    boolean withinBudget = errorBudget.hasCapacity(check.confidence);
     long watermarkClock = check.getShardClock() - scoredGapNanos;
     RowScorer scorer =
         new RowScorer()
@@ -39,13 +45,18 @@ final class ReadExplanation {
         check.mayAnswer()
             && (check.gapNanos <= 0
                 || check.confidence == 0
-                || scorer.scoreRead(row) != RiskModel.REFUSED);
+                || (withinBudget && scorer.scoreRead(row) != RiskModel.REFUSED));
     fields.put("decision", !answers ? "wait" : check.gapNanos <= 0 ? "watermark" : "estimate");
     fields.put(
         "reason",
         answers
             ? explainAnswer(check)
-            : explainWait(check, scorer.passesExposureCap(row), sessionCovered, quorumRequested));
+            : explainWait(
+                check,
+                withinBudget,
+                scorer.passesExposureCap(row),
+                sessionCovered,
+                quorumRequested));
     return fields;
   }
 
@@ -59,7 +70,11 @@ final class ReadExplanation {
   }
 
   private static String explainWait(
-      GateCheck check, boolean passesExposureCap, boolean sessionCovered, boolean quorumRequested) {
+      GateCheck check,
+      boolean withinBudget,
+      boolean passesExposureCap,
+      boolean sessionCovered,
+      boolean quorumRequested) {
     RiskModel model = check.snapshot.model();
     if (quorumRequested) {
       return "QUORUM was requested";
@@ -73,8 +88,8 @@ final class ReadExplanation {
       return "the peers hold this key's writes, and their watermarks are late";
     } else if (check.gapNanos > model.getMaxGapNanos()) {
       return "the gap is longer than history can speak for";
-    } else if (model.isSuspended(check.confidence)) {
-      return "the audit found too many stale estimates, or the confidence is above 0.9999";
+    } else if (!withinBudget) {
+      return "this node's share of the error budget at this confidence is zero or in use";
     } else if (!passesExposureCap) {
       return "the key is read too often for the exposure cap";
     }

@@ -1,6 +1,9 @@
 package dev.currant.core.gate;
 
 import dev.currant.core.api.ReadResult;
+import dev.currant.core.estimator.AnswerCounter;
+import dev.currant.core.estimator.ErrorBudget;
+import dev.currant.core.estimator.Estimator;
 import dev.currant.core.estimator.ReadEvidence;
 import dev.currant.core.estimator.RiskModel;
 import dev.currant.core.estimator.RowScorer;
@@ -21,6 +24,10 @@ final class ReadScorer {
   /** Odd, and above the number of sampled groups, so that each period samples other slots. */
   private static final int SAMPLING_STRIDE = 17;
 
+  final EstimateAudit audit;
+
+  private final ErrorBudget errorBudget;
+  private final AnswerCounter answerCounter;
   private final RowStore rowStore;
   private final HeldKeys heldKeys;
   private final ReadEvidence evidence;
@@ -37,11 +44,14 @@ final class ReadScorer {
   private long scoredGapNanos;
   private double scoredConfidence;
 
-  ReadScorer(RowStore rowStore, HeldKeys heldKeys, ReadEvidence evidence, ReadCounters counters) {
-    this.rowStore = rowStore;
-    this.heldKeys = heldKeys;
-    this.evidence = evidence;
-    this.counters = counters;
+  ReadScorer(ReaderContext context, Estimator estimator) {
+    this.rowStore = context.rowStore;
+    this.heldKeys = context.shared.gate.heldKeys;
+    this.counters = context.counters;
+    this.evidence = estimator.createEvidence(counters::getDynamicReadCount);
+    this.errorBudget = estimator.getErrorBudget();
+    this.answerCounter = new AnswerCounter(errorBudget);
+    this.audit = new EstimateAudit(context, errorBudget, evidence);
   }
 
   /** Accepts the row if the watermarks prove it current or the estimator gives it confidence. */
@@ -54,22 +64,31 @@ final class ReadScorer {
       if (sampled || check.unheldBucket != GateCheck.NO_BUCKET) {
         replayRead(result.row, check);
       }
-      acceptRead(result, ReadPath.WATERMARK, 1);
+      acceptRead(result, check, ReadPath.WATERMARK, 1);
       return true;
     }
     if (check.confidence == 0) {
       counters.countUngatedAnswer();
-      acceptRead(result, ReadPath.ESTIMATE, 0);
+      acceptRead(result, check, ReadPath.ESTIMATE, 0);
       return true;
+    }
+    return tryEstimate(result, check);
+  }
+
+  private boolean tryEstimate(ReadResult result, GateCheck check) {
+    if (!errorBudget.hasCapacity(check.confidence)) {
+      return false;
     }
     RowScorer scorer = prepareScorer(check, check.gapNanos);
     double score = scorer.scoreRead(result.row);
-    if (score == RiskModel.REFUSED) {
+    if (score == RiskModel.REFUSED
+        || !errorBudget.tryReserveEstimate(check.confidence, 1 - score)) {
       return false;
     }
+    audit.addEstimate(check, result.row.version, scorer.findRiskClass(result.row));
     requestHoldIfHot(result.row, check);
-    recordCandidate(result.row, scorer, true);
-    acceptRead(result, ReadPath.ESTIMATE, score);
+    recordCandidate(result.row, scorer);
+    acceptRead(result, check, ReadPath.ESTIMATE, score);
     return true;
   }
 
@@ -85,11 +104,14 @@ final class ReadScorer {
   /** Accepts a row that was proven current after a wait. */
   void acceptAfterWait(ReadResult result, GateCheck check, ReadPath path) {
     replayRead(result.row, check);
-    acceptRead(result, path, 1);
+    acceptRead(result, check, path, 1);
   }
 
   /** Returns a shorter gap behind which a refused read would pass, or 0. */
   long findToleratedGap(Row row, GateCheck check) {
+    if (!errorBudget.hasCapacity(check.confidence)) {
+      return 0;
+    }
     return singleReadScorer.findToleratedGap(
         check.snapshot.model(), row, check.getShardClock(), check.gapNanos, check.confidence);
   }
@@ -127,12 +149,13 @@ final class ReadScorer {
     RowScorer scorer = prepareScorer(check, gapNanos);
     if (check.unheldBucket != GateCheck.NO_BUCKET
         && gapNanos > 0
-        && scorer.scoreRead(row) == RiskModel.REFUSED) {
+        && (scorer.scoreRead(row) == RiskModel.REFUSED
+            || !errorBudget.hasCapacity(check.confidence))) {
       counters.countRefusal();
     }
     requestHoldIfHot(row, check);
     if (check.confidence > 0 && check.confidence < 1 && scorer.passesExposureCap(row)) {
-      recordCandidate(row, scorer, false);
+      recordCandidate(row, scorer);
     }
   }
 
@@ -146,13 +169,16 @@ final class ReadScorer {
     }
   }
 
-  private void recordCandidate(Row row, RowScorer scorer, boolean estimated) {
-    rowStore.writeReadMark(row, scorer.recordCandidate(row, estimated, evidence));
+  private void recordCandidate(Row row, RowScorer scorer) {
+    rowStore.writeReadMark(row, scorer.recordCandidate(row, evidence));
   }
 
-  private void acceptRead(ReadResult result, ReadPath path, double confidence) {
+  private void acceptRead(ReadResult result, GateCheck check, ReadPath path, double confidence) {
     result.path = path;
     result.confidence = confidence;
     counters.countAnswer(path);
+    if (path != ReadPath.QUORUM) {
+      answerCounter.countAnswer(check.confidence);
+    }
   }
 }

@@ -21,17 +21,24 @@ final class ReaderContext {
   final DeferredReads deferredReads;
   int asyncReadCount;
 
-  ReaderContext(ReaderFactory shared, ReadScorer scorer, ReadCounters counters, Executor executor) {
+  ReaderContext(ReaderFactory shared, ReadCounters counters, Executor executor) {
     this.shared = shared;
     this.rowStore = shared.local.environment.rowStore();
-    this.scorer = scorer;
     this.counters = counters;
     this.executor = executor;
+    this.scorer = new ReadScorer(this, shared.estimator);
     this.deferredReads = new DeferredReads(this);
   }
 
   GateCheck createCheck() {
     return new GateCheck(shared.gate, shared.table);
+  }
+
+  /** Runs {@code task} on this thread after {@code delayNanos}, unless the replica stops first. */
+  void scheduleTask(long delayNanos, Runnable task) {
+    long dueNanos = shared.local.getNowNanos() + delayNanos;
+    shared.local.executeUnlessStopped(
+        () -> shared.local.timers.scheduleAction(dueNanos, () -> executor.execute(task)));
   }
 
   /** Passes the row to {@code onRead} on this thread: at once if it is cached. */

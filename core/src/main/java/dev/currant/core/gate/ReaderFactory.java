@@ -16,8 +16,8 @@ public final class ReaderFactory {
   final EntryTable table;
   final Gate gate;
   final WaitingReads waitingReads;
+  final Estimator estimator;
 
-  private final Estimator estimator;
   private final List<ReadCounters> readerCounters = new CopyOnWriteArrayList<>();
 
   public ReaderFactory(
@@ -36,13 +36,7 @@ public final class ReaderFactory {
   public ReplicaReader createReader(Executor readerExecutor) {
     ReadCounters counters = new ReadCounters();
     readerCounters.add(counters);
-    ReadScorer scorer =
-        new ReadScorer(
-            local.environment.rowStore(),
-            gate.heldKeys,
-            estimator.createEvidence(counters::getDynamicReadCount),
-            counters);
-    return new GatedReader(new ReaderContext(this, scorer, counters, readerExecutor));
+    return new GatedReader(new ReaderContext(this, counters, readerExecutor));
   }
 
   public long getAnswerCount(ReadPath path) {

@@ -116,7 +116,7 @@ public final class WaitingReads {
         Math.max(
             read.getRequiredHorizonNanos() - gate.getSnapshot().getHorizonNanos(isHeld(read)),
             Math.min(DISTANT_FUTURE, read.sessionClock - gate.getStreamClock()));
-    if (expectedWaitNanos >= getRoundTripNanos(nowNanos)) {
+    if (expectedWaitNanos >= peers.getLiveRoundTripNanos(nowNanos)) {
       escalateRead(read);
     } else {
       long overdueNanos =
@@ -137,12 +137,6 @@ public final class WaitingReads {
         || (gate.heldKeys.isEnabled()
             && read.key != null
             && gate.heldKeys.renewIfHeld(HoldRecord.findBucket(read.key, 0, read.key.length)));
-  }
-
-  /** Returns the round trip to the nearest N-W live peers. */
-  private long getRoundTripNanos(long nowNanos) {
-    return -peers.getQuorumValue(
-        peer -> peer.isReachableVoter(nowNanos) ? -peer.getRoundTripNanos() : -DISTANT_FUTURE, 0);
   }
 
   private void evaluateRead(WaitingRead read) {
@@ -172,7 +166,8 @@ public final class WaitingReads {
     awaitingEcho.add(read);
     long nowNanos = local.getNowNanos();
     long echoDelayNanos =
-        getRoundTripNanos(nowNanos) + ECHO_SLACK_HEARTBEATS * local.config.heartbeatNanos();
+        peers.getLiveRoundTripNanos(nowNanos)
+            + ECHO_SLACK_HEARTBEATS * local.config.heartbeatNanos();
     // While the streams flow they answer for every key, at no cost per read.
     if (gate.getCausalHorizonNanos() + echoDelayNanos > nowNanos
         && local.config.readFanOut() == ReadFanOut.LAZY) {

@@ -3,6 +3,7 @@ package dev.currant.core.peer;
 import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -181,6 +182,25 @@ public final class PeerSet implements Iterable<Peer> {
   /** Returns the round trip to the nearest N-W peers, reachable or not. */
   public long getQuorumRoundTripNanos() {
     return -getQuorumValue(peer -> -peer.getRoundTripNanos(), 0);
+  }
+
+  /** Returns the round trip to the nearest N-W live voters, or the distant future without them. */
+  public long getLiveRoundTripNanos(long nowNanos) {
+    return -getQuorumValue(
+        peer -> peer.isReachableVoter(nowNanos) ? -peer.getRoundTripNanos() : -Times.DISTANT_FUTURE,
+        0);
+  }
+
+  /** Returns whether the local disk is empty while W-1 others are unproven, as in a new shard. */
+  public boolean isFirstBoot() {
+    return !local.isDiskComplete()
+        && local.getVisibleThrough() == 0
+        && countPeers(PeerSet::hasUnprovenDisk) >= local.config.writeQuorum() - 1;
+  }
+
+  private static boolean hasUnprovenDisk(Peer peer) {
+    StreamIdentity identity = peer.getIncoming().getIdentity();
+    return identity != null && !identity.diskComplete();
   }
 
   private int getListIndex(int replicaIndex) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.Row;
+import dev.currant.core.time.Times;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -21,12 +22,13 @@ class EstimatorTest {
   private final Estimator estimator = new Estimator(ReplicaConfig.createDefault(0, AckHold.OFF));
   private final ReadEvidence evidence = estimator.createEvidence(this::getReadCount);
   private long readCount;
+  private long roundTripNanos = 2 * GAP;
   private long clock = 1_800_000_000L * SECOND;
   private RiskModel model = advanceClock(STEP);
 
   private RiskModel advanceClock(long elapsedNanos) {
     clock += elapsedNanos;
-    model = estimator.refreshModel(clock - 1_800_000_000L * SECOND, clock, GAP, 0);
+    model = estimator.refreshModel(clock - 1_800_000_000L * SECOND, clock, roundTripNanos);
     return model;
   }
 
@@ -34,8 +36,8 @@ class EstimatorTest {
     return readCount;
   }
 
-  private RowScorer prepareScorer(long gapNanos, long exposureNanos, double confidence) {
-    return new RowScorer().prepareReads(model, clock, gapNanos, exposureNanos, confidence);
+  private RowScorer prepareScorer(long gapNanos, double confidence) {
+    return new RowScorer().prepareReads(model, clock, gapNanos, gapNanos, confidence);
   }
 
   private Row createColdRow() {
@@ -52,9 +54,9 @@ class EstimatorTest {
     row.version = version;
   }
 
-  private void readRow(Row row, boolean estimated) {
+  private void readRow(Row row) {
     readCount++;
-    row.readMark = prepareScorer(GAP, GAP, CONFIDENCE).recordCandidate(row, estimated, evidence);
+    row.readMark = prepareScorer(GAP, CONFIDENCE).recordCandidate(row, evidence);
   }
 
   /** Runs 20,000 cold reads a second, of which {@code followersPerStep} follow a write. */
@@ -65,13 +67,13 @@ class EstimatorTest {
         if (index < followersPerStep) {
           writeRow(row, clock - GAP);
         }
-        readRow(row, false);
+        readRow(row);
       }
     }
   }
 
   private double scoreRow(Row row) {
-    return prepareScorer(GAP, GAP, CONFIDENCE).scoreRead(row);
+    return prepareScorer(GAP, CONFIDENCE).scoreRead(row);
   }
 
   @Test
@@ -105,7 +107,7 @@ class EstimatorTest {
 
     assertThat(new RowScorer().findToleratedGap(model, row, clock, GAP, CONFIDENCE))
         .isEqualTo(12 * MILLISECOND);
-    readRow(row, true);
+    readRow(row);
     assertThat(new RowScorer().findToleratedGap(model, row, clock, GAP, CONFIDENCE)).isZero();
   }
 
@@ -122,11 +124,11 @@ class EstimatorTest {
         markAgeNanos < 100 * SECOND;
         markAgeNanos += markAgeNanos / 4) {
       Row row = createColdRow();
-      row.readMark = ReadMark.createMark(clock - markAgeNanos, true, 0);
+      row.readMark = ReadMark.createMark(clock - markAgeNanos, true);
       long expectedGap = 0;
       for (int bucket = 0; GapBuckets.getUpperEdgeNanos(bucket) < GAP; bucket++) {
         long gap = GapBuckets.getUpperEdgeNanos(bucket);
-        if (prepareScorer(gap, gap, CONFIDENCE).scoreRead(row) != RiskModel.REFUSED) {
+        if (prepareScorer(gap, CONFIDENCE).scoreRead(row) != RiskModel.REFUSED) {
           expectedGap = gap;
         }
       }
@@ -141,22 +143,21 @@ class EstimatorTest {
   @Test
   void refusesBehindUnusualGap() {
     runTraffic(3 * SECOND, 0);
-    assertThat(prepareScorer(4 * GAP, 4 * GAP, 0.9).scoreRead(createColdRow()))
-        .isEqualTo(RiskModel.REFUSED);
+    assertThat(prepareScorer(4 * GAP, 0.9).scoreRead(createColdRow())).isEqualTo(RiskModel.REFUSED);
   }
 
   @Test
   void estimatesEachKeyOncePerExposureIntervalAndOnceEarly() {
     runTraffic(3 * SECOND, 0);
     Row row = createColdRow();
-    readRow(row, true);
+    readRow(row);
     assertThat(scoreRow(row)).isEqualTo(RiskModel.REFUSED);
     // Two gaps are 60 ms. The cap's interval is 2,000 reads at p = 0.9995, or about 105 ms.
     int estimateCount = 0;
     for (int step = 0; step < 50; step++) {
       runTraffic(STEP, 0);
-      if (prepareScorer(GAP, GAP, 0.9995).passesExposureCap(row)) {
-        row.readMark = prepareScorer(GAP, GAP, 0.9995).recordCandidate(row, true, evidence);
+      if (prepareScorer(GAP, 0.9995).passesExposureCap(row)) {
+        row.readMark = prepareScorer(GAP, 0.9995).recordCandidate(row, evidence);
         estimateCount++;
       }
       assertThat(estimateCount).as("after step %d", step).isEqualTo((step + 3) / 6);
@@ -177,19 +178,11 @@ class EstimatorTest {
     runTraffic(10 * SECOND, 0);
     double calmRisk = 1 - scoreRow(createColdRow());
     for (int count = 0; count < 4; count++) {
-      Row row = createColdRow();
-      readRow(row, true);
-      writeRow(row, clock - GAP);
+      evidence.countStaleEstimate(prepareScorer(GAP, CONFIDENCE).findRiskClass(createColdRow()));
+      estimator.getErrorBudget().settleEstimate(CONFIDENCE, true);
     }
     runTraffic(STEP, 0);
     assertThat(1 - scoreRow(createColdRow())).isGreaterThan(3 * calmRisk);
-  }
-
-  @Test
-  void neverEstimatesWithBudgetUnderTenReadsPerWindow() {
-    runTraffic(STEP, 0);
-    assertThat(model.isSuspended(0.9999)).isFalse();
-    assertThat(model.isSuspended(0.99995)).isTrue();
   }
 
   @Test
@@ -200,39 +193,15 @@ class EstimatorTest {
   }
 
   @Test
-  void stopsEstimatesWhenAuditFindsStaleReads() {
-    runTraffic(3 * SECOND, 0);
-    for (int count = 0; count < 6; count++) {
-      Row row = createColdRow();
-      readRow(row, true);
-      writeRow(row, clock - GAP);
+  void keepsTheMaximumGapThroughOutagesAndSlowLinks() {
+    runTraffic(SECOND, 0);
+    long initialMaxGapNanos = model.getMaxGapNanos();
+    assertThat(initialMaxGapNanos).isBetween(GAP, 2 * GAP);
+    for (long faultyRoundTripNanos : new long[] {Times.DISTANT_FUTURE, SECOND, 2 * GAP}) {
+      roundTripNanos = faultyRoundTripNanos;
+      runTraffic(30 * SECOND, 0);
+      assertThat(model.getMaxGapNanos()).isEqualTo(initialMaxGapNanos);
     }
-    advanceClock(1);
-    assertThat(estimator.getAuditedStaleCount()).isEqualTo(6);
-    assertThat(model.isSuspended(CONFIDENCE)).isTrue();
-    assertThat(model.isSuspended(0.99)).isFalse();
-  }
-
-  @Test
-  void chargesOneStaleReadOnceHoweverManyWritesItMissed() {
-    runTraffic(3 * SECOND, 0);
-    Row row = createColdRow();
-    readRow(row, true);
-    advanceClock(5 * MILLISECOND);
-    for (int index = 0; index < 20; index++) {
-      writeRow(row, clock - GAP + index * MILLISECOND);
-    }
-    assertThat(estimator.getAuditedStaleCount()).isEqualTo(1);
-  }
-
-  @Test
-  void allowsShorterGapAtStricterConfidence() {
-    runTraffic(10 * SECOND, 0);
-    long longGap = GAP * 3 / 2 + 4 * MILLISECOND;
-    assertThat(prepareScorer(GAP, GAP, 0.9999).scoreRead(createColdRow())).isGreaterThan(0.9999);
-    assertThat(prepareScorer(longGap, GAP, 0.999).scoreRead(createColdRow())).isGreaterThan(0.9999);
-    assertThat(prepareScorer(longGap, GAP, 0.9999).scoreRead(createColdRow()))
-        .isEqualTo(RiskModel.REFUSED);
   }
 
   @Test

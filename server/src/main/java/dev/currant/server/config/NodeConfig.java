@@ -123,7 +123,7 @@ public final class NodeConfig {
         topology.regions().indexOf(node.region()),
         replicaCount,
         writeQuorum,
-        topology.shards().size(),
+        topology.countAnsweringNodes(),
         computeHash(List.of(topology.clusterId(), topology.regions(), node.shard(), writeQuorum)),
         AckHold.valueOf(settings.getText(Setting.ACK_HOLD).toUpperCase(Locale.ROOT)),
         ReadFanOut.valueOf(settings.getText(Setting.READ_FAN_OUT).toUpperCase(Locale.ROOT)),

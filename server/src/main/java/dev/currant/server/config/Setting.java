@@ -83,7 +83,9 @@ public enum Setting {
   ACK_HOLD(
       "always",
       createEnum(AckHold.values()),
-      "Whether acknowledgements wait until far replicas can have received the write."),
+      "Whether acknowledgements wait until far replicas can have received the write."
+          + " Only always guarantees the stale bound; under adaptive and off it is statistical,"
+          + " and a burst of writes can break it."),
   READ_FAN_OUT(
       "lazy",
       createEnum(ReadFanOut.values()),

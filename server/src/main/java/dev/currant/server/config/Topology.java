@@ -110,6 +110,11 @@ public record Topology(
                         .formatted(nodeId, nodes.stream().map(Node::id).toList())));
   }
 
+  /** Returns how many nodes answer reads from their own copy, and so share the error budget. */
+  public int countAnsweringNodes() {
+    return nodes.size();
+  }
+
   /** Returns the nodes of a shard in region order. */
   public List<Node> getReplicas(int shardIndex) {
     Node[] replicas = new Node[regions.size()];

@@ -22,7 +22,7 @@ record FieldMetric(String field, String name, double unitsPerBaseUnit, String he
               "reads_audited_stale",
               "reads_audited_stale_total",
               1,
-              "Estimates that a later write showed to be stale."),
+              "Estimates that failed the audit; an upper bound on stale reads."),
           new FieldMetric(
               "audit_overdrawn",
               "audit_overdrawn",

@@ -111,7 +111,7 @@ public final class Scenario {
         replicaIndex,
         replicaCount,
         writeQuorum,
-        shardCount,
+        shardCount * replicaCount,
         SHARD_FINGERPRINT,
         ackHold,
         readFanOut,

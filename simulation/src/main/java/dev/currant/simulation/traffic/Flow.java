@@ -14,7 +14,7 @@ final class Flow {
 
   final boolean isWrite;
   final double startSeconds;
-  final double endSeconds;
+  double endSeconds;
   final double requestsPerSecond;
   final IntSupplier keyIndexes;
 

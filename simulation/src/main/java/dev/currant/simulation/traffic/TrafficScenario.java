@@ -1,6 +1,7 @@
 package dev.currant.simulation.traffic;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
 import static dev.currant.simulation.traffic.Flow.FAR_REGION;
 import static dev.currant.simulation.traffic.TrafficPlan.MEASURED_SECONDS;
 
@@ -48,6 +49,13 @@ public enum TrafficScenario {
   FOLLOWERS_AT_STALL,
   /** 1,000 followers a second, only during a 40 ms stall of those links every half second. */
   FOLLOWERS_AT_STALLS,
+  /**
+   * Those links are cut for 2 s and work for 0.5 s; at the next cut, 1,500 followers a second
+   * start.
+   */
+  FOLLOWERS_AFTER_CUT,
+  /** Those links stall for 150 ms, as 1,000 followed writes are sent within 1 ms. */
+  BURST_AT_STALL,
   /** Most reads ask for p = 0.9; 3% ask for 0.9999, and so do 20 followers a second. */
   HIDDEN_STRICT_CLASS,
   /** 2,000 keys are written within 100 ms every 5 seconds, and polled all the time. */
@@ -72,7 +80,10 @@ public enum TrafficScenario {
 
   /** Returns whether light speed can force more stale reads than the budget on unheld keys. */
   boolean exceedsBudgetWithoutHold() {
-    return this == FOLLOWERS_10000 || this == FOLLOWERS_WITH_SURGE || this == FOLLOWERS_AT_STALL;
+    return this == FOLLOWERS_10000
+        || this == FOLLOWERS_WITH_SURGE
+        || this == FOLLOWERS_AT_STALL
+        || this == BURST_AT_STALL;
   }
 
   void addEvent(TrafficPlan plan) {
@@ -104,6 +115,8 @@ public enum TrafficScenario {
         plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, 0, 0.3, 0);
       }
       case FOLLOWERS_AT_STALLS -> addFollowersAtStalls(plan);
+      case FOLLOWERS_AFTER_CUT -> addFollowersAfterCut(plan);
+      case BURST_AT_STALL -> addBurstAtStall(plan);
       case HIDDEN_STRICT_CLASS -> {
         plan.standardReads.confidences = () -> plan.random.nextDouble() < 0.03 ? 0.9999 : 0.9;
         plan.addFollowedWrites(0, 20, _ -> true).confidences = () -> 0.9999;
@@ -160,6 +173,33 @@ public enum TrafficScenario {
     for (int index = 0; index < 2 * MEASURED_SECONDS; index++) {
       plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, index * 0.5, 0.04, 0);
     }
+  }
+
+  /** Without writes during the first cut, the calibration has no reason to refuse reads. */
+  private static void addFollowersAfterCut(TrafficPlan plan) {
+    plan.standardWrites.endSeconds = -1;
+    plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, 0, 2, 0);
+    plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, 2.5, 0.3, 0);
+    plan.addFollowedWrites(2.5, 1500, _ -> true);
+  }
+
+  /**
+   * A small clock error and heartbeat interval, and a cut just before b votes, put the
+   * acknowledgements close to the horizon.
+   */
+  private static void addBurstAtStall(TrafficPlan plan) {
+    plan.scenario.clockErrorNanos = MILLISECOND / 4;
+    plan.scenario.heartbeatNanos = MILLISECOND;
+    plan.addReads(-plan.warmUpSeconds, 0, StandardMix.READS_PER_SECOND / 2, plan::drawColdKey);
+    // Other reads would take the share before the followers do.
+    plan.standardReads.endSeconds = 0;
+    long flushNanos = plan.scenario.storageProfile.flushNanos();
+    double voteDelaySeconds = (double) (plan.scenario.delayNanos[0][1] + 2 * flushNanos) / SECOND;
+    plan.addFault(FaultKind.ONE_WAY_CUT, 0, 0.15, 0, 0);
+    plan.addFault(FaultKind.ONE_WAY_CUT, voteDelaySeconds, 0.15, 1, 0);
+    Flow writes = plan.addWrites(0, 0.001, 1_000_000, plan::drawColdKey);
+    writes.regionCount = 1;
+    writes.isFollowedAt = _ -> true;
   }
 
   private static void addPeriodicWriters(TrafficPlan plan) {

@@ -110,6 +110,9 @@ final class TrafficStatistics {
   }
 
   private double getWriteMillis(double quantile) {
+    if (nearWriteNanos.isEmpty()) {
+      return Double.NaN;
+    }
     long nanos = nearWriteNanos.getLong((int) (quantile * nearWriteNanos.size()));
     return nanos == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : (double) nanos / MILLISECOND;
   }

@@ -1,0 +1,181 @@
+package dev.currant.core.estimator;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReplicaConfig;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * This node's share of the stale reads that a window of 100,000 reads may hold.
+ *
+ * <p>Under {@code ack_hold=always} the budget is strict: an estimate counts as stale until the
+ * audit has verified it, and the shares of all answering nodes sum to at most a window's budget.
+ * The other policies estimate far more reads per gap than any share, so their budget is
+ * statistical: only the estimates that the audit found stale count. See journal/error-budget.md.
+ *
+ * <p>Thread-safe, except where noted.
+ */
+public final class ErrorBudget {
+  private static final long WINDOW_READ_COUNT = 100_000;
+
+  /** The error rate 1-p is in units of 10^-9, the precision of a confidence. */
+  private static final long ERROR_RATE_SCALE = 1_000_000_000;
+
+  /** One window, and as much again for reads that arrive in another order than they were sent. */
+  static final long RETENTION_READ_COUNT = 2 * WINDOW_READ_COUNT;
+
+  private static final long MIN_MEAN_READ_COUNT = 4_096;
+
+  /**
+   * The part of its share that a statistical budget allows, as unverified estimates come on top.
+   */
+  private static final double STATISTICAL_SHARE_FRACTION = 0.15;
+
+  private static final int MIN_STATISTICAL_LIMIT = 3;
+
+  /** Below this a window's budget is under 10 reads, which chance alone could exceed. */
+  private static final long MIN_STATISTICAL_ERROR_RATE = ERROR_RATE_SCALE / 10_000;
+
+  private final boolean strict;
+  private final int answeringNodeCount;
+  private final AtomicInteger unverifiedCount = new AtomicInteger();
+  private final StaleCounter overallCounter = new StaleCounter(false);
+  private final StaleCounterTable countersByConfidence;
+  private final AtomicLong errorRateSum = new AtomicLong();
+
+  /** A window of mixed confidences has the budget of their mean, which caps every share. */
+  private volatile long meanErrorRate = ERROR_RATE_SCALE;
+
+  private long meanStartAnswerCount;
+  private long meanStartErrorRateSum;
+
+  public ErrorBudget(ReplicaConfig config) {
+    this.strict = config.ackHold() == AckHold.ALWAYS;
+    this.answeringNodeCount = config.answeringNodeCount();
+    this.countersByConfidence = new StaleCounterTable(strict);
+  }
+
+  /** Declares, before the first read, that no earlier process can have spent this node's share. */
+  public void markFirstBoot() {
+    countersByConfidence.markHistoryComplete();
+  }
+
+  /**
+   * Reserves the budget for one estimate, until {@link #settleEstimate}. An estimate may fill 1 -
+   * {@code risk} / (1-p) of a strict share, which keeps the rest for safer ones.
+   */
+  public boolean tryReserveEstimate(double confidence, double risk) {
+    if (!strict) {
+      return hasCapacity(confidence);
+    }
+    double limit = Math.ceil((double) computeLimit(confidence) * (1 - risk / (1 - confidence)));
+    // The stale count is read second, so an estimate that is settled meanwhile is not missed.
+    if ((double) (unverifiedCount.incrementAndGet() + countStaleReads(confidence)) <= limit) {
+      return true;
+    }
+    unverifiedCount.decrementAndGet();
+    return false;
+  }
+
+  /** Returns whether an estimate without risk could be reserved now. */
+  public boolean hasCapacity(double confidence) {
+    return unverifiedCount.get() + countStaleReads(confidence) < computeLimit(confidence);
+  }
+
+  /** Ends a reservation with the result of the audit. */
+  public void settleEstimate(double confidence, boolean stale) {
+    if (stale) {
+      overallCounter.addStaleRead();
+      countersByConfidence.getOrCreateCounter(confidence).addStaleRead();
+    }
+    if (strict) {
+      unverifiedCount.decrementAndGet();
+    }
+  }
+
+  /**
+   * Counts single-replica answers, which move stale reads out of the window.
+   *
+   * @param frequent whether the confidence is common enough for a counter of its own
+   */
+  void addAnswers(double confidence, int answerCount, boolean frequent) {
+    errorRateSum.addAndGet(answerCount * computeErrorRate(confidence));
+    overallCounter.addAnswers(answerCount);
+    if (frequent) {
+      countersByConfidence.getOrCreateCounter(confidence).addAnswers(answerCount);
+    }
+  }
+
+  /** Releases the stale reads that have left the window. For the replica thread. */
+  void expireStaleReads() {
+    updateMeanErrorRate();
+    expireStaleReads(overallCounter, meanErrorRate);
+    for (StaleCounterTable.Mapping mapping : countersByConfidence.getMappings()) {
+      expireStaleReads(mapping.counter, computeErrorRate(mapping.confidence));
+    }
+  }
+
+  private void expireStaleReads(StaleCounter counter, long errorRate) {
+    if (strict) {
+      counter.expireAfterAnswers(RETENTION_READ_COUNT);
+    } else {
+      counter.expireAtRate(RiskModel.BUDGET_SHARE * (double) errorRate / ERROR_RATE_SCALE);
+    }
+  }
+
+  /** Returns how many estimates have failed the audit since the start. */
+  public long getTotalStaleCount() {
+    return overallCounter.getTotalCount();
+  }
+
+  /** Returns whether estimates that failed the audit have stopped estimates at some confidence. */
+  public boolean isExhausted() {
+    for (StaleCounterTable.Mapping mapping : countersByConfidence.getMappings()) {
+      // A confidence that is no longer in use keeps its count, but the overall counter does not.
+      long staleCount = Math.min(mapping.counter.getKnownCount(), overallCounter.getKnownCount());
+      if (staleCount > 0 && staleCount >= computeLimit(mapping.confidence)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An estimate lies in the windows of its own confidence and in those of all reads. */
+  private long countStaleReads(double confidence) {
+    return Math.max(
+        overallCounter.getMaxPossibleCount(), countersByConfidence.getMaxPossibleCount(confidence));
+  }
+
+  private long computeLimit(double confidence) {
+    long errorRate = computeErrorRate(confidence);
+    long share =
+        Math.min(errorRate, meanErrorRate)
+            * WINDOW_READ_COUNT
+            / (ERROR_RATE_SCALE * answeringNodeCount);
+    if (strict) {
+      return share;
+    }
+    return errorRate < MIN_STATISTICAL_ERROR_RATE
+        ? 0
+        : Math.max(
+            MIN_STATISTICAL_LIMIT, 1 + Math.round(STATISTICAL_SHARE_FRACTION * (double) share));
+  }
+
+  /** Averages over this node's part of a window. */
+  private void updateMeanErrorRate() {
+    long sum = errorRateSum.get();
+    long answerCount = overallCounter.getAnswerCount();
+    long newAnswerCount = answerCount - meanStartAnswerCount;
+    if (newAnswerCount >= Math.max(MIN_MEAN_READ_COUNT, WINDOW_READ_COUNT / answeringNodeCount)) {
+      meanErrorRate = (sum - meanStartErrorRateSum) / newAnswerCount;
+      meanStartAnswerCount = answerCount;
+      meanStartErrorRateSum = sum;
+    } else if (meanStartAnswerCount == 0 && answerCount > 0) {
+      meanErrorRate = sum / answerCount;
+    }
+  }
+
+  private static long computeErrorRate(double confidence) {
+    return Math.round((1 - confidence) * ERROR_RATE_SCALE);
+  }
+}
