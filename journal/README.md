@@ -2,6 +2,7 @@
 
 One file per design decision, with the options, the figures and the wrong guesses.
 
+- [Writes whose sender gave up](abandoned-writes.md)
 - [The acknowledgement hold](acknowledgement-hold.md)
 - [Two audits of the caveats, the libraries and the design](audit.md)
 - [The baseline](baseline.md)

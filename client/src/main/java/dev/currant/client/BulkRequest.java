@@ -75,6 +75,12 @@ final class BulkRequest extends Request {
   }
 
   @Override
+  boolean hasUnknownRows() {
+    return Arrays.stream(errors)
+        .anyMatch(CurrantException.UnknownOutcomeException.class::isInstance);
+  }
+
+  @Override
   void completeCall(@Nullable CurrantException error) {
     failure = error;
     if (error != null) {

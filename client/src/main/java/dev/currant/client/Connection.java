@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.protocol.HealthReply;
 import dev.currant.client.FailureDetector.NodeState;
 import dev.currant.protocol.ErrorCode;
 import java.io.IOException;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** One TCP connection to a node, with its unanswered requests. Owned by one I/O thread. */
 final class Connection {
   private static final long PROBE_TAG = 0;
-  private static final byte[] PROBE =
-      RespWriter.encodeCommand("TAG", Long.toString(PROBE_TAG), "HEALTH");
 
   final InetSocketAddress address;
   final long openedNanos;
@@ -26,6 +25,7 @@ final class Connection {
   final SendBatcher batcher;
 
   private final Node node;
+  private final byte[] probeCommand;
   private final MonotonicClock clock;
   private final SocketChannel channel;
   private final @Nullable TlsChannel tlsChannel;
@@ -34,6 +34,8 @@ final class Connection {
   private boolean awaitingAuthReply;
   private boolean writeBlocked;
   private boolean established;
+  private long probeQueuedNanos;
+  private String probeError = "";
 
   /** Starts to connect without blocking. */
   Connection(Node node, InetSocketAddress address, EventLoop loop) throws IOException {
@@ -43,6 +45,9 @@ final class Connection {
     ClientConfig config = loop.context.config;
     config.checkPasswordProtection(address);
     this.node = node;
+    this.probeCommand =
+        RespWriter.encodeCommand(
+            "TAG", Long.toString(PROBE_TAG), "HEALTH", loop.context.topology.clusterId);
     this.batcher = new SendBatcher(loop.context.topology.shards.size());
     this.address = address;
     this.clock = loop.context.clock;
@@ -74,6 +79,11 @@ final class Connection {
     return established;
   }
 
+  /** Returns the last error that a probe got, which says why the node does not serve. */
+  String getProbeError() {
+    return probeError;
+  }
+
   void handleReadiness() throws IOException {
     int readyOperations = key.readyOps();
     if (!isEstablished()) {
@@ -97,7 +107,8 @@ final class Connection {
 
   void sendProbe() throws IOException {
     sender.window.recordProbeQueued();
-    sender.enqueueControlCommand(PROBE);
+    probeQueuedNanos = clock.getNanos();
+    sender.enqueueControlCommand(probeCommand);
     flushCommands();
     // The clock is read after the system call, so a pause of this process is not charged to it.
     detector.recordProbeSent(clock.getNanos());
@@ -214,13 +225,23 @@ final class Connection {
     }
   }
 
-  private static NodeState readNodeState(RespReader reader, @Nullable CurrantException error)
+  private NodeState readProbeReply(RespReader reader, @Nullable CurrantException error, long nowNanos)
       throws IOException {
     if (error != null) {
+      probeError = String.valueOf(error.getMessage());
       // An exception has the code UNAVAILABLE for a LOADING reply too.
       return error.getCode() == ErrorCode.UNAVAILABLE ? NodeState.LOADING : NodeState.READY;
     }
-    return reader.readText().equals("READY") ? NodeState.READY : NodeState.DEGRADED;
+    HealthReply reply;
+    try {
+      reply = HealthReply.parseText(reader.readText());
+    } catch (NumberFormatException exception) {
+      throw new ProtocolException("the clock in the HEALTH reply is not a decimal number");
+    }
+    if (reply.shardClock().isPresent()) {
+      node.getWriteFence().recordProbe(probeQueuedNanos, nowNanos, reply.shardClock().getAsLong());
+    }
+    return reply.degraded() ? NodeState.DEGRADED : NodeState.READY;
   }
 
   private void handleReply(RespReader reader, long nowNanos) throws IOException {
@@ -235,7 +256,7 @@ final class Connection {
       if (error != null && error.getCode() == ErrorCode.NOAUTH) {
         throw new IOException(error.getMessage());
       }
-      detector.recordProbeReply(nowNanos, readNodeState(reader, error));
+      detector.recordProbeReply(nowNanos, readProbeReply(reader, error, nowNanos));
       sender.window.recordProbeReply(detector.getShortestRoundTripNanos());
       return;
     }

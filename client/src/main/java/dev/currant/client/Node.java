@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.protocol.WriteFence;
 import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.MonotonicClock.NEVER;
 
@@ -84,6 +85,10 @@ final class Node extends TimerWheel.Timer {
     return connection == null ? NEVER : connection.detector.getSuspectedNanos();
   }
 
+  WriteFence getWriteFence() {
+    return router.writeFence;
+  }
+
   String getNodeId() {
     return getAddress().nodeId();
   }
@@ -94,8 +99,10 @@ final class Node extends TimerWheel.Timer {
       state = "not connected (" + disconnectReason + ")";
     } else if (healthy) {
       state = degraded ? "degraded" : "serving";
+    } else if (getSuspectedNanos() == NEVER) {
+      state = "not serving (" + connection.getProbeError() + ")";
     } else {
-      state = getSuspectedNanos() == NEVER ? "catching up" : "not responding";
+      state = "not responding";
     }
     return getNodeId() + " is " + state;
   }

@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.protocol.WriteFence;
 import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,14 @@ abstract class Request extends TimerWheel.Timer {
   /** Whether the budget has granted or denied this read a hedge. */
   boolean hedgeDecided;
 
+  /** For a write: until when its last attempt may be stamped, in local time and the shard's. */
+  long expiryNanos;
+
+  long beforeClock = WriteFence.NO_BEFORE_CLOCK;
+
+  /** Whether this write has an unknown outcome, and only waits for {@code expiryNanos}. */
+  boolean abandoned;
+
   @Nullable CurrantException lastError;
   boolean finished;
 
@@ -64,12 +73,21 @@ abstract class Request extends TimerWheel.Timer {
    */
   abstract @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException;
 
+  /** Returns whether the decoded reply has {@code UNKNOWN} for any of its rows. */
+  boolean hasUnknownRows() {
+    return false;
+  }
+
   /** Completes the call with {@code error}, or with the decoded reply if that is null. */
   abstract void completeCall(@Nullable CurrantException error);
 
   /** Returns whether the caller cancelled or completed the future itself. */
   final boolean isCancelled() {
     return getFuture().isDone();
+  }
+
+  final boolean hasVersionBounds() {
+    return beforeClock != WriteFence.NO_BEFORE_CLOCK;
   }
 
   final long getTimeoutNanos() {

@@ -1,10 +1,13 @@
 package dev.currant.client;
 
+import dev.currant.protocol.WriteFence;
 /** Encodes tagged requests with their options. One I/O thread's connections share an instance. */
 final class RequestEncoder {
   private static final byte[] TAG = RespWriter.encodeArguments("TAG");
   private static final byte[] CLOCK = RespWriter.encodeArguments("LOCAL", "CLOCK");
   private static final byte[] BULK = RespWriter.encodeArguments("BULK");
+  private static final byte[] AFTER = RespWriter.encodeArguments("AFTER");
+  private static final byte[] BEFORE = RespWriter.encodeArguments("BEFORE");
   private static final byte[] DEADLINE = RespWriter.encodeArguments("DEADLINE");
   private static final byte[] SESSION = RespWriter.encodeArguments("SESSION");
 
@@ -27,23 +30,44 @@ final class RequestEncoder {
   }
 
   void encodeRequest(Request request, int tag) {
+    long timeoutMillis = MonotonicClock.convertToMillis(request.deadlineNanos - sendNanos);
+    if (!request.isRead()) {
+      // Whole milliseconds keep the options of a chunk equal, which the node then parses once.
+      long timeoutNanos = (timeoutMillis - 1) * MonotonicClock.NANOS_PER_MILLI;
+      request.router.setExpiry(request, timeoutNanos, sendNanos);
+    }
     int optionCount =
-        request.isRead()
-            ? request.options.getReadArgumentCount()
-            : request.options.isBulk() ? 1 : 0;
+        request.isRead() ? request.options.getReadArgumentCount() : countWriteArguments(request);
     writer.writeArrayHeader(COMMON_ARGUMENT_COUNT + request.getArgumentCount() + optionCount);
     writer.writeEncoded(TAG);
     writer.writeArgument(tag);
     request.encodeCommand(writer);
     if (request.isRead()) {
       writer.writeEncoded(request.options.getEncodedReadArguments());
-    } else if (request.options.isBulk()) {
-      writer.writeEncoded(BULK);
+    } else {
+      encodeWriteOptions(request);
     }
     writer.writeEncoded(DEADLINE);
-    writer.writeArgument(MonotonicClock.convertToMillis(request.deadlineNanos - sendNanos));
+    writer.writeArgument(timeoutMillis);
     writer.writeEncoded(encodedClock);
     writer.writeEncoded(SESSION);
     writer.writeArgument(request.session.encodeShardToken(request.router.shardIndex));
+  }
+
+  private static int countWriteArguments(Request write) {
+    return (write.options.isBulk() ? 1 : 0)
+        + (write.hasVersionBounds() ? 4 : 0);
+  }
+
+  private void encodeWriteOptions(Request write) {
+    if (write.options.isBulk()) {
+      writer.writeEncoded(BULK);
+    }
+    if (write.hasVersionBounds()) {
+      writer.writeEncoded(AFTER);
+      writer.writeArgument(write.router.writeFence.getAfterClock());
+      writer.writeEncoded(BEFORE);
+      writer.writeArgument(write.beforeClock);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.protocol.WriteFence;
 import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.MonotonicClock.NEVER;
 
@@ -38,6 +39,7 @@ final class ShardRouter {
   final int shardIndex;
   final ClientContext context;
   final EventLoop loop;
+  final WriteFence writeFence = new WriteFence();
 
   private final Node[] nodes;
   private final Node localNode;
@@ -91,6 +93,14 @@ final class ShardRouter {
     routeRequest(request, nowNanos);
   }
 
+  /** Sets the expiry of the attempt of {@code write} that is being sent. */
+  void setExpiry(Request write, long timeoutNanos, long nowNanos) {
+    Node node = nodes[Integer.numberOfTrailingZeros(write.attemptMask)];
+    write.expiryNanos =
+        WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, node.getRoundTripNanos());
+    write.beforeClock = writeFence.convertToShardClock(write.expiryNanos);
+  }
+
   /** Applies a change of a node's health to the active requests. */
   void rerouteRequests() {
     backlog = null;
@@ -106,7 +116,7 @@ final class ShardRouter {
       return;
     }
     if (error == null) {
-      finishRequest(request, null);
+      settleRequest(request, null, nowNanos);
       return;
     }
     request.lastError = error;
@@ -115,7 +125,7 @@ final class ShardRouter {
       routeRequest(request, nowNanos);
     } else if (request.attemptMask == 0
         && !(request.isRead() && error.getCode() == ErrorCode.BUSY && hedgeRead(request))) {
-      finishRequest(request, error);
+      settleRequest(request, error, nowNanos);
     }
   }
 
@@ -124,17 +134,22 @@ final class ShardRouter {
     if (!endAttempt(request, node)) {
       return;
     }
+    long nowNanos = context.clock.getNanos();
     if (request.isRead()) {
-      routeRequest(request, context.clock.getNanos());
+      routeRequest(request, nowNanos);
     } else {
       String detail = "the connection to " + node.getNodeId() + " failed: " + reason;
-      finishRequest(request, CurrantException.createForCode(ErrorCode.UNKNOWN, detail));
+      settleRequest(request, CurrantException.createForCode(ErrorCode.UNKNOWN, detail), nowNanos);
     }
   }
 
   void handleRequestTimer(Request request, long nowNanos) {
+    if (request.abandoned) {
+      settleRequest(request, request.lastError, nowNanos);
+      return;
+    }
     if (nowNanos >= request.deadlineNanos || request.isCancelled()) {
-      finishRequest(request, createTimeoutError(request));
+      settleRequest(request, createTimeoutError(request), nowNanos);
       return;
     }
     if (!hasHealthyAttempt(request)) {
@@ -155,12 +170,17 @@ final class ShardRouter {
     }
     duplicator.closeConnections();
     while (oldestRequest != null) {
-      finishRequest(oldestRequest, EventLoop.createClosedError(oldestRequest));
+      Request request = oldestRequest;
+      finishRequest(
+          request, request.abandoned ? request.lastError : EventLoop.createClosedError(request));
     }
   }
 
   /** Starts an attempt if the request needs one and a replica can take it, and sets its timer. */
   private void routeRequest(Request request, long nowNanos) {
+    if (request.abandoned) {
+      return;
+    }
     long retryNanos = NEVER;
     if (request.isRead() || request.attemptMask == 0) {
       Node node = selectNode(request.refusedMask);
@@ -256,7 +276,7 @@ final class ShardRouter {
   private static boolean endAttempt(Request request, Node node) {
     request.attemptMask &= ~node.attemptBit;
     request.sentMask &= ~node.attemptBit;
-    return !request.finished;
+    return !request.finished && !request.abandoned;
   }
 
   private CurrantException createTimeoutError(Request request) {
@@ -277,6 +297,20 @@ final class ShardRouter {
       detail.add("last reply: " + request.lastError.getMessage());
     }
     return CurrantException.createForCode(code, detail.toString());
+  }
+
+  /** Finishes a request, but a write that may still appear only once no replica can stamp it. */
+  private void settleRequest(Request request, @Nullable CurrantException error, long nowNanos) {
+    if (request.hasVersionBounds() && (error instanceof CurrantException.UnknownOutcomeException || request.hasUnknownRows())) {
+      if (nowNanos < request.expiryNanos) {
+        request.abandoned = true;
+        request.lastError = error;
+        loop.timers.scheduleTimer(request, request.expiryNanos);
+        return;
+      }
+      writeFence.recordAbandonedWrite(request.beforeClock);
+    }
+    finishRequest(request, error);
   }
 
   private void finishRequest(Request request, @Nullable CurrantException error) {

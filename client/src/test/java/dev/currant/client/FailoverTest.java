@@ -23,6 +23,10 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class FailoverTest {
+  /** A write whose connection is lost takes half of its deadline. */
+  private static final RequestOptions LOST_WRITE_DEADLINE =
+      RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(4));
+
 
   @Test
   void frozenNodesReadsGoToNearestRegionAndReturn() throws Exception {
@@ -82,7 +86,7 @@ class FailoverTest {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       CurrantClient client = cluster.connectClient();
       FakeNode node = cluster.getNode(0);
-      CompletableFuture<WriteResult> write = client.setAsync("key", "value", LONG_DEADLINE);
+      CompletableFuture<WriteResult> write = client.setAsync("key", "value", LOST_WRITE_DEADLINE);
       CompletableFuture<ReadResult> read = client.getAsync("key", LONG_DEADLINE);
       node.takeCommand();
       node.takeCommand();
@@ -93,6 +97,26 @@ class FailoverTest {
       repeated.replyValue("value", 1);
       assertThat(read.get().getVersion()).isEqualTo(1);
       assertThat(node.commands).isEmpty();
+    }
+  }
+
+  @Test
+  void lostWriteIsReportedAfterItsExpiryAndBoundsLaterWrites() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      FakeNode node = cluster.getNode(0);
+      CurrantClient client = cluster.connectClient();
+      CompletableFuture<WriteResult> write = client.setAsync("key", "first", LOST_WRITE_DEADLINE);
+      String beforeClock = node.takeCommand().getOption("BEFORE");
+
+      node.dropConnections();
+
+      assertThat(awaitErrorCode(write)).isEqualTo(ErrorCode.UNKNOWN);
+      assertThat(Long.parseLong(beforeClock)).isLessThanOrEqualTo(FakeNode.getShardClock());
+      CompletableFuture<WriteResult> next = client.deleteAsync("key", LONG_DEADLINE);
+      Command command = node.takeCommand();
+      assertThat(command.getOption("AFTER")).isEqualTo(beforeClock);
+      command.replySaved(1);
+      assertThat(next.get().version()).isEqualTo(1);
     }
   }
 

@@ -111,6 +111,10 @@ final class FakeNode implements AutoCloseable {
         + encodeBulk("estimate");
   }
 
+  static long getShardClock() {
+    return (1L << 60) + System.nanoTime();
+  }
+
   int getPort() {
     return listener.getLocalPort();
   }
@@ -183,7 +187,8 @@ final class FakeNode implements AutoCloseable {
           if (probeDelayMillis > 0) {
             Thread.sleep(probeDelayMillis);
           }
-          probe.replyRaw(probeReply);
+          String reply = probeReply;
+          probe.replyRaw(reply.startsWith("+") ? reply.strip() + " " + getShardClock() + "\r\n" : reply);
         } else {
           handler.accept(new Command(socket, arguments));
         }

@@ -134,6 +134,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public long getShardClock() {
+    return local.clock.readClock();
+  }
+
+  @Override
   public long getVotingStartClock() {
     return parts.recovery.getVotingStartClock();
   }

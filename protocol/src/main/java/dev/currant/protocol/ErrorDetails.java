@@ -5,5 +5,8 @@ public final class ErrorDetails {
   /** Follows {@code ERR} in the reply to the first plaintext command, whatever that is. */
   public static final String TLS_REQUIRED = "this node requires TLS";
 
+  /** Starts the {@code UNAVAILABLE} detail of an expired write. The clock follows in decimal. */
+  public static final String EXPIRED_WRITE_PREFIX = "BEFORE has passed; the shard's clock is ";
+
   private ErrorDetails() {}
 }

@@ -56,6 +56,9 @@ public interface Replica {
    */
   long getSessionClock();
 
+  /** Returns the clock from which senders compute {@link RequestOptions#beforeClock}. Thread-safe. */
+  long getShardClock();
+
   /**
    * Returns the hybrid clock at which this replica began to vote. It is above every clock that its
    * donors had sent before, and a serving replica has made all entries through it visible.

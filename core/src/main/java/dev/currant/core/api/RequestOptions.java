@@ -1,5 +1,6 @@
 package dev.currant.core.api;
 
+import dev.currant.protocol.WriteFence;
 /** The options of one read or write. Mutable for reuse; the replica copies what it keeps. */
 public final class RequestOptions {
   public static final double DEFAULT_CONFIDENCE = 0.999;
@@ -22,6 +23,12 @@ public final class RequestOptions {
   /** The result of {@link ClientClockTracker#measureLostNanos}, or 0 without a client clock. */
   public long lostNanos;
 
+  /** A write is refused unless its version is at least this clock. See {@link WriteFence}. */
+  public long afterClock = WriteFence.NO_AFTER_CLOCK;
+
+  /** A write is refused unless its version is below this clock. */
+  public long beforeClock = WriteFence.NO_BEFORE_CLOCK;
+
   public RequestOptions copyOptions() {
     RequestOptions copy = new RequestOptions();
     copy.confidence = confidence;
@@ -30,6 +37,8 @@ public final class RequestOptions {
     copy.timeoutNanos = timeoutNanos;
     copy.sessionClock = sessionClock;
     copy.lostNanos = lostNanos;
+    copy.afterClock = afterClock;
+    copy.beforeClock = beforeClock;
     return copy;
   }
 }

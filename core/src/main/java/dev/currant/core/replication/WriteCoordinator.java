@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import dev.currant.protocol.ErrorDetails;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.protocol.Versions.REPLICA_INDEX_MASK;
 
@@ -270,7 +271,13 @@ public final class WriteCoordinator {
     write.stamped = true;
     long version = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
     Payload payload = write.createPayload(version);
+    if (payload.getHighestVersion() >= write.beforeClock) {
+      write.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_WRITE_PREFIX + local.clock.readClock());
+    } else if (version < write.afterClock) {
+      write.reportFailure(ErrorCode.UNAVAILABLE, "the shard's clock is behind the write's AFTER");
+    } else {
     local.clock.observeClock(payload.getHighestVersion() & ~REPLICA_INDEX_MASK);
     replicator.replicateWrite(payload, write, nowNanos);
+    }
   }
 }

@@ -34,6 +34,8 @@ final class WriteRequest {
   final long deadlineNanos;
   final long sessionClock;
   final long lostNanos;
+  final long afterClock;
+  final long beforeClock;
 
   boolean stamped;
 
@@ -63,6 +65,8 @@ final class WriteRequest {
     this.deadlineNanos = submitNanos + options.timeoutNanos;
     this.sessionClock = options.sessionClock;
     this.lostNanos = options.lostNanos;
+    this.afterClock = options.afterClock;
+    this.beforeClock = options.beforeClock;
     this.admittedBytes = admittedBytes;
     this.sizeBytes =
         OVERHEAD_BYTES

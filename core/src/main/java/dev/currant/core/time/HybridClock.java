@@ -23,7 +23,7 @@ public final class HybridClock {
 
   private final Clock source;
   private final AtomicLong lastClock;
-  private long shardOffsetNanos;
+  private final AtomicLong shardOffsetNanos;
   private long lastSlewNanos;
   private volatile long wallOffsetNanos;
 
@@ -32,12 +32,12 @@ public final class HybridClock {
     this.lastSlewNanos = source.getMonotonicNanos();
     this.wallOffsetNanos = source.getWallNanos() - lastSlewNanos;
     this.lastClock = new AtomicLong(durableClock + RESERVATION_NANOS);
-    this.shardOffsetNanos = lastClock.get() - lastSlewNanos;
+    this.shardOffsetNanos = new AtomicLong(lastClock.get() - lastSlewNanos);
   }
 
   /** Returns a clock above all earlier ones and above {@code floor}, with the low bits clear. */
   public long advanceClock(long nowNanos, long floor) {
-    long minimum = Math.max(floor, nowNanos + shardOffsetNanos);
+    long minimum = Math.max(floor, nowNanos + shardOffsetNanos.get());
     return lastClock.accumulateAndGet(minimum, (last, min) -> (Math.max(last, min) + TICK) & -TICK);
   }
 
@@ -53,9 +53,14 @@ public final class HybridClock {
     return lastClock.get();
   }
 
+  /** Returns the current clock without advancing it. Thread-safe. */
+  public long readClock() {
+    return Math.max(lastClock.get(), source.getMonotonicNanos() + shardOffsetNanos.get());
+  }
+
   /** Returns shard time minus monotonic time. */
   public long getShardOffsetNanos() {
-    return shardOffsetNanos;
+    return shardOffsetNanos.get();
   }
 
   /** Returns wall time minus monotonic time. Thread-safe. */
@@ -64,7 +69,7 @@ public final class HybridClock {
   }
 
   public void raiseShardOffset(long offsetNanos) {
-    shardOffsetNanos = Math.max(shardOffsetNanos, offsetNanos);
+    shardOffsetNanos.accumulateAndGet(offsetNanos, Math::max);
   }
 
   /** Keeps separate shards near the wall clock, so that a token from one rarely delays another. */
@@ -79,10 +84,10 @@ public final class HybridClock {
     if (source.getMonotonicNanos() - beforeNanos <= MAX_WALL_READ_NANOS) {
       wallOffsetNanos = wallNanos - beforeNanos;
     }
-    shardOffsetNanos +=
+    shardOffsetNanos.addAndGet(
         Math.clamp(
-            wallOffsetNanos - shardOffsetNanos,
+            wallOffsetNanos - shardOffsetNanos.get(),
             -elapsedNanos / BACKWARD_SLEW_DIVISOR,
-            elapsedNanos / FORWARD_SLEW_DIVISOR);
+            elapsedNanos / FORWARD_SLEW_DIVISOR));
   }
 }

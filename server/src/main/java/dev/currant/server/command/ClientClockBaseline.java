@@ -6,14 +6,29 @@ import java.util.OptionalLong;
 /**
  * Measures how long a request was queued, from the {@code CLOCK} values of one connection: its
  * delay minus the lowest recent delay. The unknown clock offset cancels out.
+ *
+ * <p>All of a connection's first values may be late, so its first writes are also compared with the
+ * wall clock.
  */
 final class ClientClockBaseline {
   /** The baseline covers one to two windows, so it follows drift and a stepped client clock. */
   private static final long WINDOW_NANOS = 5_000_000_000L;
 
+  /** TCP retransmits for about 15 minutes, so a longer apparent delay is a clock's offset. */
+  private static final long MAX_NETWORK_DELAY_NANOS = 20 * 60 * Times.SECOND;
+
   private static final long NO_REFERENCE = -1;
 
   private boolean initialized;
+  private long firstArrivalNanos;
+  private long lastProbeNanos = Times.DISTANT_PAST;
+
+  /** No later request was sent before this local time. */
+  private long earliestSendNanos = Times.DISTANT_PAST;
+
+  /** The probes have shown that the client's clock is at least this far behind the wall clock. */
+  private long provenSkewNanos;
+
   private long windowStartNanos;
   private long currentMinimumNanos;
   private long previousMinimumNanos;
@@ -34,6 +49,27 @@ final class ClientClockBaseline {
         : OptionalLong.of(referenceLocalNanos + elapsedNanos - Times.computeMaxDrift(elapsedNanos));
   }
 
+  /** Notes a {@code HEALTH} command. A client sends one only after the reply to the last. */
+  void recordProbe(long arrivalNanos) {
+    earliestSendNanos = lastProbeNanos;
+    lastProbeNanos = arrivalNanos;
+  }
+
+  /**
+   * Returns a request's age by the wall clock, as far as the probes allow it, or 0 after the first
+   * window. Call it after {@link #measureQueuedNanos}.
+   */
+  long measureInitialAgeNanos(long arrivalNanos, long clientClockNanos, long wallNanos) {
+    long ageNanos = wallNanos - clientClockNanos;
+    if (arrivalNanos - firstArrivalNanos > WINDOW_NANOS || ageNanos > MAX_NETWORK_DELAY_NANOS) {
+      return 0;
+    }
+    if (ageNanos > 0) {
+      provenSkewNanos = Math.max(provenSkewNanos, ageNanos - (arrivalNanos - earliestSendNanos));
+    }
+    return Math.max(provenSkewNanos, ageNanos) - provenSkewNanos;
+  }
+
   long measureQueuedNanos(long arrivalNanos, long clientClockNanos) {
     long delayNanos = arrivalNanos - clientClockNanos;
     // One rotation per request, so the first requests after a long pause meet the old baseline.
@@ -41,6 +77,7 @@ final class ClientClockBaseline {
       previousMinimumNanos = initialized ? currentMinimumNanos : delayNanos;
       currentMinimumNanos = delayNanos;
       windowStartNanos = arrivalNanos;
+      firstArrivalNanos = initialized ? firstArrivalNanos : arrivalNanos;
       initialized = true;
     }
     if (delayNanos - currentMinimumNanos < 0) {

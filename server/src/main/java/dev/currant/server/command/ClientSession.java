@@ -18,11 +18,11 @@ final class ClientSession implements CommandHandler {
   final SessionToken token;
 
   final KeyOrder keyOrder;
+  final ClientClockBaseline clockBaseline = new ClientClockBaseline();
   final RefusedModes refusedModes = new RefusedModes();
   @Nullable String name;
 
   private final CommandExecutor executor;
-  private final ClientClockBaseline clockBaseline = new ClientClockBaseline();
   private @Nullable ReplicaReader trackedReader;
   private @Nullable ClientClockTracker clockTracker;
 

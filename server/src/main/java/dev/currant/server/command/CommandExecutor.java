@@ -219,7 +219,7 @@ public final class CommandExecutor {
     switch (type) {
       case TAG -> throw new CommandException("TAG cannot be nested");
       case PING -> nodeCommands.executePing();
-      case HEALTH -> nodeCommands.executeHealth();
+      case HEALTH -> nodeCommands.executeHealth(session);
       case CONFIG -> nodeCommands.executeConfig();
       case CLUSTER -> clusterCommands.executeCluster();
       case TOPOLOGY -> clusterCommands.executeTopology();

@@ -26,7 +26,7 @@ enum CommandType {
   CMSET(-4, Access.WRITE, 2, 2, 1),
   TAG(-3),
   PING(-1),
-  HEALTH(1),
+  HEALTH(-1),
   ECHO(2),
   QUIT(-1, Role.UNAUTHENTICATED),
   HELLO(-1, Role.UNAUTHENTICATED),

@@ -1,5 +1,7 @@
 package dev.currant.server.command;
 
+import java.util.OptionalLong;
+import dev.currant.protocol.HealthReply;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.Setting;
@@ -56,13 +58,26 @@ final class NodeCommands {
     }
   }
 
-  void executeHealth() {
+  void executeHealth(ClientSession session) {
+    session.clockBaseline.recordProbe(System.nanoTime());
+    if (arguments.getCount() > 2) {
+      throw CommandType.HEALTH.createArityError();
+    }
+    boolean namesCluster = arguments.getCount() == 2;
+    String clusterId = services.config().getTopology().clusterId();
+    if (namesCluster && !arguments.getText(1).equals(clusterId)) {
+      throw new CommandException(
+          ErrorCode.UNAVAILABLE,
+          "this node's cluster_id is '%s', not %s".formatted(clusterId, arguments.quoteText(1)));
+    }
     ReplicaInstance instance = services.supervisor().getInstance();
     if (instance == null || !instance.isServing()) {
       writer.writeError(ErrorCode.LOADING, services.supervisor().describeOutage());
-    } else {
-      writer.writeStatus(services.isPreferred() ? "READY" : "DEGRADED");
+      return;
     }
+    OptionalLong shardClock =
+        namesCluster ? OptionalLong.of(instance.replica().getShardClock()) : OptionalLong.empty();
+    writer.writeStatus(new HealthReply(!services.isPreferred(), shardClock).formatText());
   }
 
   void executeConfig() {

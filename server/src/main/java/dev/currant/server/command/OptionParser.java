@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
 import dev.currant.server.request.Dispatcher;
@@ -20,6 +21,8 @@ final class OptionParser {
     DEADLINE,
     SESSION,
     CLOCK,
+    AFTER,
+    BEFORE,
     LOCAL,
     BULK
   }
@@ -29,11 +32,14 @@ final class OptionParser {
   /** A shorter delay may be one TCP retransmission rather than overload. */
   private static final long MIN_SHEDDING_NANOS = 250_000_000;
 
+  private static final long NO_CLOCK = -1;
+
   private final Arguments arguments;
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final RepeatedOptions repeatedOptions;
   private long queuedNanos;
+  private long clientClockNanos = NO_CLOCK;
 
   OptionParser(Arguments arguments, RequestSettings settings, Dispatcher dispatcher) {
     this.arguments = arguments;
@@ -45,15 +51,20 @@ final class OptionParser {
   /** Parses all arguments from {@code firstIndex} on, and rejects a request that is too late. */
   void parseOptions(ClientSession session, int firstIndex, boolean write) {
     if (firstIndex == arguments.getCount()
-        || (settings.tagged && repeatedOptions.tryRepeatOptions(firstIndex, settings))) {
+        || (settings.tagged && repeatedOptions.tryRepeatOptions(firstIndex, write, settings))) {
       return;
     }
     for (int index = firstIndex; index < arguments.getCount(); ) {
       index = parseOption(session, index);
     }
+    if (write
+        && clientClockNanos != NO_CLOCK
+        && settings.options.beforeClock == WriteFence.NO_BEFORE_CLOCK) {
+      chargeInitialAge(session);
+    }
     chargeQueuedTime(write);
     if (settings.tagged) {
-      repeatedOptions.rememberOptions(firstIndex, settings);
+      repeatedOptions.rememberOptions(firstIndex, write, settings);
     }
   }
 
@@ -64,6 +75,7 @@ final class OptionParser {
   /** Forgets the previous command's {@code CLOCK}. */
   void resetParser() {
     queuedNanos = 0;
+    clientClockNanos = NO_CLOCK;
   }
 
   /** Parses one option and returns the index after it. */
@@ -85,6 +97,12 @@ final class OptionParser {
       case CONFIDENCE -> parseConfidence(index + 1);
       case SESSION -> parseToken(index + 1);
       case CLOCK -> parseClock(session, index + 1);
+      case AFTER ->
+          settings.options.afterClock =
+              Math.max(settings.options.afterClock, parseNanos(index + 1, option));
+      case BEFORE ->
+          settings.options.beforeClock =
+              Math.min(settings.options.beforeClock, parseNanos(index + 1, option));
       case DEADLINE -> {
         long millis = arguments.parseInteger(index + 1, "DEADLINE", 1, Limits.MAX_DEADLINE_MILLIS);
         settings.options.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(millis);
@@ -117,6 +135,20 @@ final class OptionParser {
     settings.options.timeoutNanos -= queuedNanos;
   }
 
+  private void chargeInitialAge(ClientSession session) {
+    long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+    long ageNanos =
+        session.clockBaseline.measureInitialAgeNanos(
+            settings.arrivalNanos, clientClockNanos, wallNanos);
+    if (ageNanos >= settings.options.timeoutNanos) {
+      throw new CommandException(
+          ErrorCode.UNAVAILABLE,
+          "the deadline has passed: CLOCK is %d ms behind this node's wall clock"
+              .formatted(TimeUnit.NANOSECONDS.toMillis(ageNanos)));
+    }
+    queuedNanos = Math.max(queuedNanos, ageNanos);
+  }
+
   private void parseConfidence(int index) {
     int billionths =
         Confidence.parseBillionths(
@@ -138,8 +170,12 @@ final class OptionParser {
     }
   }
 
+  private long parseNanos(int index, Option option) {
+    return arguments.parseInteger(index, option.name(), 0, Long.MAX_VALUE);
+  }
+
   private void parseClock(ClientSession session, int index) {
-    long clientClockNanos = arguments.parseInteger(index, "CLOCK", 0, Long.MAX_VALUE);
+    clientClockNanos = parseNanos(index, Option.CLOCK);
     queuedNanos = session.measureQueuedNanos(settings.arrivalNanos, clientClockNanos);
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     LocalReplicaView replica = dispatcher.getServingView();

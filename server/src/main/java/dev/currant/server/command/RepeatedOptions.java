@@ -17,6 +17,7 @@ final class RepeatedOptions {
   private int firstLength = NONE;
   private int startOffset;
   private int endOffset;
+  private boolean parsedForWrite;
 
   RepeatedOptions(Arguments arguments, RequestSettings settings) {
     this.arguments = arguments;
@@ -29,7 +30,8 @@ final class RepeatedOptions {
   }
 
   /** Keeps {@code settings} as the result of the arguments from {@code firstIndex} on. */
-  void rememberOptions(int firstIndex, RequestSettings settings) {
+  void rememberOptions(int firstIndex, boolean write, RequestSettings settings) {
+    parsedForWrite = write;
     firstLength = arguments.getLength(firstIndex);
     startOffset = arguments.getOffset(firstIndex);
     endOffset = arguments.getEndOffset();
@@ -41,10 +43,10 @@ final class RepeatedOptions {
    * Applies the kept result if the arguments from {@code firstIndex} on are the same. The compared
    * bytes include the length headers of all but the first.
    */
-  boolean tryRepeatOptions(int firstIndex, RequestSettings settings) {
+  boolean tryRepeatOptions(int firstIndex, boolean write, RequestSettings settings) {
     byte[] buffer = arguments.getBuffer();
     boolean repeated =
-        firstLength == arguments.getLength(firstIndex)
+        write == parsedForWrite && firstLength == arguments.getLength(firstIndex)
             && Arrays.equals(
                 buffer,
                 startOffset,

@@ -1,5 +1,6 @@
 package dev.currant.server.forward;
 
+import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.Reply;
 import java.util.List;
@@ -32,12 +33,19 @@ public final class ForwardedRequest {
 
   int awaitedLinks;
 
+  long sentNanos;
+
+  /** For a write: until when its last attempt may be stamped, in local time and the shard's. */
+  long expiryNanos;
+
+  long beforeClock = WriteFence.NO_BEFORE_CLOCK;
+
   @Nullable Future<?> deadlineTimer;
   String lastRefusal = "";
 
   /**
    * Creates a request to which the router adds {@code TAG}, {@code LOCAL}, {@code DEADLINE} and
-   * {@code CLOCK}.
+   * {@code CLOCK}, and for a write {@code AFTER} and {@code BEFORE}.
    *
    * @param encodedArguments {@code argumentCount} bulk strings, starting with the command's name
    * @param callback runs once, on the router's thread

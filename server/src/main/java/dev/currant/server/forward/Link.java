@@ -1,5 +1,7 @@
 package dev.currant.server.forward;
 
+import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
@@ -33,9 +35,9 @@ final class Link {
   }
 
   private static final long PROBE_ID = 0;
-  private static final String HEALTH_COMMAND = "HEALTH";
   private static final int MAX_UNSENT_BYTES = 16 << 20;
   private static final int ADDED_ARGUMENT_COUNT = 7;
+  private static final int FENCE_ARGUMENT_COUNT = 4;
 
   String nodeId;
   final String region;
@@ -51,12 +53,13 @@ final class Link {
   private final EventLoop eventLoop;
   private Address address;
   private final @Nullable PeerTls tls;
+  private final String clusterId;
+  private final WriteFence writeFence;
   private final Listener listener;
   private final RespWriter writer = new RespWriter();
   private final long epochOffsetNanos =
       TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
   private @Nullable Channel channel;
-  private String probeCommand = HEALTH_COMMAND;
 
   Link(
       EventLoop eventLoop,
@@ -64,6 +67,8 @@ final class Link {
       String localRegion,
       int bit,
       @Nullable PeerTls tls,
+      String clusterId,
+      WriteFence writeFence,
       Listener listener) {
     this.eventLoop = eventLoop;
     this.nodeId = target.id();
@@ -72,6 +77,8 @@ final class Link {
     this.sameRegion = target.region().equals(localRegion);
     this.tls = tls;
     this.bit = bit;
+    this.clusterId = clusterId;
+    this.writeFence = writeFence;
     this.listener = listener;
   }
 
@@ -103,21 +110,33 @@ final class Link {
   }
 
   void sendRequest(ForwardedRequest request, long nowNanos) {
+    request.sentNanos = nowNanos;
     long remainingNanos = request.deadlineNanos - nowNanos;
     // The target's own error says more than a local timeout, so leave it time to arrive.
     long timeoutNanos = remainingNanos - monitor.getKnownRoundTripNanos();
-    beginCommand(request.argumentCount + ADDED_ARGUMENT_COUNT, request.id);
+    int addedCount = ADDED_ARGUMENT_COUNT + (request.write ? FENCE_ARGUMENT_COUNT : 0);
+    beginCommand(request.argumentCount + addedCount, request.id);
     writer.writeRaw(request.encodedArguments);
     writer.writeBulk("LOCAL");
     writer.writeBulk("DEADLINE");
     writer.writeBulkNumber(Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
     writer.writeBulk("CLOCK");
     writer.writeBulkNumber(nowNanos + epochOffsetNanos);
+    if (request.write) {
+      request.expiryNanos =
+          WriteFence.computeExpiryNanos(nowNanos, remainingNanos, monitor.getKnownRoundTripNanos());
+      request.beforeClock = writeFence.convertToShardClock(request.expiryNanos);
+      writer.writeBulk("AFTER");
+      writer.writeBulkNumber(writeFence.getAfterClock());
+      writer.writeBulk("BEFORE");
+      writer.writeBulkNumber(request.beforeClock);
+    }
   }
 
   private void sendProbe() {
-    beginCommand(3, PROBE_ID);
-    writer.writeBulk(probeCommand);
+    beginCommand(4, PROBE_ID);
+    writer.writeBulk("HEALTH");
+    writer.writeBulk(clusterId);
   }
 
   private void beginCommand(int argumentCount, long id) {
@@ -176,7 +195,6 @@ final class Link {
 
   private void handleClose() {
     channel = null;
-    probeCommand = HEALTH_COMMAND;
     writer.clearBytes();
     monitor.observeDisconnect();
     listener.observeDisconnect(this);
@@ -210,21 +228,20 @@ final class Link {
       Reply reply = ((Reply) message).getElement(1);
       if (id != PROBE_ID) {
         listener.receiveReply(Link.this, id, reply);
-      } else if (reply.getErrorCode() == ErrorCode.ERR && probeCommand.equals(HEALTH_COMMAND)) {
-        // The target runs a release without HEALTH.
-        probeCommand = "PING";
-        observeConnect();
       } else {
-        monitor.observeProbeReply(nowNanos, parseHealth(reply));
+        monitor.observeProbeReply(nowNanos, readProbeReply(reply, nowNanos));
         listener.observeProbeReply();
       }
     }
 
-    private static LinkMonitor.Health parseHealth(Reply reply) {
+    private LinkMonitor.Health readProbeReply(Reply reply, long nowNanos) {
       if (reply.getErrorCode() != null) {
         return LinkMonitor.Health.DOWN;
       }
-      return reply.getText().equals("DEGRADED")
+      HealthReply report = HealthReply.parseText(reply.getText());
+      writeFence.recordProbe(
+          monitor.getProbeStartNanos(), nowNanos, report.shardClock().orElseThrow());
+      return report.degraded()
           ? LinkMonitor.Health.DEGRADED
           : LinkMonitor.Health.HEALTHY;
     }

@@ -52,6 +52,10 @@ final class LinkMonitor {
     return minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos;
   }
 
+  long getProbeStartNanos() {
+    return probeStartNanos;
+  }
+
   boolean isProbeDue(long nowNanos, boolean awaitingReplies) {
     long intervalNanos = awaitingReplies ? BUSY_PROBE_INTERVAL_NANOS : IDLE_PROBE_INTERVAL_NANOS;
     return !probeOutstanding && (!everProbed || nowNanos - probeStartNanos >= intervalNanos);

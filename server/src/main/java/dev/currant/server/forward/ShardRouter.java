@@ -1,5 +1,7 @@
 package dev.currant.server.forward;
 
+import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.Topology;
 import dev.currant.server.forward.LinkMonitor.Health;
@@ -25,6 +27,8 @@ final class ShardRouter implements Link.Listener {
   private static final Comparator<Link> PREFERENCE =
       Comparator.comparingLong(link -> link.sameRegion ? -1 : link.monitor.getMinRoundTripNanos());
 
+  final WriteFence writeFence = new WriteFence();
+
   private final EventLoop eventLoop;
   private final int shardIndex;
 
@@ -39,6 +43,7 @@ final class ShardRouter implements Link.Listener {
 
   ShardRouter(
       EventLoop eventLoop,
+      String clusterId,
       int shardIndex,
       String region,
       List<Topology.Node> targets,
@@ -47,7 +52,7 @@ final class ShardRouter implements Link.Listener {
     this.shardIndex = shardIndex;
     for (Topology.Node target : targets) {
       int bit = 1 << links.size();
-      links.add(new Link(eventLoop, target, region, bit, tls, this));
+      links.add(new Link(eventLoop, target, region, bit, tls, clusterId, writeFence, this));
     }
     links.sort(PREFERENCE);
   }
@@ -78,9 +83,26 @@ final class ShardRouter implements Link.Listener {
     if (refusal != null) {
       request.lastRefusal = "; %s replied: %s".formatted(link.nodeId, refusal.getText());
       stopAwaiting(request, link);
-      routeRequest(request, System.nanoTime());
+      long nowNanos = System.nanoTime();
+      if (refusal.getText().startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
+        handleExpiredWrite(request, link, refusal.getText(), nowNanos);
+      }
+      routeRequest(request, nowNanos);
+    } else if (request.write && reply.getErrorCode() == ErrorCode.UNKNOWN) {
+      abandonWrite(request, reply);
     } else {
       completeRequest(request, reply);
+    }
+  }
+
+  /** An idle link's clock may be outdated, so the same replica gets another attempt. */
+  private void handleExpiredWrite(
+      ForwardedRequest request, Link link, String detail, long nowNanos) {
+    long shardClock = Long.parseLong(detail.substring(ErrorDetails.EXPIRED_WRITE_PREFIX.length()));
+    writeFence.recordProbe(request.sentNanos, nowNanos, shardClock);
+    // Otherwise the BEFORE that has passed is the client's own.
+    if (shardClock >= request.beforeClock) {
+      request.triedLinks &= ~link.bit;
     }
   }
 
@@ -222,12 +244,33 @@ final class ShardRouter implements Link.Listener {
   }
 
   private void failRequest(ForwardedRequest request, ErrorCode code, String reason) {
-    completeRequest(
-        request,
-        Reply.createError(code, "shard " + shardIndex + ": " + reason + request.lastRefusal));
+    Reply error =
+        Reply.createError(code, "shard " + shardIndex + ": " + reason + request.lastRefusal);
+    if (code == ErrorCode.UNKNOWN) {
+      abandonWrite(request, error);
+    } else {
+      completeRequest(request, error);
+    }
+  }
+
+  /** Reports {@code error} once no replica can stamp the write any more. */
+  private void abandonWrite(ForwardedRequest request, Reply error) {
+    removeRequest(request);
+    Runnable report =
+        () -> {
+          writeFence.recordAbandonedWrite(request.beforeClock);
+          request.callback.accept(error);
+        };
+    var _ =
+        eventLoop.schedule(report, request.expiryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
   private void completeRequest(ForwardedRequest request, Reply reply) {
+    removeRequest(request);
+    request.callback.accept(reply);
+  }
+
+  private void removeRequest(ForwardedRequest request) {
     requests.remove(request.id);
     for (Link link : links) {
       stopAwaiting(request, link);
@@ -235,6 +278,5 @@ final class ShardRouter implements Link.Listener {
     if (request.deadlineTimer != null) {
       request.deadlineTimer.cancel(false);
     }
-    request.callback.accept(reply);
   }
 }

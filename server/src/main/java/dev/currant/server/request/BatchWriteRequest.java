@@ -140,6 +140,7 @@ public final class BatchWriteRequest extends KeyRequest {
               dispatcher.beginBatch();
               attemptRowsSingly();
             } else {
+              dispatcher.recordWriteFailure(code, Objects.requireNonNull(operation.coordinator));
               operation.completeOperation(Outcome.createFailure(code, message));
             }
           });

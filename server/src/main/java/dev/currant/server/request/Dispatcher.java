@@ -1,5 +1,7 @@
 package dev.currant.server.request;
 
+import dev.currant.protocol.Versions;
+import dev.currant.protocol.WriteFence;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
@@ -28,6 +30,10 @@ public final class Dispatcher {
   private final IoThread thread;
   private final ReplicaSupervisor supervisor;
   private final RemoteCalls remoteCalls;
+
+  /** The fence of this node's own shard, whose writes may also be forwarded. */
+  private final WriteFence writeFence;
+
   private final int[] shardBySlot;
   private final BitSet ownedSlots = new BitSet();
   private final int regionIndex;
@@ -46,6 +52,7 @@ public final class Dispatcher {
     this.thread = thread;
     this.supervisor = supervisor;
     this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder);
+    this.writeFence = forwarder.getWriteFence(config.getNode().shard());
     this.shardBySlot = config.getTopology().buildSlotTable();
 
     for (int slot = 0; slot < shardBySlot.length; slot++) {
@@ -113,7 +120,16 @@ public final class Dispatcher {
   RequestOptions copyOptions(RequestSettings settings, long remainingNanos) {
     RequestOptions options = prepareOptions(settings).copyOptions();
     options.timeoutNanos = remainingNanos;
+    options.afterClock = Math.max(options.afterClock, writeFence.getAfterClock());
     return options;
+  }
+
+  /** Orders this node's later writes after a failed one that may still appear. Thread-safe. */
+  void recordWriteFailure(ErrorCode code, LocalReplicaView coordinator) {
+    if (code == ErrorCode.UNKNOWN) {
+      long lastClock = coordinator.instance().replica().getSessionClock();
+      writeFence.recordAbandonedWrite((lastClock | Versions.REPLICA_INDEX_MASK) + 1);
+    }
   }
 
   RemoteCalls getRemoteCalls() {
@@ -286,6 +302,7 @@ public final class Dispatcher {
 
     @Override
     public void onFailure(ErrorCode code, String message) {
+      recordWriteFailure(code, replica);
       executeTask(() -> handleLocalFailure(operation, code, message));
     }
   }

@@ -1,5 +1,7 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.ReadPath;
@@ -73,10 +75,10 @@ final class RemoteCalls {
     if (operation.value != null) {
       addArgument(operation.value);
     }
-    if (!operation.write) {
+    if (operation.write) {
+      addWriteOptions(settings.options);
+    } else {
       addReadOptions(settings);
-    } else if (settings.options.bulk) {
-      addArgument("BULK");
     }
     sendCommand(
         shardIndex,
@@ -105,6 +107,20 @@ final class RemoteCalls {
             page.get(index).callback.accept(outcomes.get(index));
           }
         });
+  }
+
+  private void addWriteOptions(RequestOptions options) {
+    if (options.bulk) {
+      addArgument("BULK");
+    }
+    if (options.afterClock != WriteFence.NO_AFTER_CLOCK) {
+      addArgument("AFTER");
+      addArgument(Long.toString(options.afterClock));
+    }
+    if (options.beforeClock != WriteFence.NO_BEFORE_CLOCK) {
+      addArgument("BEFORE");
+      addArgument(Long.toString(options.beforeClock));
+    }
   }
 
   private void addReadOptions(RequestSettings settings) {

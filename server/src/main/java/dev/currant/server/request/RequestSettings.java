@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.protocol.WriteFence;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.resp.Confidence;
@@ -51,6 +52,8 @@ public final class RequestSettings {
     options.bulk = false;
     options.timeoutNanos = DEFAULT_TIMEOUT_NANOS;
     options.lostNanos = 0;
+    options.afterClock = WriteFence.NO_AFTER_CLOCK;
+    options.beforeClock = WriteFence.NO_BEFORE_CLOCK;
   }
 
   /** Takes what {@link #resetOptions} resets from {@code source}, and merges its token. */
@@ -63,6 +66,8 @@ public final class RequestSettings {
     options.bulk = source.options.bulk;
     options.timeoutNanos = source.options.timeoutNanos;
     options.lostNanos = source.options.lostNanos;
+    options.afterClock = source.options.afterClock;
+    options.beforeClock = source.options.beforeClock;
     token.mergeToken(source.token);
   }
 

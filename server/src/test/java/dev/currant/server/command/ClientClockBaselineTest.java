@@ -33,6 +33,19 @@ final class ClientClockBaselineTest {
   }
 
   @Test
+  void firstRequestIsAsOldAsTheWallClockAndTheProbesAllow() {
+    baseline.recordProbe(0);
+    baseline.recordProbe(2 * SECOND);
+    baseline.measureQueuedNanos(2 * SECOND, OFFSET);
+    assertThat(baseline.measureInitialAgeNanos(2 * SECOND, OFFSET, OFFSET + SECOND))
+        .isEqualTo(SECOND);
+    assertThat(baseline.measureInitialAgeNanos(2 * SECOND, OFFSET, OFFSET + 60 * SECOND))
+        .isEqualTo(2 * SECOND);
+    baseline.recordProbe(2 * SECOND);
+    assertThat(baseline.measureInitialAgeNanos(2 * SECOND, OFFSET, OFFSET + 60 * SECOND)).isZero();
+  }
+
+  @Test
   void baselineFollowsAClientClockThatLostTime() {
     baseline.measureQueuedNanos(0, OFFSET);
     long queuedNanos = 0;

@@ -91,15 +91,24 @@ final class ForwarderTest {
   }
 
   @Test
-  void nodeWithoutHealthIsProbedWithPing() throws Exception {
-    near.mode = Mode.EARLIER_RELEASE;
+  void lostWriteIsReportedAfterItsExpiryAndBoundsLaterWrites() {
     far.mode = Mode.REFUSE;
-    TestCluster.waitUntil(
-        "PING arrives",
-        () -> {
-          assertThat(forwardRead().getText()).isEqualTo("a1");
-          return near.pingReceived;
-        });
+    near.mode = Mode.DISCONNECT;
+    Reply reply = forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS);
+    assertThat(reply.getErrorCode()).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(near.getLastOption("BEFORE")).isLessThanOrEqualTo(near.getShardClock());
+    far.mode = Mode.ANSWER;
+    assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
+    assertThat(far.getLastOption("AFTER")).isEqualTo(near.getLastOption("BEFORE"));
+  }
+
+  @Test
+  void writeWithAnOutdatedShardClockIsAttemptedAgain() {
+    far.mode = Mode.REFUSE;
+    long offsetNanos = near.clockOffsetNanos + TimeUnit.MINUTES.toNanos(1);
+    near.clockOffsetNanos = offsetNanos;
+    far.clockOffsetNanos = offsetNanos;
+    assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("a1");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.currant.server.forward;
 
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.TestClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -16,8 +17,6 @@ final class ScriptedNode implements AutoCloseable {
     DEGRADED,
     /** Reports DEGRADED, and answers only probes. */
     ISOLATED,
-    /** Answers, but has no HEALTH command. */
-    EARLIER_RELEASE,
     /** Answers nothing, not even probes. */
     FROZEN,
     DISCONNECT
@@ -25,7 +24,8 @@ final class ScriptedNode implements AutoCloseable {
 
   final List<Object> commandNames = new CopyOnWriteArrayList<>();
   volatile Mode mode = Mode.ANSWER;
-  volatile boolean pingReceived;
+  volatile List<Object> lastCommand = List.of();
+  volatile long clockOffsetNanos = 1L << 60;
 
   private final String nodeId;
   private final ServerSocket listener;
@@ -41,11 +41,18 @@ final class ScriptedNode implements AutoCloseable {
     listener.close();
   }
 
+  long getShardClock() {
+    return System.nanoTime() + clockOffsetNanos;
+  }
+
+  long getLastOption(String name) {
+    return Long.parseLong((String) lastCommand.get(lastCommand.indexOf(name) + 1));
+  }
+
   private String getHealthReply() {
     return switch (mode) {
-      case DEGRADED, ISOLATED -> "+DEGRADED";
-      case EARLIER_RELEASE -> "-ERR unknown command";
-      default -> "+READY";
+      case DEGRADED, ISOLATED -> "+DEGRADED " + getShardClock();
+      default -> "+READY " + getShardClock();
     };
   }
 
@@ -54,10 +61,9 @@ final class ScriptedNode implements AutoCloseable {
         TestClient connection = new TestClient(listener.accept())) {
       while (true) {
         List<Object> command = TestClient.castList(connection.readReply());
-        boolean probe = command.get(2).equals("PING") || command.get(2).equals("HEALTH");
-        if (command.get(2).equals("PING")) {
-          pingReceived = true;
-        } else if (!probe) {
+        boolean probe = command.get(2).equals("HEALTH");
+        if (!probe) {
+          lastCommand = command;
           commandNames.add(command.get(2));
         }
         if (mode == Mode.DISCONNECT && !probe) {
@@ -69,6 +75,8 @@ final class ScriptedNode implements AutoCloseable {
             reply = "*2\r\n*1\r\n" + reply + "\r\n+token";
           } else if (command.get(2).equals("HEALTH")) {
             reply = getHealthReply();
+          } else if (command.contains("BEFORE") && getLastOption("BEFORE") <= getShardClock()) {
+            reply = "-UNAVAILABLE " + ErrorDetails.EXPIRED_WRITE_PREFIX + getShardClock();
           }
           connection.sendText("*2\r\n+" + command.get(1) + "\r\n" + reply + "\r\n");
         }

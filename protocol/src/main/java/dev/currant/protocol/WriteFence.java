@@ -1,0 +1,74 @@
+package dev.currant.protocol;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Orders a sender's writes to one shard after those that it abandoned. See
+ * journal/abandoned-writes.md.
+ *
+ * <p>Each attempt carries the options {@code BEFORE}, the shard's clock at the attempt's expiry,
+ * and {@code AFTER}, the highest {@code BEFORE} of an abandoned write. A coordinator stamps only
+ * versions between them. The sender abandons no write before its expiry, so the shard's clock has
+ * passed {@code AFTER} by then. A wrong estimate of that clock causes refusals, never a wrong order.
+ *
+ * <p>Times are the sender's monotonic nanoseconds. Owned by one thread, except where noted.
+ */
+public final class WriteFence {
+  /** The {@code AFTER} of a write without a lower bound. */
+  public static final long NO_AFTER_CLOCK = 0;
+
+  /** The {@code BEFORE} of a write without an upper bound. */
+  public static final long NO_BEFORE_CLOCK = Long.MAX_VALUE;
+
+  /** Covers one TCP retransmission. */
+  private static final long MIN_LIFETIME_NANOS = 250_000_000;
+
+  /** The shard's clock falls behind the sender's by at most 100 ppm of drift and 100 of slew. */
+  private static final long DRIFT_DIVISOR = 5_000;
+
+  private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
+  private boolean hasSample;
+  private long sampleNanos;
+
+  /** A lower bound of the shard's clock at {@code sampleNanos}. */
+  private long sampleClock;
+
+  /** Records that a serving replica read {@code shardClock} between the two times. */
+  public void recordProbe(long sentNanos, long receivedNanos, long shardClock) {
+    // A delayed reply lowers the estimate only as far as it contradicts it.
+    long highestClock = shardClock + (receivedNanos - sentNanos);
+    sampleClock =
+        hasSample
+            ? Math.max(shardClock, Math.min(highestClock, convertToShardClock(receivedNanos)))
+            : shardClock;
+    sampleNanos = receivedNanos;
+    hasSample = true;
+  }
+
+  /**
+   * Returns the time until which an attempt that is sent now may be stamped. The second half of
+   * {@code timeoutNanos} is left for replication or for another attempt.
+   */
+  public static long computeExpiryNanos(long nowNanos, long timeoutNanos, long roundTripNanos) {
+    long lifetimeNanos = Math.max(MIN_LIFETIME_NANOS, timeoutNanos / 2) + roundTripNanos;
+    return nowNanos + Math.min(timeoutNanos, lifetimeNanos);
+  }
+
+  /** Returns the shard's clock at {@code timeNanos}, or {@link #NO_BEFORE_CLOCK} if unknown. */
+  public long convertToShardClock(long timeNanos) {
+    long elapsedNanos = timeNanos - sampleNanos;
+    return hasSample ? sampleClock + elapsedNanos - elapsedNanos / DRIFT_DIVISOR : NO_BEFORE_CLOCK;
+  }
+
+  /** Orders all later writes after one whose version is below {@code beforeClock}. Thread-safe. */
+  public void recordAbandonedWrite(long beforeClock) {
+    if (beforeClock != NO_BEFORE_CLOCK) {
+      afterClock.accumulateAndGet(beforeClock, Math::max);
+    }
+  }
+
+  /** Thread-safe. */
+  public long getAfterClock() {
+    return afterClock.get();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.currant.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class WriteFenceTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long SECOND = 1000 * MILLISECOND;
+  private static final long OFFSET = 1_800_000_000 * SECOND;
+
+  private final WriteFence fence = new WriteFence();
+
+  @Test
+  void delayedProbeReplyKeepsTheEstimateJustBelowTheShardClock() {
+    fence.recordProbe(0, 2 * MILLISECOND, OFFSET + MILLISECOND);
+    fence.recordProbe(SECOND, 3 * SECOND, OFFSET + SECOND + MILLISECOND);
+    assertThat(OFFSET + 4 * SECOND - fence.convertToShardClock(4 * SECOND))
+        .isBetween(MILLISECOND, 2 * MILLISECOND);
+  }
+
+  @Test
+  void estimateFollowsAShardClockThatJumpsInEitherDirection() {
+    fence.recordProbe(0, 0, OFFSET);
+    fence.recordProbe(SECOND, SECOND, OFFSET + 60 * SECOND);
+    assertThat(fence.convertToShardClock(SECOND)).isEqualTo(OFFSET + 60 * SECOND);
+    fence.recordProbe(2 * SECOND, 2 * SECOND, OFFSET);
+    assertThat(fence.convertToShardClock(2 * SECOND)).isEqualTo(OFFSET);
+  }
+
+  @Test
+  void attemptExpiresByItsDeadline() {
+    assertThat(WriteFence.computeExpiryNanos(0, SECOND, 70 * MILLISECOND))
+        .isEqualTo(570 * MILLISECOND);
+    assertThat(WriteFence.computeExpiryNanos(0, 100 * MILLISECOND, 70 * MILLISECOND))
+        .isEqualTo(100 * MILLISECOND);
+  }
+
+  @Test
+  void afterClockIsTheHighestBoundOfAnAbandonedWrite() {
+    fence.recordAbandonedWrite(OFFSET);
+    fence.recordAbandonedWrite(OFFSET - SECOND);
+    fence.recordAbandonedWrite(WriteFence.NO_BEFORE_CLOCK);
+    assertThat(fence.getAfterClock()).isEqualTo(OFFSET);
+  }
+}
