@@ -1,8 +1,8 @@
 package dev.currant.client;
 
-import dev.currant.protocol.HealthReply;
 import dev.currant.client.FailureDetector.NodeState;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.HealthReply;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -225,8 +225,8 @@ final class Connection {
     }
   }
 
-  private NodeState readProbeReply(RespReader reader, @Nullable CurrantException error, long nowNanos)
-      throws IOException {
+  private NodeState readProbeReply(
+      RespReader reader, @Nullable CurrantException error, long nowNanos) throws IOException {
     if (error != null) {
       probeError = String.valueOf(error.getMessage());
       // An exception has the code UNAVAILABLE for a LOADING reply too.

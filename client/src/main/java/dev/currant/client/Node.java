@@ -1,11 +1,11 @@
 package dev.currant.client;
 
-import dev.currant.protocol.WriteFence;
 import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.MonotonicClock.NEVER;
 
 import dev.currant.client.Topology.NodeAddress;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.WriteFence;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.ThreadLocalRandom;

@@ -1,6 +1,5 @@
 package dev.currant.client;
 
-import dev.currant.protocol.WriteFence;
 /** Encodes tagged requests with their options. One I/O thread's connections share an instance. */
 final class RequestEncoder {
   private static final byte[] TAG = RespWriter.encodeArguments("TAG");
@@ -55,8 +54,7 @@ final class RequestEncoder {
   }
 
   private static int countWriteArguments(Request write) {
-    return (write.options.isBulk() ? 1 : 0)
-        + (write.hasVersionBounds() ? 4 : 0);
+    return (write.options.isBulk() ? 1 : 0) + (write.hasVersionBounds() ? 4 : 0);
   }
 
   private void encodeWriteOptions(Request write) {

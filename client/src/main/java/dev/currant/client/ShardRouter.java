@@ -1,10 +1,10 @@
 package dev.currant.client;
 
-import dev.currant.protocol.WriteFence;
 import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.MonotonicClock.NEVER;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.WriteFence;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -301,7 +301,9 @@ final class ShardRouter {
 
   /** Finishes a request, but a write that may still appear only once no replica can stamp it. */
   private void settleRequest(Request request, @Nullable CurrantException error, long nowNanos) {
-    if (request.hasVersionBounds() && (error instanceof CurrantException.UnknownOutcomeException || request.hasUnknownRows())) {
+    if (request.hasVersionBounds()
+        && (error instanceof CurrantException.UnknownOutcomeException
+            || request.hasUnknownRows())) {
       if (nowNanos < request.expiryNanos) {
         request.abandoned = true;
         request.lastError = error;

@@ -27,7 +27,6 @@ class FailoverTest {
   private static final RequestOptions LOST_WRITE_DEADLINE =
       RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(4));
 
-
   @Test
   void frozenNodesReadsGoToNearestRegionAndReturn() throws Exception {
     try (FakeCluster cluster = new FakeCluster(3, 1)) {

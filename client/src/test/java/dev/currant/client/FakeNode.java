@@ -188,7 +188,8 @@ final class FakeNode implements AutoCloseable {
             Thread.sleep(probeDelayMillis);
           }
           String reply = probeReply;
-          probe.replyRaw(reply.startsWith("+") ? reply.strip() + " " + getShardClock() + "\r\n" : reply);
+          probe.replyRaw(
+              reply.startsWith("+") ? reply.strip() + " " + getShardClock() + "\r\n" : reply);
         } else {
           handler.accept(new Command(socket, arguments));
         }

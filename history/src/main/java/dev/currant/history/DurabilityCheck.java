@@ -16,6 +16,7 @@ final class DurabilityCheck {
   private final VerdictBuilder verdict = new VerdictBuilder(Promise.DURABILITY);
   private final PagedLongArray acknowledgedVersions = new PagedLongArray();
   private final BitSet verifiedKeys = new BitSet();
+  private final AbandonedWriteCheck abandonedWrites = new AbandonedWriteCheck();
 
   /**
    * The writes in flight, or all writes if the version order does not rule out other duplicates.
@@ -51,6 +52,7 @@ final class DurabilityCheck {
   }
 
   void checkWriteSent(WriteRecord write) {
+    abandonedWrites.addSend(write);
     long floorVersion = getAcknowledgedVersion(write.keyIndex());
     if (write.outcome() == WriteRecord.Outcome.UNKNOWN) {
       unknownWriteFloors.put(write.writeId(), floorVersion);
@@ -65,7 +67,12 @@ final class DurabilityCheck {
     }
   }
 
+  void addFailure(WriteRecord write) {
+    abandonedWrites.addReceipt(write);
+  }
+
   void addAcknowledgement(WriteRecord write) {
+    abandonedWrites.addReceipt(write);
     if (checksVersionOrder) {
       comparedVersions.remove(new KeyVersion(write.keyIndex(), write.version()));
     }
@@ -75,8 +82,11 @@ final class DurabilityCheck {
     }
   }
 
-  /** Checks the version of an UNKNOWN write, which {@code read} is the first to reveal. */
+  /**
+   * Checks the version of an UNKNOWN write or delete, which {@code read} is the first to reveal.
+   */
   void checkRevealedVersion(ReadRecord read) {
+    abandonedWrites.addRevealedVersion(read);
     checkVersionOrder(read, unknownWriteFloors.getOrDefault(read.writeId(), 0L));
   }
 
@@ -115,6 +125,7 @@ final class DurabilityCheck {
     if (unverifiedKeyCount > maxUnverifiedKeyCount) {
       verdict.addViolation("written keys without a successful final read", unverifiedKeyCount);
     }
+    abandonedWrites.reportViolations(verdict);
     return verdict.buildVerdict();
   }
 

@@ -162,6 +162,8 @@ public final class HistoryChecker {
               write, durability.getAcknowledgedVersion(write.keyIndex()));
           durability.addAcknowledgement(write);
           sessions.addSeenVersion(write);
+        } else {
+          durability.addFailure(write);
         }
       }
       case ReadRecord read -> {

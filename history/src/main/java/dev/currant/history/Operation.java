@@ -21,4 +21,9 @@ public sealed interface Operation permits ReadRecord, WriteRecord {
   int sessionId();
 
   long version();
+
+  /** Returns a map key for the pair of session and key. */
+  default long packSessionAndKey() {
+    return (long) sessionId() << 32 | keyIndex();
+  }
 }

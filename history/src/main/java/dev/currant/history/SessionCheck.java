@@ -12,14 +12,14 @@ final class SessionCheck {
       return;
     }
     verdict.countCheck();
-    long seenVersion = seenVersions.get(packSessionAndKey(read));
+    long seenVersion = seenVersions.get(read.packSessionAndKey());
     if (read.version() < seenVersion) {
       verdict.addViolation("the session had seen version " + seenVersion, read);
     }
   }
 
   void addSeenVersion(Operation operation) {
-    long sessionAndKey = packSessionAndKey(operation);
+    long sessionAndKey = operation.packSessionAndKey();
     if (operation.sessionId() >= 0 && operation.version() > seenVersions.get(sessionAndKey)) {
       seenVersions.put(sessionAndKey, operation.version());
     }
@@ -27,9 +27,5 @@ final class SessionCheck {
 
   Verdict buildVerdict() {
     return verdict.buildVerdict();
-  }
-
-  private static long packSessionAndKey(Operation operation) {
-    return (long) operation.sessionId() << 32 | operation.keyIndex();
   }
 }

@@ -109,6 +109,7 @@ final class WrittenValuesCheck {
     }
     unrevealedDeleteCounts.put(read.keyIndex(), deleteCount - 1);
     deleteVersions.add(keyVersion);
+    durability.checkRevealedVersion(read);
     addRevealedVersion(keyVersion);
   }
 

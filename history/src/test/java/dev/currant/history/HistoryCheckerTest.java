@@ -19,6 +19,8 @@ import dev.currant.protocol.ReadPath;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each history starts with write 0 (version 10) and write 1 (version 20), done at time 40. */
 class HistoryCheckerTest {
@@ -84,6 +86,37 @@ class HistoryCheckerTest {
     addWrite(2, false, UNKNOWN, 0);
     addRead(35, 500, NO_SESSION, 2, 15, WATERMARK);
     assertBroken(Promise.DURABILITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The later write's session and send time, and the abandoned write's version.
+    "1, 70, 40, true",
+    "1, 70, 25, false",
+    "1, 55, 40, false",
+    "2, 70, 40, false"
+  })
+  void detectsAbandonedWriteAboveItsSessionsLaterWrite(
+      int sessionId, long sentNanos, long version, boolean isViolation) {
+    history.addWrite(new WriteRecord(50, 60, KEY, WRITER_SESSION, 2, false, UNKNOWN, 0));
+    history.addWrite(new WriteRecord(50, 60, KEY, WRITER_SESSION, 3, true, UNKNOWN, 0));
+    history.addWrite(new WriteRecord(sentNanos, 80, KEY, sessionId, 4, true, ACKNOWLEDGED, 30));
+    addRead(51, 90, NO_SESSION, 2, version, WATERMARK);
+    addRead(51, 90, NO_SESSION, MISSING_VALUE, version + 1, WATERMARK);
+
+    assertThat(finishCheck(1).verdicts())
+        .extracting(Verdict::violationCount)
+        .containsExactly(isViolation ? 2L : 0L, 0L, 0L, 0L, 0L, 0L);
+  }
+
+  @Test
+  void attributesTombstoneToTheDeleteThatCanHaveIt() {
+    history.addWrite(new WriteRecord(50, 60, KEY, WRITER_SESSION, 2, true, UNKNOWN, 0));
+    history.addWrite(new WriteRecord(70, 80, KEY, WRITER_SESSION, 3, false, ACKNOWLEDGED, 30));
+    addWrite(4, true, UNKNOWN, 0);
+    addCertainRead(MISSING_VALUE, 40);
+
+    assertBroken();
   }
 
   @Test

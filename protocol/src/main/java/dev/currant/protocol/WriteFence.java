@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Each attempt carries the options {@code BEFORE}, the shard's clock at the attempt's expiry,
  * and {@code AFTER}, the highest {@code BEFORE} of an abandoned write. A coordinator stamps only
  * versions between them. The sender abandons no write before its expiry, so the shard's clock has
- * passed {@code AFTER} by then. A wrong estimate of that clock causes refusals, never a wrong order.
+ * passed {@code AFTER} by then. A wrong estimate of that clock causes refusals, never a wrong
+ * order.
  *
  * <p>Times are the sender's monotonic nanoseconds. Owned by one thread, except where noted.
  */

@@ -56,7 +56,9 @@ public interface Replica {
    */
   long getSessionClock();
 
-  /** Returns the clock from which senders compute {@link RequestOptions#beforeClock}. Thread-safe. */
+  /**
+   * Returns the clock from which senders compute {@link RequestOptions#beforeClock}. Thread-safe.
+   */
   long getShardClock();
 
   /**

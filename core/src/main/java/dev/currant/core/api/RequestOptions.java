@@ -1,6 +1,7 @@
 package dev.currant.core.api;
 
 import dev.currant.protocol.WriteFence;
+
 /** The options of one read or write. Mutable for reuse; the replica copies what it keeps. */
 public final class RequestOptions {
   public static final double DEFAULT_CONFIDENCE = 0.999;

@@ -1,6 +1,5 @@
 package dev.currant.core.replication;
 
-import dev.currant.protocol.ErrorDetails;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.protocol.Versions.REPLICA_INDEX_MASK;
 
@@ -16,6 +15,7 @@ import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -272,12 +272,13 @@ public final class WriteCoordinator {
     long version = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
     Payload payload = write.createPayload(version);
     if (payload.getHighestVersion() >= write.beforeClock) {
-      write.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_WRITE_PREFIX + local.clock.readClock());
+      write.reportFailure(
+          ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_WRITE_PREFIX + local.clock.readClock());
     } else if (version < write.afterClock) {
       write.reportFailure(ErrorCode.UNAVAILABLE, "the shard's clock is behind the write's AFTER");
     } else {
-    local.clock.observeClock(payload.getHighestVersion() & ~REPLICA_INDEX_MASK);
-    replicator.replicateWrite(payload, write, nowNanos);
+      local.clock.observeClock(payload.getHighestVersion() & ~REPLICA_INDEX_MASK);
+      replicator.replicateWrite(payload, write, nowNanos);
     }
   }
 }

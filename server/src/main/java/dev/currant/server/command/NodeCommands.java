@@ -1,9 +1,8 @@
 package dev.currant.server.command;
 
-import java.util.OptionalLong;
-import dev.currant.protocol.HealthReply;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.HealthReply;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.io.PendingReply;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;

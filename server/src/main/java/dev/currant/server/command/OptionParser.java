@@ -1,8 +1,8 @@
 package dev.currant.server.command;
 
-import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
+import dev.currant.protocol.WriteFence;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.LocalReplicaView;
 import dev.currant.server.request.RequestSettings;

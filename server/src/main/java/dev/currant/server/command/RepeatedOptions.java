@@ -46,7 +46,8 @@ final class RepeatedOptions {
   boolean tryRepeatOptions(int firstIndex, boolean write, RequestSettings settings) {
     byte[] buffer = arguments.getBuffer();
     boolean repeated =
-        write == parsedForWrite && firstLength == arguments.getLength(firstIndex)
+        write == parsedForWrite
+            && firstLength == arguments.getLength(firstIndex)
             && Arrays.equals(
                 buffer,
                 startOffset,

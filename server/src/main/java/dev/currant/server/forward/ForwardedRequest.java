@@ -1,7 +1,7 @@
 package dev.currant.server.forward;
 
-import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.WriteFence;
 import dev.currant.server.resp.Reply;
 import java.util.List;
 import java.util.concurrent.Future;

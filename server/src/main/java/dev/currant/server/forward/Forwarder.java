@@ -24,7 +24,8 @@ public final class Forwarder {
       List<Topology.Node> targets = new ArrayList<>(config.getTopology().getReplicas(shardIndex));
       targets.remove(localNode);
       EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
-      routers.add(new ShardRouter(eventLoop, clusterId, shardIndex, localNode.region(), targets, tls));
+      routers.add(
+          new ShardRouter(eventLoop, clusterId, shardIndex, localNode.region(), targets, tls));
     }
   }
 

@@ -2,7 +2,6 @@ package dev.currant.server.forward;
 
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.WriteFence;
-import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.io.Transport;
@@ -241,9 +240,7 @@ final class Link {
       HealthReply report = HealthReply.parseText(reply.getText());
       writeFence.recordProbe(
           monitor.getProbeStartNanos(), nowNanos, report.shardClock().orElseThrow());
-      return report.degraded()
-          ? LinkMonitor.Health.DEGRADED
-          : LinkMonitor.Health.HEALTHY;
+      return report.degraded() ? LinkMonitor.Health.DEGRADED : LinkMonitor.Health.HEALTHY;
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.currant.server.forward;
 
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.WriteFence;
-import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.Topology;
 import dev.currant.server.forward.LinkMonitor.Health;
 import dev.currant.server.resp.Reply;

@@ -1,12 +1,12 @@
 package dev.currant.server.request;
 
-import dev.currant.protocol.Versions;
-import dev.currant.protocol.WriteFence;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Versions;
+import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.forward.Forwarder;

@@ -1,11 +1,11 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
-import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.WriteFence;
 import dev.currant.server.forward.ForwardedRequest;
 import dev.currant.server.forward.ForwardedRequest.Kind;
 import dev.currant.server.forward.Forwarder;

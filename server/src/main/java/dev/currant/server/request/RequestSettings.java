@@ -1,8 +1,8 @@
 package dev.currant.server.request;
 
-import dev.currant.protocol.WriteFence;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.WriteFence;
 import dev.currant.server.resp.Confidence;
 
 /**
