@@ -68,7 +68,7 @@ final class StatusWatch {
           new InfoInterval(
               previousInfos.getOrDefault(status.nodeId(), Map.of()), status.info(), seconds);
       double readCount =
-          Stream.of(ReadPath.values())
+          ReadPath.NODE_PATHS.stream()
               .mapToDouble(path -> interval.getIncrease("reads_" + path.getWireName()))
               .sum();
       List<String> row =

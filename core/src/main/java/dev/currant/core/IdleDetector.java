@@ -88,6 +88,8 @@ final class IdleDetector {
         return true;
       }
     }
-    return local.getState() != ReplicaState.SERVING || waitingReads.getWaitingCount() > 0;
+    return local.getState() != ReplicaState.SERVING
+        || waitingReads.getWaitingCount() > 0
+        || local.leases.getLeaseNanos(nowNanos) > 0;
   }
 }

@@ -91,7 +91,9 @@ final class PacketSender {
     peer.createStatus(
             idleDetector.isLocalIdle(),
             parts.bulkPacer.hasLocalReads(nowNanos),
-            HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
+            Math.max(
+                HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
+                local.config.holdMarginNanos() + local.leases.getLeaseNanos(nowNanos)),
             parts.replicator.getAckDelayNanos())
         .writeTo(peer.writer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);

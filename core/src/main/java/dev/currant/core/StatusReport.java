@@ -20,7 +20,7 @@ final class StatusReport {
     status.put("replica_state", local.getState().name().toLowerCase(Locale.ROOT));
     status.put("waiting_for", parts.recovery.describeWait());
     status.put("ack_hold", local.config.ackHold().name().toLowerCase(Locale.ROOT));
-    for (ReadPath path : ReadPath.values()) {
+    for (ReadPath path : ReadPath.NODE_PATHS) {
       status.put("reads_" + path.getWireName(), Long.toString(parts.readers.getAnswerCount(path)));
     }
     status.put("reads_failed", Long.toString(parts.readers.getFailureCount()));
@@ -35,6 +35,8 @@ final class StatusReport {
         "bulk_limit_mb_per_s",
         Long.toString(Math.round(parts.bulkPacer.getStagedBytesPerSecond() / 1e6)));
     status.put("gap_ms", Times.formatMillis(nowNanos - parts.gate.getHorizonNanos()));
+    status.put(
+        "lease_ms", Times.formatMillis(Math.max(0, local.leases.getLeaseEndNanos() - nowNanos)));
     status.put("shard_idle", parts.idleDetector.isShardIdle() ? "1" : "0");
     status.put("held_key_buckets", Integer.toString(parts.heldKeys.getHeldBucketCount()));
     status.put(

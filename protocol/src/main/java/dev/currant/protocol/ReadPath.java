@@ -1,5 +1,6 @@
 package dev.currant.protocol;
 
+import java.util.List;
 import java.util.Locale;
 
 /** How the gate established the confidence of a read. */
@@ -9,7 +10,12 @@ public enum ReadPath {
   /** One replica answered, and the estimator scored the answer. */
   ESTIMATE,
   /** N-W+1 replicas answered. */
-  QUORUM;
+  QUORUM,
+  /** The Java client answered from its near cache, under a lease that proves the answer current. */
+  LEASE;
+
+  /** The paths by which a node answers. */
+  public static final List<ReadPath> NODE_PATHS = List.of(WATERMARK, ESTIMATE, QUORUM);
 
   private final String wireName = name().toLowerCase(Locale.ROOT);
 

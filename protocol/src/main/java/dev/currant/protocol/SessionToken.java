@@ -80,6 +80,23 @@ public final class SessionToken {
     return highestClock;
   }
 
+  /** Merges only those clocks of {@code other} that exceed the same region's in {@code floor}. */
+  public void mergeClocksAbove(SessionToken other, SessionToken floor) {
+    for (int regionIndex = 0; regionIndex < regionClocks.length; regionIndex++) {
+      if (other.regionClocks[regionIndex] > floor.regionClocks[regionIndex]) {
+        mergeClock(regionIndex, other.regionClocks[regionIndex]);
+      }
+    }
+  }
+
+  public long getClock(int regionIndex) {
+    return regionClocks[regionIndex];
+  }
+
+  public long getHighestClock() {
+    return getHighestForeignClock(-1);
+  }
+
   public void clearClocks() {
     Arrays.fill(regionClocks, 0);
   }

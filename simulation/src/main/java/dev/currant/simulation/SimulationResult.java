@@ -35,6 +35,6 @@ public record SimulationResult(
     long readCount = dynamicReadCounts.values().stream().mapToLong(Long::longValue).sum();
     return scenario.isWithinTimingAssumption()
         && readCount >= HistoryChecker.WINDOW_SIZE
-        && dynamicReadCounts.values().stream().allMatch(count -> count > 0);
+        && ReadPath.NODE_PATHS.stream().allMatch(path -> getDynamicReadCount(path) > 0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.currant.core.api;
 
+import dev.currant.protocol.LeaseGrant;
 import java.util.SequencedMap;
 
 /**
@@ -46,6 +47,12 @@ public interface ReplicaReader {
       int slot,
       RequestOptions options,
       RequestCallback<SequencedMap<String, String>> callback);
+
+  /**
+   * Returns a lease for the rows that {@code cursor}'s connection reads from now on, which counts
+   * from the last {@link #beginBatch}, and lists the keys that changed since its previous one.
+   */
+  LeaseGrant grantLease(LeaseCursor cursor, RequestOptions options);
 
   ClientClockTracker createClientClockTracker();
 }

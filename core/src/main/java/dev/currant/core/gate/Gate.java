@@ -3,14 +3,19 @@ package dev.currant.core.gate;
 import static dev.currant.core.time.Times.DISTANT_FUTURE;
 import static dev.currant.core.time.Times.DISTANT_PAST;
 
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.hold.HeldKeys;
+import dev.currant.core.lease.LeaseSnapshot;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.EntryTable;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.Watermark;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Combines the peers' watermarks, and publishes the result to reader threads. Owned by the replica
@@ -158,7 +163,20 @@ public final class Gate {
         clockConfirmedNanos,
         shardOffsetNanos,
         estimator.refreshModel(
-            nowNanos, nowNanos + shardOffsetNanos, peers.getLiveRoundTripNanos(nowNanos)));
+            nowNanos, nowNanos + shardOffsetNanos, peers.getLiveRoundTripNanos(nowNanos)),
+        createLease(nowNanos));
+  }
+
+  /** A pending entry shortens the lease by up to half; beyond that, its key is excluded instead. */
+  private LeaseSnapshot createLease(long nowNanos) {
+    long endNanos = Math.min(horizonNanos, nowNanos + local.leases.getLeaseNanos(nowNanos));
+    if (endNanos <= nowNanos || local.getState() != ReplicaState.SERVING) {
+      return local.leases.withholdLease();
+    }
+    List<Payload> excludedPayloads = new ArrayList<>();
+    long gateNanos =
+        table.findEarliestGateFrom(nowNanos + (endNanos - nowNanos) / 2, excludedPayloads);
+    return local.leases.extendLease(Math.min(endNanos, gateNanos), excludedPayloads);
   }
 
   private static long getTrustedEchoNanos(Peer peer) {

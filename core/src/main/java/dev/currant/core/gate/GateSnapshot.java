@@ -1,6 +1,7 @@
 package dev.currant.core.gate;
 
 import dev.currant.core.estimator.RiskModel;
+import dev.currant.core.lease.LeaseSnapshot;
 
 /**
  * What reader threads need to gate a read. Times are on the local monotonic clock.
@@ -28,7 +29,8 @@ record GateSnapshot(
     long streamClock,
     long clockConfirmedNanos,
     long shardOffsetNanos,
-    RiskModel model) {
+    RiskModel model,
+    LeaseSnapshot lease) {
 
   long getHorizonNanos(boolean keyHeld) {
     return keyHeld || wholeShardHeld ? heldHorizonNanos : horizonNanos;

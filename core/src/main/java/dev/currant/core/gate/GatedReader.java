@@ -3,6 +3,7 @@ package dev.currant.core.gate;
 import static dev.currant.core.gate.WaitingReads.NOT_SERVING_MESSAGE;
 
 import dev.currant.core.api.ClientClockTracker;
+import dev.currant.core.api.LeaseCursor;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.ReplicaReader;
@@ -12,6 +13,7 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import java.util.SequencedMap;
 
 /**
@@ -114,6 +116,12 @@ final class GatedReader implements ReplicaReader {
                             sessionCovered,
                             quorum))),
         callback);
+  }
+
+  @Override
+  public LeaseGrant grantLease(LeaseCursor cursor, RequestOptions options) {
+    return local.leases.grantLease(
+        cursor, snapshot.lease(), snapshot.visibleThrough(), batchNanos + options.lostNanos);
   }
 
   @Override

@@ -121,7 +121,16 @@ public final class VoteHold {
             Math.max(maturityNanos, held ? promise.heldSafeUntilNanos() : promise.safeUntilNanos());
       }
     }
-    return Math.max(maturityNanos, inheritedSafeUntil);
+    return Math.max(Math.max(maturityNanos, inheritedSafeUntil), getFirmNanos(nowNanos));
+  }
+
+  /**
+   * Returns the time before which a vote cast now must not be counted even if all N have voted, or
+   * the distant past.
+   */
+  public long getFirmNanos(long nowNanos) {
+    long firmNanos = local.leases.getLeaseEndNanos();
+    return firmNanos > nowNanos ? firmNanos : Times.DISTANT_PAST;
   }
 
   private long extendHold(long holdNanos, long extensionNanos) {

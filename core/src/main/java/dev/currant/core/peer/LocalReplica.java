@@ -2,6 +2,7 @@ package dev.currant.core.peer;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.lease.LeaseGrantor;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.time.HybridClock;
@@ -12,6 +13,7 @@ public final class LocalReplica {
   public final ReplicaConfig config;
   public final ReplicaEnvironment environment;
   public final HybridClock clock;
+  public final LeaseGrantor leases;
   public final TimerQueue timers = new TimerQueue();
 
   /** The newest known incarnation of each replica, this one included; 0 if none is known. */
@@ -26,6 +28,7 @@ public final class LocalReplica {
     this.config = config;
     this.environment = environment;
     this.clock = new HybridClock(environment.clock(), recovered.clock());
+    this.leases = new LeaseGrantor(config, getNowNanos());
     this.diskComplete = recovered.diskComplete();
     this.visibleThrough = recovered.visibleThrough();
     this.incarnations = new long[config.replicaCount()];

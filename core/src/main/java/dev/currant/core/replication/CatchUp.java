@@ -166,6 +166,8 @@ public final class CatchUp {
       executeIfActive(
           () -> {
             activeFetch = null;
+            // A snapshot import bypasses the replica thread.
+            local.leases.recordUnlistedChanges();
             local.clock.observeClock(donorVisibleThrough);
             local.raiseVisibleThrough(Math.min(donorVisibleThrough, getHighestPacketClock()));
             stream.markRowsFetched(local.getNowNanos());

@@ -27,6 +27,7 @@ public final class EntryTable {
   private static final long EXTENDED_RETENTION_NANOS = 60 * Times.SECOND;
 
   private static final int MAX_EXTENDED_ENTRY_COUNT = 250_000;
+  private static final int MAX_GATE_SCAN_COUNT = 8_192;
 
   /**
    * The replicas whose late vote would restart the relay of a forgotten entry. At W <= 2 there are
@@ -118,6 +119,27 @@ public final class EntryTable {
     return first == null ? Times.DISTANT_FUTURE : getGateNanos(first);
   }
 
+  /**
+   * As {@link #getEarliestGateNanos}, without the entries whose gate is before {@code cutoffNanos}.
+   * Those are added to {@code excludedPayloads}, unless so many are pending that the search is
+   * skipped.
+   */
+  public long findEarliestGateFrom(long cutoffNanos, List<Payload> excludedPayloads) {
+    if (getEarliestGateNanos() >= cutoffNanos || getPendingCount() > MAX_GATE_SCAN_COUNT) {
+      return getEarliestGateNanos();
+    }
+    long earliestNanos = Times.DISTANT_FUTURE;
+    for (InFlightEntry inFlight : gatingEntries.streamEntries().toList()) {
+      long gateNanos = getGateNanos(inFlight);
+      if (gateNanos < cutoffNanos) {
+        excludedPayloads.add(inFlight.getPayload());
+      } else {
+        earliestNanos = Math.min(earliestNanos, gateNanos);
+      }
+    }
+    return earliestNanos;
+  }
+
   /** Returns the earliest time at which a pending entry can have been acknowledged. */
   private long getGateNanos(InFlightEntry inFlight) {
     return inFlight.gateAdvanced
@@ -169,7 +191,9 @@ public final class EntryTable {
         .filter(inFlight -> inFlight.hasVoteOf(localIndex))
         .filter(inFlight -> Versions.getCoordinatorIndex(inFlight.version) == coordinatorIndex)
         .map(
-            inFlight -> new EntryRecord(inFlight.version, true, true, inFlight.maturityNanos, null))
+            inFlight ->
+                new EntryRecord(
+                    inFlight.version, true, true, inFlight.maturityNanos, inFlight.firmNanos, null))
         .toList();
   }
 

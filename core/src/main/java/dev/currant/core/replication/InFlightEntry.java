@@ -22,8 +22,10 @@ public final class InFlightEntry {
   /** One bit per replica whose current incarnation has voted. */
   int voterMask;
 
-  /** The maturity with which this replica's vote was published. */
+  /** The times with which this replica's vote was published. */
   long maturityNanos = Times.DISTANT_FUTURE;
+
+  long firmNanos = Times.DISTANT_FUTURE;
 
   /** One bit per peer that holds the entry as pending and must be told once it is saved. */
   int waitingPeerMask;
@@ -84,7 +86,7 @@ public final class InFlightEntry {
   public EntryRecord describePending(byte[] key, int localIndex) {
     Entry row = Objects.requireNonNull(findRow(key), "the payload has no row of the key");
     return new EntryRecord(
-        row.getVersion(), hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, row);
+        row.getVersion(), hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, firmNanos, row);
   }
 
   /** Returns the payload's highest version of {@code key}, or null. */

@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * Decides when a stamped write may be acknowledged: once W votes have matured, or all N have
- * arrived. Owned by the replica thread.
+ * arrived and are past their firm times. Owned by the replica thread.
  */
 final class PendingWrite {
   private static final long NO_VOTE = Long.MAX_VALUE;
@@ -14,6 +14,8 @@ final class PendingWrite {
   private final WriteRequest request;
   private final int writeQuorum;
   private final long[] maturityByVoter;
+  private final long[] firmNanosByVoter;
+  private long leaseEndNanos = Times.DISTANT_PAST;
   private long scheduledNanos = Times.DISTANT_FUTURE;
 
   PendingWrite(WriteRequest request, int replicaCount, int writeQuorum) {
@@ -21,18 +23,26 @@ final class PendingWrite {
     this.writeQuorum = writeQuorum;
     this.maturityByVoter = new long[replicaCount];
     Arrays.fill(maturityByVoter, NO_VOTE);
+    this.firmNanosByVoter = maturityByVoter.clone();
   }
 
   WriteRequest getRequest() {
     return request;
   }
 
-  void recordVote(int voterIndex, long maturityNanos) {
+  void recordVote(int voterIndex, long maturityNanos, long firmNanos) {
+    firmNanosByVoter[voterIndex] = Math.min(firmNanosByVoter[voterIndex], firmNanos);
     maturityByVoter[voterIndex] = Math.min(maturityByVoter[voterIndex], maturityNanos);
   }
 
   void voidVote(int voterIndex) {
     maturityByVoter[voterIndex] = NO_VOTE;
+    firmNanosByVoter[voterIndex] = NO_VOTE;
+  }
+
+  /** Delays the acknowledgement past the leases that were granted before the write was visible. */
+  void setLeaseEndNanos(long leaseEndNanos) {
+    this.leaseEndNanos = leaseEndNanos;
   }
 
   /**
@@ -41,18 +51,24 @@ final class PendingWrite {
    */
   boolean checkVotes(int countableVoterMask, long nowNanos, TimerQueue timers, Runnable retry) {
     long dueNanos = NO_VOTE;
+    long latestFirmNanos = Times.DISTANT_PAST;
     int voteCount = 0;
     for (int index = 0; index < maturityByVoter.length; index++) {
       long maturityNanos = maturityByVoter[index];
       if ((countableVoterMask & (1 << index)) != 0 && maturityNanos != NO_VOTE) {
         voteCount++;
+        latestFirmNanos = Math.max(latestFirmNanos, firmNanosByVoter[index]);
         if (maturityNanos < dueNanos
             && countMatureVotes(countableVoterMask, maturityNanos) >= writeQuorum) {
           dueNanos = maturityNanos;
         }
       }
     }
-    if (voteCount == maturityByVoter.length || dueNanos <= nowNanos) {
+    if (voteCount == maturityByVoter.length) {
+      dueNanos = Math.min(dueNanos, latestFirmNanos);
+    }
+    dueNanos = Math.max(dueNanos, leaseEndNanos);
+    if (dueNanos <= nowNanos) {
       return true;
     }
     if (dueNanos <= request.deadlineNanos && dueNanos != scheduledNanos) {

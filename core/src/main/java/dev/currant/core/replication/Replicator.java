@@ -93,7 +93,11 @@ public final class Replicator {
       inFlight.voterMask |= 1 << peer.index;
       if (inFlight.write != null) {
         inFlight.write.recordVote(
-            peer.index, peer.convertToLatest(record.maturityNanos(), nowNanos));
+            peer.index,
+            peer.convertToLatest(record.maturityNanos(), nowNanos),
+            record.hasFirmTime()
+                ? peer.convertToLatest(record.firmNanos(), nowNanos)
+                : Times.DISTANT_PAST);
       }
     }
     int peerBit = 1 << peer.index;
@@ -114,6 +118,7 @@ public final class Replicator {
       InFlightEntry inFlight = table.findEntry(row.getVersion());
       if (inFlight == null) {
         local.environment.rowStore().installRow(row, historyUpdater);
+        local.leases.recordInstallation(row);
         commit.enqueueSavedRow(row);
       } else {
         updateEntry(inFlight, true);
@@ -211,7 +216,7 @@ public final class Replicator {
     table.advanceGate(inFlight, nowNanos);
     publisher.publishVote(inFlight, nowNanos);
     if (inFlight.write != null) {
-      inFlight.write.recordVote(localIndex, inFlight.maturityNanos);
+      inFlight.write.recordVote(localIndex, inFlight.maturityNanos, inFlight.firmNanos);
     }
   }
 
@@ -226,7 +231,11 @@ public final class Replicator {
       return;
     }
     local.environment.rowStore().installRows(inFlight.getPayload(), historyUpdater);
+    local.leases.recordInstallation(inFlight.getPayload());
     table.markVisible(inFlight);
+    if (inFlight.write != null) {
+      inFlight.write.setLeaseEndNanos(local.leases.getLeaseEndNanos());
+    }
     if (!inFlight.loggedAsSaved) {
       commit.enqueueEntry(inFlight);
     }

@@ -48,6 +48,7 @@ public final class VotePublisher {
     hold.countVotes(inFlight.getPayload().getEntryCount(), nowNanos);
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
     inFlight.maturityNanos = record.maturityNanos();
+    inFlight.firmNanos = record.firmNanos();
     for (Peer peer : peers) {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropPayload() : record);
     }
@@ -108,6 +109,7 @@ public final class VotePublisher {
         inFlight.hasVoteOf(localIndex),
         inFlight.visible,
         hold.computeMaturityNanos(inFlight.getPayload(), nowNanos),
+        hold.getFirmNanos(nowNanos),
         inFlight.getPayload());
   }
 }

@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Slots;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ public final class Entry implements Payload {
   @Override
   public int getEntrySlot(int index) {
     return slot;
+  }
+
+  @Override
+  public long hashEntryKey(int index) {
+    return LeaseGrant.hashKey(key);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Versions;
 import java.util.AbstractList;
 import java.util.List;
@@ -70,6 +71,11 @@ public final class EntryBatch implements Payload {
   @Override
   public int getEntrySlot(int index) {
     return rows.getSlot(index);
+  }
+
+  @Override
+  public long hashEntryKey(int index) {
+    return LeaseGrant.hashKey(rows.getBytes(), rows.getKeyOffset(index), rows.getKeyLength(index));
   }
 
   @Override

@@ -15,6 +15,9 @@ public sealed interface Payload permits Entry, EntryBatch {
 
   int getEntrySlot(int index);
 
+  /** Returns the hash by which leases list the entry's key. */
+  long hashEntryKey(int index);
+
   /** Returns the entries in order of version. A batch copies each one at every access. */
   List<Entry> getEntries();
 

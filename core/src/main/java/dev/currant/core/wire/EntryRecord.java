@@ -16,18 +16,36 @@ import org.jspecify.annotations.Nullable;
  * @param saved whether the sender knows that the entry is on W disks
  * @param maturityNanos on the sender's monotonic clock, when the vote may count toward an
  *     acknowledgement
+ * @param firmNanos the same, for an acknowledgement that has the votes of all N; at most {@code
+ *     maturityNanos}
  * @param payload the keys and values, or null if the receiver has them or they do not fit
  */
 public record EntryRecord(
-    long version, boolean voted, boolean saved, long maturityNanos, @Nullable Payload payload)
+    long version,
+    boolean voted,
+    boolean saved,
+    long maturityNanos,
+    long firmNanos,
+    @Nullable Payload payload)
     implements StreamRecord {
-  public static final int MAX_ENCODED_BYTES = 40 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
+  public static final int MAX_ENCODED_BYTES = 48 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
 
   private static final int VOTED = 1;
   private static final int SAVED = 2;
   private static final int HAS_KEY = 4;
   private static final int HAS_VALUE = 8;
   private static final int HAS_BATCH = 16;
+  private static final int HAS_FIRM_TIME = 32;
+
+  /** Creates a record whose vote, if any, counts at once among the votes of all N. */
+  public EntryRecord(
+      long version, boolean voted, boolean saved, long maturityNanos, @Nullable Payload payload) {
+    this(version, voted, saved, maturityNanos, Times.DISTANT_PAST, payload);
+  }
+
+  public boolean hasFirmTime() {
+    return firmNanos != Times.DISTANT_PAST;
+  }
 
   public EntryRecord dropPayload() {
     return replacePayload(null);
@@ -39,12 +57,12 @@ public record EntryRecord(
   }
 
   public EntryRecord replacePayload(@Nullable Payload newPayload) {
-    return new EntryRecord(version, voted, saved, maturityNanos, newPayload);
+    return new EntryRecord(version, voted, saved, maturityNanos, firmNanos, newPayload);
   }
 
   @Override
   public int getEncodedBytes() {
-    int bytes = 1 + 2 * Long.BYTES;
+    int bytes = 1 + (hasFirmTime() ? 3 : 2) * Long.BYTES;
     if (payload instanceof EntryBatch batch) {
       bytes += Long.BYTES + batch.getRows().getEncodedBytes();
     } else if (payload instanceof Entry entry) {
@@ -62,7 +80,11 @@ public record EntryRecord(
     int flags = (voted ? VOTED : 0) | (saved ? SAVED : 0);
     flags |= (entry == null ? 0 : HAS_KEY) | (value == null ? 0 : HAS_VALUE);
     flags |= payload instanceof EntryBatch ? HAS_BATCH : 0;
+    flags |= hasFirmTime() ? HAS_FIRM_TIME : 0;
     buffer.put((byte) flags).putLong(version).putLong(maturityNanos);
+    if (hasFirmTime()) {
+      buffer.putLong(firmNanos);
+    }
     if (payload instanceof EntryBatch batch) {
       batch.getRows().encodeTo(buffer.putLong(batch.getStagingId()));
     }
@@ -78,6 +100,7 @@ public record EntryRecord(
     int flags = buffer.get();
     long version = buffer.getLong();
     long maturityNanos = buffer.getLong();
+    long firmNanos = (flags & HAS_FIRM_TIME) == 0 ? Times.DISTANT_PAST : buffer.getLong();
     Payload payload = null;
     if ((flags & HAS_BATCH) != 0) {
       long stagingId = buffer.getLong();
@@ -87,7 +110,7 @@ public record EntryRecord(
       payload = new Entry(key, (flags & HAS_VALUE) == 0 ? null : decodeBytes(buffer), version);
     }
     return new EntryRecord(
-        version, (flags & VOTED) != 0, (flags & SAVED) != 0, maturityNanos, payload);
+        version, (flags & VOTED) != 0, (flags & SAVED) != 0, maturityNanos, firmNanos, payload);
   }
 
   /** Reads a length and that many bytes. */

@@ -45,7 +45,8 @@ class GateCheckTest {
             STREAM_CLOCK,
             0,
             0,
-            gate.getSnapshot().model());
+            gate.getSnapshot().model(),
+            gate.getSnapshot().lease());
     RequestOptions options = new RequestOptions();
     options.sessionClock = sessionClock;
     GateCheck check = new GateCheck(gate, table);

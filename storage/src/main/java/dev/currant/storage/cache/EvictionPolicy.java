@@ -1,5 +1,6 @@
 package dev.currant.storage.cache;
 
+import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;

@@ -3,6 +3,7 @@ package dev.currant.storage.cache;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
+import dev.currant.protocol.KeyHash;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.currant.storage.peer;
 
-import dev.currant.storage.cache.KeyHash;
+import dev.currant.protocol.KeyHash;
 import java.nio.ByteBuffer;
 
 /**

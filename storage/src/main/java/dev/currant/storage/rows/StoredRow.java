@@ -1,8 +1,8 @@
 package dev.currant.storage.rows;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
-import dev.currant.storage.cache.KeyHash;
 import dev.currant.storage.io.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package dev.currant.storage.rows;
 
 import dev.currant.core.spi.Entry;
-import dev.currant.storage.cache.KeyHash;
+import dev.currant.protocol.KeyHash;
 import dev.currant.storage.io.StorageThreads;
 import java.io.IOException;
 import java.security.SecureRandom;

@@ -1,4 +1,4 @@
-package dev.currant.storage.cache;
+package dev.currant.protocol;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -32,6 +32,9 @@ public final class KeyHash {
   }
 
   private static long multiplyAndFold(long left, long right) {
-    return (left * right) ^ Math.unsignedMultiplyHigh(left, right);
+    // Java 17 lacks Math.unsignedMultiplyHigh.
+    long highWord =
+        Math.multiplyHigh(left, right) + ((left >> 63) & right) + ((right >> 63) & left);
+    return (left * right) ^ highWord;
   }
 }

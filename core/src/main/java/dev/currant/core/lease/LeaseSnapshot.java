@@ -1,0 +1,8 @@
+package dev.currant.core.lease;
+
+/**
+ * A promise to clients: before {@code endNanos}, on the local monotonic clock, every acknowledged
+ * write was installed before {@code ringPosition}, unless its key is in {@code excludedHashes}.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+public record LeaseSnapshot(long endNanos, long ringPosition, long[] excludedHashes) {}
