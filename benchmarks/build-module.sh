@@ -1,6 +1,7 @@
 # Sourced by a tool's `run` script, with $module set to the tool's directory. Builds the tool if
 # its sources changed, and sets root, JAVA_HOME and class_path.
 root=${module%/*/*}
+[[ -f $root/pom.xml ]] || { echo "$0 needs a source checkout" >&2; exit 1; }
 
 # The launcher finds the JDK, and builds the nodes.
 properties=$(CURRANT_JAVA_OPTIONS=-XshowSettings:properties "$root/currant" --version 2>&1) ||

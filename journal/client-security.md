@@ -93,6 +93,6 @@ no way to use TLS at all, and got one.
 ## Host names with an underscore
 
 Docker Compose makes such names, and DNS resolves them. The JDK's `HostnameChecker` builds an `SNIHostName` before it compares, which
-rejects them. Refusing them in the topology would have stopped clusters that work today with other clients. For these names alone, the
+rejects them. Refusing them in the topology would have stopped clusters that work today without client TLS. For these names alone, the
 handshake checks the chain, and `TlsTrust` requires an equal DNS name in the certificate before any data is sent. Its test showed a second
-defect: on a non-blocking connection, a rejected certificate was reported as "the node closed the connection".
+defect: on a non-blocking connection, a rejected certificate was reported as "the node closed the connection". A real node showed a third: `cluster status` uses BoringSSL, which sent the name as SNI, and the node's JDK ended the handshake.

@@ -48,6 +48,7 @@ compile_substitutions() {
     "$jdk/bin/javac" -proc:none -cp "$class_path" -d "$build_directory/classes" {} +
 }
 
+[[ -d $CORE_DIRECTORY ]] || fail 'it needs a source checkout'
 find_java
 temporary_directory=$(mktemp -d)
 trap 'rm -rf "$temporary_directory"' EXIT

@@ -10,21 +10,59 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
 
-  <repositories>
-    <repository>
-      <!-- Part of the distribution archive, which `./currant dist` builds. -->
-      <id>currant</id>
-      <url>${project.baseUri}../../maven-repository</url>
-    </repository>
-  </repositories>
-
-  <dependencies>
-    <dependency>
-      <groupId>dev.currant</groupId>
-      <artifactId>currant-client</artifactId>
-      <version>0.1.0</version>
-    </dependency>
-  </dependencies>
+  <!-- The empty .mvn/jvm.config keeps a checkout's options for JDK 25 from applying here. -->
+  <profiles>
+    <profile>
+      <!-- In the distribution archive. Copy this repository and dependency to your project. -->
+      <id>archive</id>
+      <activation>
+        <activeByDefault>true</activeByDefault>
+      </activation>
+      <repositories>
+        <repository>
+          <id>currant</id>
+          <url>${project.baseUri}../../maven-repository</url>
+        </repository>
+      </repositories>
+      <dependencies>
+        <dependency>
+          <groupId>dev.currant</groupId>
+          <artifactId>currant-client</artifactId>
+          <version>0.1.0</version>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
+      <!-- A source checkout has no maven-repository/, so the client is compiled with the example. -->
+      <id>checkout</id>
+      <activation>
+        <file>
+          <exists>${basedir}/../../client/src</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>org.jspecify</groupId>
+          <artifactId>jspecify</artifactId>
+          <version>1.0.1</version>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <compileSourceRoots>
+                <root>${basedir}/src/main/java</root>
+                <root>${basedir}/../../client/src/main/java</root>
+                <root>${basedir}/../../protocol/src/main/java</root>
+              </compileSourceRoots>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 
   <build>
     <plugins>

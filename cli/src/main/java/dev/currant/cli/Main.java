@@ -1,6 +1,7 @@
 package dev.currant.cli;
 
 import dev.currant.client.CurrantException;
+import dev.currant.server.config.BuildVersion;
 import dev.currant.transfer.DescriptorOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -112,8 +113,7 @@ public final class Main {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"currant " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"currant " + BuildVersion.getVersion()};
     }
   }
 }

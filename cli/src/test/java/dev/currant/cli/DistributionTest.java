@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.cluster.process.Polling;
+import dev.currant.cluster.status.ClientCredentials;
+import dev.currant.cluster.status.NodeProbe;
+import dev.currant.server.config.Address;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -96,6 +101,63 @@ class DistributionTest {
   }
 
   @Test
+  void archiveHasEveryScriptThatItsDocsName() throws IOException {
+    Pattern script =
+        Pattern.compile("(?<![\\w/-])(benchmarks|promise-check|simulation)/[\\w./-]*\\w");
+    List<String> names = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(home.resolve("docs"))) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        script.matcher(Files.readString(page)).results().forEach(match -> names.add(match.group()));
+      }
+    }
+    assertThat(names).isNotEmpty().allSatisfy(name -> assertThat(home.resolve(name)).exists());
+  }
+
+  @Test
+  void nodeReportsTheBuildAndServesTheCheckoutsExample(@TempDir Path directory) throws Exception {
+    String version = ExternalProgram.runProgram(createCommand("--version")).replace("currant ", "");
+    try (TestCluster cluster = new TestCluster(directory)) {
+      int port = cluster.getBasePort();
+      ExternalProgram.runProgram(
+          createCommand(
+              "cluster",
+              "start",
+              "--regions=1",
+              "--dir",
+              directory,
+              "--base-port",
+              port,
+              "--set=warm_up=false",
+              "--set=metrics_port=" + (port + 5)));
+      Address address = new Address("127.0.0.1", port);
+      assertThat(NodeProbe.probeNode("a0", address, ClientCredentials.NONE).info())
+          .containsEntry("currant_version", version);
+      assertThat(URI.create("http://127.0.0.1:" + (port + 5) + "/metrics").toURL().openStream())
+          .asString(UTF_8)
+          .contains("currant_build{version=\"" + version + "\"} 1");
+
+      ProcessBuilder maven =
+          ExternalProgram.createBuilder(
+              "mvn",
+              "-q",
+              "-B",
+              "-f",
+              "../examples/java-client",
+              "compile",
+              "exec:java",
+              "-Dexec.args=" + address);
+      // Logs the JVM's options, since Java 17 would reject one of the checkout's.
+      String inherited = System.getenv().getOrDefault("MAVEN_OPTS", "");
+      maven
+          .environment()
+          .put("MAVEN_OPTS", inherited.replaceAll("--sun-misc\\S+", "") + " -Xlog:arguments");
+      assertThat(ExternalProgram.runProgram(maven))
+          .contains("price 1999, confidence ", "jvm_args:")
+          .doesNotContain("unsafe-memory-access");
+    }
+  }
+
+  @Test
   void clientArtifactHasSourcesAndJavadoc() throws IOException {
     try (Stream<Path> files =
         Files.walk(home.resolve("maven-repository/dev/currant/currant-client"))) {
@@ -134,7 +196,7 @@ class DistributionTest {
   @Test
   void everyCommandHasHelpAndVersion() throws Exception {
     assertThat(ExternalProgram.runProgram(createCommand("dist", "--version")))
-        .matches("currant \\d+\\.\\d+\\.\\d+");
+        .matches("currant \\d+\\.\\d+\\.\\d+\\+([0-9a-f]{10,}|unknown)\\.[0-9a-f]{8}");
     assertThat(ExternalProgram.runProgram(createCommand("test", "--help"))).startsWith("Usage: ");
     assertHelpAndVersion(Main.createCommandLine(), "");
   }

@@ -74,8 +74,11 @@ public final class TlsTrust {
    * socket}.
    */
   public Socket secureSocket(Socket socket, String host) throws IOException {
+    // A node rejects a server name with an underscore, and no provider sends an address as one.
+    String peerHost = isVerifiedByHandshake(host) ? host : socket.getInetAddress().getHostAddress();
     SSLSocket tlsSocket =
-        (SSLSocket) context.getSocketFactory().createSocket(socket, host, socket.getPort(), true);
+        (SSLSocket)
+            context.getSocketFactory().createSocket(socket, peerHost, socket.getPort(), true);
     tlsSocket.setSSLParameters(createParameters(host));
     tlsSocket.startHandshake();
     finishHostVerification(tlsSocket.getSession(), host);

@@ -2,6 +2,7 @@ package dev.currant.server.command;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.server.config.BuildVersion;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.Transport;
@@ -66,6 +67,7 @@ public final class InfoReport {
   private void addServerSection(NodeConfig config) {
     Map<String, Object> fields = getSection("Server");
     fields.put("server_name", "currant");
+    fields.put("currant_version", BuildVersion.getVersion());
     fields.put("redis_version", ConnectionCommands.REDIS_VERSION);
     fields.put("redis_mode", "cluster");
     fields.put("process_id", ProcessHandle.current().pid());

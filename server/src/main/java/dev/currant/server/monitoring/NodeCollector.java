@@ -2,6 +2,7 @@ package dev.currant.server.monitoring;
 
 import dev.currant.protocol.ReadPath;
 import dev.currant.server.command.NodeServices;
+import dev.currant.server.config.BuildVersion;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.metrics.InfoValues;
@@ -56,6 +57,10 @@ final class NodeCollector {
         Labels.of(
             "node", node.id(), "region", node.region(), "shard", Integer.toString(node.shard()));
     addMetric("node", "Always 1; the labels identify the node.", Map.of(identity, 1));
+    addMetric(
+        "build",
+        "Always 1; the label identifies the running code.",
+        Map.of(Labels.of("version", BuildVersion.getVersion()), 1));
     addMetric(
         "ready",
         "1 if the node serves from its own copy.",
