@@ -34,6 +34,25 @@ Instead, a token that is ahead makes the write do one round trip to N-W peers fi
 everything saved. The token is only ever compared, so it needs no signature. The same round trip serves a node with no
 offsets, and a client whose clock says that the node lost time.
 
+## One wrong wall clock
+When a whole shard started, the first replica to vote adopted its own wall clock, and the others followed. An hour's lead took 417 days
+to slew back, and meanwhile the shard's tokens sent their sessions' reads to a quorum in every other shard. The seeds had skews of up to
+100 s and passed, since no answer is wrong: they run one shard, and nothing compared a version with the true time.
+
+`WrongWallClockTest` does, and showed two more cases. A clock that was behind left the shard behind by its downtime (4.2 s). And in a
+running shard, a replica slewed toward its own wrong clock and pulled the others along: 100 ms in 200 s, or 43 s a day.
+
+| option | verdict |
+| --- | --- |
+| Never adopt a wall clock after the first start | Every outage would leave the shard behind, and the others' tokens ahead of it. Not built. |
+| Step to the majority's time at any moment | A bad NTP server that steps all clocks for a second would do lasting harm. Not built. |
+| **Slew toward the latest time that a majority has reached; step to it only from the start until a majority agrees within 1 s** | All ten cases are within 50 ms of the true time; six failed before. |
+
+With two clocks, at N = 2 or beside a dead node, that is the lower one. Behind is the safe side, since the step follows once the clock is
+repaired or the third node returns. At N = 1 nothing can tell a wrong clock from a long outage, so it is adopted. That delays no request,
+because a token then has no other region's entry. A token from a shard that is ahead all the same, as after two wrong clocks, still moves
+no clock elsewhere.
+
 ## NTP slews the monotonic clock
 An audit against `clock_gettime(2)` found the assumption of 100 ppm false on an ordinary host. `System.nanoTime` is `CLOCK_MONOTONIC`,
 whose rate NTP changes. Debian's chrony steps only in its first three updates, and afterwards slews by up to 83,333 ppm. Wall clocks

@@ -7,6 +7,7 @@ import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.peer.WallClockQuorum;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
@@ -31,6 +32,7 @@ public final class Recovery {
   private final PeerSet peers;
   private final GroupCommit commit;
   private final Replicator replicator;
+  private final WallClockQuorum wallClocks;
 
   /** By replica index: the synchronized stream of a peer whose disk may be old or empty. */
   private final @Nullable IncomingStream[] unprovenStreams;
@@ -47,6 +49,7 @@ public final class Recovery {
     this.peers = peers;
     this.commit = commit;
     this.replicator = replicator;
+    this.wallClocks = new WallClockQuorum(local, peers);
     this.unprovenStreams = new IncomingStream[local.config.replicaCount()];
     this.nextReportNanos = local.getNowNanos() + REPORT_INTERVAL_NANOS;
   }
@@ -57,6 +60,7 @@ public final class Recovery {
   }
 
   public void advanceState(long nowNanos) {
+    wallClocks.adjustShardTime(nowNanos);
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
       if (holdsEverySavedEntry()) {
@@ -160,9 +164,6 @@ public final class Recovery {
   }
 
   private void startVoting(long nowNanos) {
-    if (peers.countReachableVoters(nowNanos) == 0) {
-      local.clock.raiseShardOffset(local.clock.getWallOffsetNanos());
-    }
     local.setState(ReplicaState.VOTING);
     votingStartClock = local.clock.advanceClock(nowNanos, 0);
     earliestServingNanos = nowNanos + MAX_OFFSET_WAIT_NANOS;

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A Lamport clock that also advances with the shard's time: monotonic time plus an offset. The
- * offset follows the fastest peer and only slews toward the wall clock, so a stepped wall clock
+ * offset follows the fastest peer and only slews toward the wall clocks, so a stepped wall clock
  * moves no version. Owned by the replica thread, except where noted.
  */
 public final class HybridClock {
@@ -20,11 +20,13 @@ public final class HybridClock {
   private static final long FORWARD_SLEW_DIVISOR = 2_000;
   private static final long BACKWARD_SLEW_DIVISOR = 10_000;
   private static final long MAX_WALL_READ_NANOS = 100_000;
+  private static final long NO_TARGET = Long.MIN_VALUE;
 
   private final Clock source;
   private final AtomicLong lastClock;
   private final AtomicLong shardOffsetNanos;
   private long lastSlewNanos;
+  private long targetOffsetNanos = NO_TARGET;
   private volatile long wallOffsetNanos;
 
   public HybridClock(Clock source, long durableClock) {
@@ -72,6 +74,11 @@ public final class HybridClock {
     shardOffsetNanos.accumulateAndGet(offsetNanos, Math::max);
   }
 
+  /** Sets the shard offset that {@link #slewTowardWallClock} approaches. */
+  public void setTargetOffset(long offsetNanos) {
+    targetOffsetNanos = offsetNanos;
+  }
+
   /** Keeps separate shards near the wall clock, so that a token from one rarely delays another. */
   public void slewTowardWallClock(long nowNanos) {
     long elapsedNanos = nowNanos - lastSlewNanos;
@@ -84,9 +91,12 @@ public final class HybridClock {
     if (source.getMonotonicNanos() - beforeNanos <= MAX_WALL_READ_NANOS) {
       wallOffsetNanos = wallNanos - beforeNanos;
     }
+    if (targetOffsetNanos == NO_TARGET) {
+      return;
+    }
     shardOffsetNanos.addAndGet(
         Math.clamp(
-            wallOffsetNanos - shardOffsetNanos.get(),
+            targetOffsetNanos - shardOffsetNanos.get(),
             -elapsedNanos / BACKWARD_SLEW_DIVISOR,
             elapsedNanos / FORWARD_SLEW_DIVISOR));
   }

@@ -1,0 +1,80 @@
+package dev.currant.core.peer;
+
+import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.PeerStatus;
+import java.util.Arrays;
+
+/**
+ * Moves the shard's time toward the latest time that a majority of the replicas' wall clocks have
+ * reached. The shard's time cannot step back, so no single clock may move it ahead. See
+ * journal/clocks-and-versions.md. Owned by the replica thread.
+ */
+public final class WallClockQuorum {
+  private static final long AGREEMENT_NANOS = Times.SECOND;
+  private static final long UPDATE_INTERVAL_NANOS = 100 * Times.MILLISECOND;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+
+  /** For each replica: the bounds of its wall time minus the local monotonic time. */
+  private final long[] lowestOffsets;
+
+  private final long[] highestOffsets;
+
+  /** Until a majority has agreed, the time may lack the shard's downtime, and steps forward. */
+  private boolean agreed;
+
+  private long nextUpdateNanos = Times.DISTANT_PAST;
+
+  public WallClockQuorum(LocalReplica local, PeerSet peers) {
+    this.local = local;
+    this.peers = peers;
+    this.lowestOffsets = new long[local.config.replicaCount()];
+    this.highestOffsets = new long[local.config.replicaCount()];
+  }
+
+  public void adjustShardTime(long nowNanos) {
+    if (agreed && nowNanos < nextUpdateNanos) {
+      return;
+    }
+    nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
+    int majorityCount = local.config.replicaCount() / 2 + 1;
+    int majorityIndex = collectSortedOffsets(nowNanos) - majorityCount;
+    if (majorityIndex < 0) {
+      return;
+    }
+    // The local clock has no link delay in it, so it is preferred while the majority allows it.
+    long localOffset = local.clock.getWallOffsetNanos();
+    long targetOffset = lowestOffsets[majorityIndex];
+    if (localOffset <= highestOffsets[majorityIndex]) {
+      targetOffset = Math.max(targetOffset, localOffset);
+    }
+    local.clock.setTargetOffset(targetOffset);
+    if (!agreed) {
+      local.clock.raiseShardOffset(targetOffset);
+      for (int index = 0; index <= majorityIndex; index++) {
+        agreed |= lowestOffsets[index + majorityCount - 1] - lowestOffsets[index] < AGREEMENT_NANOS;
+      }
+    }
+  }
+
+  /** Returns the number of replicas whose wall clock is known. */
+  private int collectSortedOffsets(long nowNanos) {
+    lowestOffsets[0] = local.clock.getWallOffsetNanos();
+    highestOffsets[0] = lowestOffsets[0];
+    int knownCount = 1;
+    for (Peer peer : peers) {
+      PeerStatus status = peer.getStatus();
+      long sample = peer.clock.getReport(nowNanos);
+      if (status != null && sample != WindowedMaximum.EMPTY) {
+        lowestOffsets[knownCount] = status.wallOffsetNanos() + sample;
+        highestOffsets[knownCount] = lowestOffsets[knownCount] + peer.getRoundTripNanos();
+        knownCount++;
+      }
+    }
+    Arrays.sort(lowestOffsets, 0, knownCount);
+    Arrays.sort(highestOffsets, 0, knownCount);
+    return knownCount;
+  }
+}
