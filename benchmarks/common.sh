@@ -16,3 +16,16 @@ format_cores() {
 pin_process() {
   taskset --all-tasks --pid --cpu-list "$2" "$1" >/dev/null
 }
+
+# Starts a cluster of the checkout $CHECKOUT (default: this one) on the cores $1, with the further
+# arguments, and stops it at exit. Sets `cluster_directory`, and the arrays `node_addresses` and
+# `node_pids` in the order of cluster.json. Needs jq.
+start_cluster() {
+  launcher=${CHECKOUT:-.}/currant
+  cluster_directory=$(mktemp -d)
+  trap '"$launcher" cluster stop --dir "$cluster_directory" >/dev/null; rm -rf "$cluster_directory"' EXIT
+  taskset --cpu-list "$1" "$launcher" cluster start --dir "$cluster_directory" \
+    --base-port "${BASE_PORT:-7400}" "${@:2}" >/dev/null
+  mapfile -t node_addresses < <(jq -r '.nodes[] | .addresses[.region]' "$cluster_directory/cluster.json")
+  mapfile -t node_pids < <(jq '.nodes[].pid' "$cluster_directory/cluster.json")
+}

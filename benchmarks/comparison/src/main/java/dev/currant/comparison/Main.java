@@ -16,7 +16,9 @@ import picocli.CommandLine.ScopeType;
       CompareCommand.class,
       RespDriverCommand.class,
       ClientCostCommand.class,
-      FailoverCommand.class
+      CpuTimeCommand.class,
+      FailoverCommand.class,
+      WriteOverloadCommand.class
     })
 public final class Main {
   private Main() {}

@@ -36,6 +36,13 @@ public record MixGenerator(
    * that it would do if all regions read alike.
    */
   public Result runMix(double itemsPerSecond, Duration duration) throws InterruptedException {
+    return runMix(
+        itemsPerSecond, WRITES_PER_READ * itemsPerSecond * clients.writers().size(), duration);
+  }
+
+  /** As {@link #runMix(double, Duration)}, with {@code writesPerSecond} in all regions together. */
+  public Result runMix(double itemsPerSecond, double writesPerSecond, Duration duration)
+      throws InterruptedException {
     RequestTracker reads = new RequestTracker(MAX_OUTSTANDING_REQUESTS);
     RequestTracker writes = new RequestTracker(MAX_OUTSTANDING_REQUESTS);
     List<Runnable> sources = new ArrayList<>();
@@ -46,7 +53,8 @@ public record MixGenerator(
       LongConsumer sender = dueNanos -> sendRead(client, keys, reads, dueNanos);
       sources.add(() -> runArrivals(requestsPerSecond, duration, sender));
     }
-    sources.addAll(createWriteSources(WRITES_PER_READ * itemsPerSecond, duration, writes));
+    sources.addAll(
+        createWriteSources(writesPerSecond / clients.writers().size(), duration, writes));
     Stopwatch stopwatch = new Stopwatch(processes);
     Parallel.runTasks(sources, Runnable::run);
     return new Result(

@@ -7,19 +7,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Measures how long each thread of one process runs and waits for a core, from construction on. */
 public final class ThreadTimes {
-  private record Times(String threadName, long runNanos, long runQueueNanos) {
-    Times subtractTimes(Times earlier) {
+  private record Times(String threadName, long runNanos, long runQueueNanos, long sliceCount) {
+    /** A {@code sign} of -1 subtracts. */
+    Times addTimes(Times other, int sign) {
       return new Times(
-          threadName, runNanos - earlier.runNanos, runQueueNanos - earlier.runQueueNanos);
+          threadName,
+          runNanos + sign * other.runNanos,
+          runQueueNanos + sign * other.runQueueNanos,
+          sliceCount + sign * other.sliceCount);
+    }
+
+    String getGroupName() {
+      return threadName.replace("currant-", "").replaceAll("[-#\\d]+$", "");
     }
   }
 
-  private static final Times NO_TIMES = new Times("", 0, 0);
+  private static final Times NO_TIMES = new Times("", 0, 0, 0);
 
   private final Path taskDirectory;
   private final Map<Path, Times> startTimes;
@@ -33,9 +43,7 @@ public final class ThreadTimes {
   /** Formats the busiest threads as "name running+waiting", in percent of the elapsed time. */
   public String formatBusiestThreads(int threadCount) {
     long elapsedNanos = System.nanoTime() - startNanos;
-    return readTimes().entrySet().stream()
-        .map(
-            task -> task.getValue().subtractTimes(startTimes.getOrDefault(task.getKey(), NO_TIMES)))
+    return measureThreads()
         .sorted(Comparator.comparingLong(Times::runNanos).reversed())
         .limit(threadCount)
         .map(
@@ -48,15 +56,44 @@ public final class ThreadTimes {
         .collect(Collectors.joining(", "));
   }
 
+  /**
+   * Sums the threads of {@code processes} by name, and formats the busiest groups as "name
+   * running/switches", in percent of a core and per second.
+   */
+  public static String formatThreadGroups(List<ThreadTimes> processes, int groupCount) {
+    double elapsedSeconds = (System.nanoTime() - processes.getFirst().startNanos) / 1e9;
+    Map<String, Times> timesByGroup = new HashMap<>();
+    for (Times times : processes.stream().flatMap(ThreadTimes::measureThreads).toList()) {
+      timesByGroup.merge(times.getGroupName(), times, (sum, next) -> sum.addTimes(next, 1));
+    }
+    return timesByGroup.values().stream()
+        .sorted(Comparator.comparingLong(Times::runNanos).reversed())
+        .limit(groupCount)
+        .map(
+            times ->
+                "%s %.1f/%.0f"
+                    .formatted(
+                        times.getGroupName(),
+                        times.runNanos / 1e7 / elapsedSeconds,
+                        times.sliceCount / elapsedSeconds))
+        .collect(Collectors.joining(", "));
+  }
+
+  private Stream<Times> measureThreads() {
+    return readTimes().entrySet().stream()
+        .map(
+            task -> task.getValue().addTimes(startTimes.getOrDefault(task.getKey(), NO_TIMES), -1));
+  }
+
   private Map<Path, Times> readTimes() {
     Map<Path, Times> timesByTask = new HashMap<>();
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(taskDirectory)) {
       for (Path task : tasks) {
         try {
-          String[] fields = Files.readString(task.resolve("schedstat")).split(" ", -1);
+          String[] fields = Files.readString(task.resolve("schedstat")).strip().split(" ", -1);
           String threadName = Files.readString(task.resolve("comm")).strip();
           timesByTask.put(
-              task, new Times(threadName, Long.parseLong(fields[0]), Long.parseLong(fields[1])));
+              task, new Times(threadName, Long.parseLong(fields[0]), Long.parseLong(fields[1]), Long.parseLong(fields[2])));
         } catch (IOException _) {
           // The thread has exited.
         }
