@@ -129,6 +129,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public boolean isOverloadedByWrites() {
+    return parts.writes.isOverloaded();
+  }
+
+  @Override
   public long getSessionClock() {
     return local.clock.getLastClock();
   }

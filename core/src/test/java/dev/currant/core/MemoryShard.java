@@ -26,6 +26,9 @@ final class MemoryShard implements Clock {
   /** Applied to each packet on arrival. */
   UnaryOperator<byte[]> packetFilter = UnaryOperator.identity();
 
+  /** Models the CPU time of a replica thread: further packets wait in its socket. */
+  int maxPacketsPerStep = Integer.MAX_VALUE;
+
   private final List<Queue<Delivery>> sockets = new ArrayList<>();
   private final long oneWayNanos;
   private volatile long nowNanos = 1_000 * Times.SECOND;
@@ -45,7 +48,9 @@ final class MemoryShard implements Clock {
     nowNanos = getMonotonicNanos() + Times.MILLISECOND;
     for (int index = 0; index < hosts.size(); index++) {
       Queue<Delivery> socket = sockets.get(index);
+      int packetCount = 0;
       while (!hosts.get(index).threadStalled
+          && packetCount++ < maxPacketsPerStep
           && !socket.isEmpty()
           && socket.element().dueNanos() <= nowNanos) {
         socket.remove().action().run();

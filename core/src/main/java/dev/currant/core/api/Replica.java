@@ -51,6 +51,12 @@ public interface Replica {
   boolean isIsolated();
 
   /**
+   * Returns whether ordinary writes hold over half of their memory. The caller should then refuse
+   * those of its busiest clients, which leaves the rest to the others. Thread-safe.
+   */
+  boolean isOverloadedByWrites();
+
+  /**
    * Returns this region's entry for a reply's session token. Thread-safe. Call it after the
    * request's rows were read or its write was acknowledged.
    */

@@ -103,7 +103,7 @@ final class BatchQueue {
     return true;
   }
 
-  private long getLongestRoundTripNanos(long nowNanos) {
+  long getLongestRoundTripNanos(long nowNanos) {
     long roundTripNanos = 0;
     for (Peer peer : peers) {
       if (peer.isReachable(nowNanos)) {

@@ -2,10 +2,11 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.time.Times.MILLISECOND;
 
-import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
-import dev.currant.core.stream.StreamSender;
+import dev.currant.core.replication.SendBacklog.Congestion;
 import dev.currant.core.time.TimerQueue;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -17,16 +18,14 @@ import java.util.function.Consumer;
 final class WriteAdmission {
   private static final long MAX_PENDING_BYTES = 64 << 20;
 
-  /**
-   * While a live peer's stream is this far behind, its watermarks are too, and writes are slowed.
-   */
-  private static final long MAX_UNSENT_BYTES = 512 << 10;
+  /** The size of a stream record without its key and value. */
+  private static final int RECORD_OVERHEAD_BYTES = 32;
 
-  /** Long enough for the burst of a client's pipelines, which rarely handle errors. */
-  private static final long MAX_ORDINARY_WAIT_NANOS = 200 * MILLISECOND;
+  /** A write that the head of its queue delays by no more than this needs no timer. */
+  private static final long EXPIRY_TOLERANCE_NANOS = 10 * MILLISECOND;
 
   private final TimerQueue timers;
-  private final PeerSet peers;
+  private final SendBacklog backlog;
   private final EntryTable table;
   private final GroupCommit commit;
   private final Consumer<WriteRequest> consumer;
@@ -35,17 +34,18 @@ final class WriteAdmission {
   private final BatchQueue batches;
   private final ArrayDeque<WriteRequest> ordinaryWrites = new ArrayDeque<>();
   private final ArrayDeque<WriteRequest> bulkWrites = new ArrayDeque<>();
+  private long latestExpiryNanos = Times.DISTANT_PAST;
 
   WriteAdmission(
-      TimerQueue timers,
+      LocalReplica local,
       PeerSet peers,
       EntryTable table,
       GroupCommit commit,
       BulkPacer bulkPacer,
       BatchQueue batches,
       Consumer<WriteRequest> consumer) {
-    this.timers = timers;
-    this.peers = peers;
+    this.timers = local.timers;
+    this.backlog = new SendBacklog(local, peers, commit);
     this.table = table;
     this.commit = commit;
     this.consumer = consumer;
@@ -55,15 +55,18 @@ final class WriteAdmission {
 
   /** Returns true if {@code write} need not wait. Otherwise the consumer gets it, or it fails. */
   boolean admitOrQueueWrite(WriteRequest write, long nowNanos) {
-    if (!write.bulk && ordinaryWrites.isEmpty() && !isBacklogged() && !isPeerBehind(nowNanos)) {
+    long expiryNanos = write.getHalfDeadlineNanos();
+    if (!write.bulk
+        && ordinaryWrites.isEmpty()
+        && nowNanos < expiryNanos
+        && tryAdmitOrdinaryWrite(write, nowNanos)) {
       return true;
     }
-    if (write.bulk) {
-      // Writes with later deadlines may keep it from the head of its queue for many seconds.
-      write.queued = true;
-      timers.scheduleTimeout(
-          write.getHalfDeadlineNanos(), nowNanos, () -> !write.queued, write::refuseIfQueued);
+    write.queued = true;
+    if (expiryNanos < latestExpiryNanos - EXPIRY_TOLERANCE_NANOS) {
+      timers.scheduleTimeout(expiryNanos, nowNanos, () -> !write.queued, write::refuseIfQueued);
     }
+    latestExpiryNanos = Math.max(latestExpiryNanos, expiryNanos);
     if (write.content instanceof WriteRequest.Batch) {
       batches.addBatch(write, nowNanos);
     } else {
@@ -95,22 +98,33 @@ final class WriteAdmission {
     }
   }
 
+  /** Under overload every write is stamped just before it expires, and still needs a round trip. */
   private void admitOrdinaryWrites(long nowNanos) {
     while (!ordinaryWrites.isEmpty()) {
       WriteRequest write = ordinaryWrites.element();
-      if (isBacklogged()) {
-        refuseFirstWrite(ordinaryWrites, "too many writes wait for the disk or for votes");
-      } else if (!isPeerBehind(nowNanos)
-          || throttle.tryAdmitWrite(write.getPayloadBytes(), nowNanos)) {
+      if (isPastHalfDeadline(write, nowNanos + batches.getLongestRoundTripNanos(nowNanos))) {
+        ordinaryWrites.remove().refuseIfQueued();
+      } else if (tryAdmitOrdinaryWrite(write, nowNanos)) {
+        write.queued = false;
         consumer.accept(ordinaryWrites.remove());
-      } else if (WriteThrottle.isLarge(write.getPayloadBytes())
-          || nowNanos - write.submitNanos > MAX_ORDINARY_WAIT_NANOS
-          || isPastHalfDeadline(write, nowNanos)) {
-        refuseFirstWrite(ordinaryWrites, "writes arrive faster than a peer receives them");
       } else {
         return;
       }
     }
+  }
+
+  private boolean tryAdmitOrdinaryWrite(WriteRequest write, long nowNanos) {
+    int recordBytes = RECORD_OVERHEAD_BYTES + write.getPayloadBytes();
+    boolean admitted =
+        switch (measureCongestion(nowNanos)) {
+          case NONE -> true;
+          case PARTIAL -> throttle.tryAdmitWrite(recordBytes, nowNanos);
+          case TOTAL -> false;
+        };
+    if (admitted) {
+      backlog.addWrite(recordBytes);
+    }
+    return admitted;
   }
 
   /** Single writes and batches take turns. Returns whether a write left its queue. */
@@ -137,8 +151,7 @@ final class WriteAdmission {
       return true;
     }
     if (!allowed
-        || isBacklogged()
-        || isPeerBehind(nowNanos)
+        || measureCongestion(nowNanos) != Congestion.NONE
         || !bulkPacer.tryAdmitWrite(write.sizeBytes, staged, nowNanos)) {
       return false;
     }
@@ -148,27 +161,13 @@ final class WriteAdmission {
     return true;
   }
 
-  private boolean isBacklogged() {
-    return commit.isBacklogged() || table.getPendingBytes() > MAX_PENDING_BYTES;
-  }
-
-  private boolean isPeerBehind(long nowNanos) {
-    for (Peer peer : peers) {
-      StreamSender sender = peer.getOutgoing();
-      if (sender != null
-          && sender.getUnsentBytes() > MAX_UNSENT_BYTES
-          && peer.isReachableVoter(nowNanos)) {
-        return true;
-      }
-    }
-    return false;
+  private Congestion measureCongestion(long nowNanos) {
+    return commit.isBacklogged() || table.getPendingBytes() > MAX_PENDING_BYTES
+        ? Congestion.TOTAL
+        : backlog.measureCongestion(nowNanos);
   }
 
   private static boolean isPastHalfDeadline(WriteRequest write, long nowNanos) {
     return nowNanos >= write.getHalfDeadlineNanos();
-  }
-
-  private static void refuseFirstWrite(ArrayDeque<WriteRequest> writes, String reason) {
-    writes.remove().reportFailure(ErrorCode.BUSY, reason);
   }
 }

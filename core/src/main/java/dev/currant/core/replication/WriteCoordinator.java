@@ -39,8 +39,8 @@ public final class WriteCoordinator {
   /** A shorter predicted wait for the disk refuses no write, whatever the write's deadline. */
   private static final long MIN_REFUSED_FLUSH_WAIT_NANOS = 100 * MILLISECOND;
 
-  private static final long MAX_ADMITTED_BYTES = 32 << 20;
-  private static final long MAX_BATCH_BYTES = 64 << 20;
+  /** The memory of the writes in progress: for ordinary writes, and again for bulk writes. */
+  private static final long MAX_ADMITTED_BYTES = 64 << 20;
 
   private static final long NO_FLOOR = Long.MAX_VALUE;
 
@@ -51,7 +51,6 @@ public final class WriteCoordinator {
 
   private final AtomicLong admittedBytes = new AtomicLong();
   private final AtomicLong admittedBulkBytes = new AtomicLong();
-  private final AtomicLong admittedBatchBytes = new AtomicLong();
   private final WriteInbox inbox;
   private final WriteAdmission admission;
 
@@ -77,7 +76,7 @@ public final class WriteCoordinator {
     this.inbox = new WriteInbox(local, this::receiveWrite);
     this.admission =
         new WriteAdmission(
-            local.timers,
+            local,
             peers,
             table,
             commit,
@@ -90,13 +89,21 @@ public final class WriteCoordinator {
   /** Thread-safe. */
   public void submitWrite(
       byte[] key, byte @Nullable [] value, RequestOptions options, RequestCallback<Long> callback) {
-    AtomicLong queuedBytes = options.bulk ? admittedBulkBytes : admittedBytes;
-    submitRequest(new WriteRequest.SingleRow(key, value), queuedBytes, options, callback);
+    submitRequest(
+        new WriteRequest.SingleRow(key, value),
+        options.bulk ? admittedBulkBytes : admittedBytes,
+        options,
+        callback);
   }
 
   /** Thread-safe. */
   public void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback) {
-    submitRequest(new WriteRequest.Batch(rows), admittedBatchBytes, options, callback);
+    submitRequest(new WriteRequest.Batch(rows), admittedBulkBytes, options, callback);
+  }
+
+  /** See {@code Replica.isOverloadedByWrites}. Thread-safe. */
+  public boolean isOverloaded() {
+    return admittedBytes.get() > MAX_ADMITTED_BYTES / 2;
   }
 
   private void submitRequest(
@@ -106,8 +113,7 @@ public final class WriteCoordinator {
       RequestCallback<Long> callback) {
     WriteRequest request =
         new WriteRequest(content, options, local.getNowNanos(), queuedBytes, callback);
-    long maxBytes = content instanceof WriteRequest.Batch ? MAX_BATCH_BYTES : MAX_ADMITTED_BYTES;
-    if (queuedBytes.addAndGet(request.sizeBytes) > maxBytes) {
+    if (queuedBytes.addAndGet(request.getMemoryBytes()) > MAX_ADMITTED_BYTES) {
       request.reportFailure(ErrorCode.BUSY, "too many writes are in progress");
       return;
     }

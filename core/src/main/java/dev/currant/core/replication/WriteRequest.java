@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteRequest {
   private static final int OVERHEAD_BYTES = 128;
 
+  /** An ordinary write also holds its command, its callbacks and its replication state. */
+  private static final int ORDINARY_OVERHEAD_BYTES = 1024;
+
   /** What a request writes. */
   sealed interface Content {}
 
@@ -39,7 +42,7 @@ final class WriteRequest {
 
   boolean stamped;
 
-  /** Whether this bulk write waits for admission. */
+  /** Whether this write waits for admission. */
   boolean queued;
 
   /** For a batch: the id of its rows, and until when it waits for the peers to hold them. */
@@ -96,6 +99,10 @@ final class WriteRequest {
     };
   }
 
+  int getMemoryBytes() {
+    return bulk ? sizeBytes : sizeBytes + ORDINARY_OVERHEAD_BYTES;
+  }
+
   int getPayloadBytes() {
     return sizeBytes - OVERHEAD_BYTES;
   }
@@ -107,7 +114,11 @@ final class WriteRequest {
   void refuseIfQueued() {
     if (queued) {
       content = null;
-      reportFailure(ErrorCode.BUSY, "the bulk write waited for half its deadline");
+      reportFailure(
+          ErrorCode.BUSY,
+          bulk
+              ? "the bulk write waited for half its deadline"
+              : "writes arrive faster than they are replicated");
     }
   }
 
@@ -135,7 +146,7 @@ final class WriteRequest {
     RequestCallback<Long> receiver = callback;
     callback = null;
     if (receiver != null) {
-      admittedBytes.addAndGet(-sizeBytes);
+      admittedBytes.addAndGet(-getMemoryBytes());
     }
     return receiver;
   }

@@ -16,12 +16,8 @@ final class WriteThrottle {
   /** Separate, because one 1 MiB value overdraws its bucket for 250 ms. */
   private final TokenBucket largeWriteBudget = new TokenBucket(BURST_SECONDS);
 
-  static boolean isLarge(int sizeBytes) {
-    return sizeBytes >= LARGE_WRITE_BYTES;
-  }
-
   boolean tryAdmitWrite(int sizeBytes, long nowNanos) {
-    TokenBucket budget = isLarge(sizeBytes) ? largeWriteBudget : smallWriteBudget;
+    TokenBucket budget = sizeBytes >= LARGE_WRITE_BYTES ? largeWriteBudget : smallWriteBudget;
     budget.refillTokens(BYTES_PER_SECOND, nowNanos);
     return budget.tryTakeTokens(sizeBytes);
   }

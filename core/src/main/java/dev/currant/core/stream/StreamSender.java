@@ -56,6 +56,7 @@ public final class StreamSender {
   private long sentCount;
   private long bufferedBytes;
   private long unsentBytes;
+  private long progressNanos = Times.DISTANT_PAST;
 
   public StreamSender(StreamIdentity identity, Pacer pacer) {
     this.identity = identity;
@@ -72,6 +73,11 @@ public final class StreamSender {
 
   public long getUnsentBytes() {
     return unsentBytes;
+  }
+
+  /** Returns when the stream last sent a new segment, or had none to send. */
+  public long getProgressNanos() {
+    return progressNanos;
   }
 
   /** Returns whether the peer has applied every appended record. */
@@ -144,7 +150,11 @@ public final class StreamSender {
       Segment segment = getSegment(sentCount++);
       pacer.countNewSegment(SEGMENT_HEADER_BYTES + segment.data.length);
       unsentBytes -= segment.data.length;
+      progressNanos = nowNanos;
       recordTransmission(segment, nowNanos);
+    }
+    if (unsentBytes == 0) {
+      progressNanos = nowNanos;
     }
     while (!repeats.isEmpty() && repeats.element().dueNanos() <= nowNanos) {
       Segment segment = repeats.remove().segment();

@@ -34,7 +34,7 @@ class WriteAdmissionTest {
     PeerSet peers = new PeerSet(local);
     WriteAdmission admission =
         new WriteAdmission(
-            local.timers,
+            local,
             peers,
             new EntryTable(3, 2),
             new GroupCommit(local, peers),

@@ -28,7 +28,8 @@ public final class RequestTracker {
   }
 
   /** Sends a request that was due at {@code dueNanos}. With a full window, it counts as failed. */
-  public void sendOrFail(long dueNanos, int requestItemCount, Supplier<CompletionStage<?>> request) {
+  public void sendOrFail(
+      long dueNanos, int requestItemCount, Supplier<CompletionStage<?>> request) {
     if (System.nanoTime() - dueNanos > MAX_SEND_DELAY_NANOS) {
       lateRequestCount.increment();
     }

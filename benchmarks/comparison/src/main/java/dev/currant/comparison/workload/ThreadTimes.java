@@ -93,7 +93,12 @@ public final class ThreadTimes {
           String[] fields = Files.readString(task.resolve("schedstat")).strip().split(" ", -1);
           String threadName = Files.readString(task.resolve("comm")).strip();
           timesByTask.put(
-              task, new Times(threadName, Long.parseLong(fields[0]), Long.parseLong(fields[1]), Long.parseLong(fields[2])));
+              task,
+              new Times(
+                  threadName,
+                  Long.parseLong(fields[0]),
+                  Long.parseLong(fields[1]),
+                  Long.parseLong(fields[2])));
         } catch (IOException _) {
           // The thread has exited.
         }

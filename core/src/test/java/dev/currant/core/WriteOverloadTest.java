@@ -1,0 +1,140 @@
+package dev.currant.core;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.time.Times;
+import dev.currant.protocol.ErrorCode;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writers in closed loop, on a shard whose round trips take 40 ms. */
+class WriteOverloadTest {
+  /** Limits the shard to about 30,000 small writes per second. */
+  private static final int PACKETS_PER_MILLI = 8;
+
+  private static final int SATURATING_WINDOW_SIZE = 4_000;
+
+  private final MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 20, new SplittableRandom(1));
+
+  @BeforeEach
+  void startShard() {
+    shard.runUntilServing();
+    shard.runSteps(600);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1000", "10, 1000", "10, 300"})
+  void excessWritesAreRefusedAndGoodputStays(int overloadFactor, int timeoutMillis) {
+    shard.maxPacketsPerStep = PACKETS_PER_MILLI;
+    Writer writer = new Writer(0, SATURATING_WINDOW_SIZE, 100);
+    Writer otherWriter = new Writer(1, 20, 100);
+    runWriters(2_000, writer, otherWriter);
+    runWriters(2_000, writer, otherWriter);
+    int peakCount = writer.successCount;
+    int otherPeakCount = otherWriter.successCount;
+
+    writer.windowSize *= overloadFactor;
+    writer.options.timeoutNanos = timeoutMillis * Times.MILLISECOND;
+    runWriters(1_000, writer, otherWriter);
+    runWriters(2_000, writer, otherWriter);
+
+    assertThat(writer.successCount).isGreaterThan(peakCount * 8 / 10);
+    assertThat(writer.failureCounts).doesNotContainKey(ErrorCode.UNAVAILABLE);
+    assertThat(writer.failureCounts.getOrDefault(ErrorCode.UNKNOWN, 0))
+        .isLessThan(Math.min(writer.successCount, writer.failureCounts.get(ErrorCode.BUSY)) / 100);
+    assertThat(otherWriter.successCount).isGreaterThan(otherPeakCount * 8 / 10);
+    assertThat(otherWriter.failureCounts).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 110, 220, 550})
+  void deadReplicaCausesNoRefusal(int failureMillis) {
+    Writer writer = new Writer(0, 500, 4096);
+    writer.batchSize = writer.windowSize;
+    runWriters(failureMillis, writer);
+
+    shard.hosts.get(2).threadStalled = true;
+    runWriters(800, writer);
+
+    assertThat(writer.failureCounts).isEmpty();
+    assertThat(writer.successCount).isGreaterThan(3 * writer.batchSize);
+  }
+
+  @Test
+  void writesAreNotStampedWhileNoQuorumReceivesThem() {
+    Writer writer = new Writer(0, 4_000, 4096);
+    shard.hosts.get(1).threadStalled = true;
+    shard.hosts.get(2).threadStalled = true;
+
+    writer.fillWindow();
+    shard.runUntil(() -> writer.inFlightCount == 0);
+
+    assertThat(writer.failureCounts.get(ErrorCode.UNKNOWN)).isLessThan(writer.windowSize / 4);
+  }
+
+  /** Success counts restart with each call. */
+  private void runWriters(int durationMillis, Writer... writers) {
+    for (Writer writer : writers) {
+      writer.successCount = 0;
+    }
+    for (int millis = 0; millis < durationMillis; millis++) {
+      for (Writer writer : writers) {
+        writer.fillWindow();
+      }
+      shard.runStep();
+    }
+  }
+
+  private final class Writer implements RequestCallback<Long> {
+    final RequestOptions options = new RequestOptions();
+    final Map<ErrorCode, Integer> failureCounts = new EnumMap<>(ErrorCode.class);
+    int windowSize;
+
+    /** How many outcomes must arrive before further writes are sent. */
+    int batchSize = 1;
+
+    int inFlightCount;
+    int successCount;
+
+    private final int hostIndex;
+    private final byte[] value;
+    private int sentCount;
+
+    Writer(int hostIndex, int windowSize, int valueBytes) {
+      this.hostIndex = hostIndex;
+      this.windowSize = windowSize;
+      this.value = new byte[valueBytes];
+    }
+
+    void fillWindow() {
+      int freeCount = windowSize - inFlightCount;
+      for (int index = 0; freeCount >= batchSize && index < freeCount; index++) {
+        inFlightCount++;
+        byte[] key = ("key" + sentCount++ % 10_000).getBytes(US_ASCII);
+        shard.hosts.get(hostIndex).replica.submitWrite(key, value, options, this);
+      }
+    }
+
+    @Override
+    public void onSuccess(Long version) {
+      inFlightCount--;
+      successCount++;
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      inFlightCount--;
+      failureCounts.merge(code, 1, Integer::sum);
+    }
+  }
+}
