@@ -66,7 +66,7 @@ public final class Node implements AutoCloseable {
     resources =
         new ClientResources(
             config.getClientMemoryBytes(),
-            config.getSettings().getInteger(Setting.MAX_CONNECTIONS));
+            ConnectionLimit.computeLimit(config));
     try {
       ClusterSecret secret = credentials.clusterSecret();
       tls =
@@ -172,7 +172,7 @@ public final class Node implements AutoCloseable {
   }
 
   private ExecutorService openWorkers(String threadName, int queueLength) {
-    ExecutorService workers =
+    ThreadPoolExecutor workers =
         new ThreadPoolExecutor(
             WORKER_COUNT,
             WORKER_COUNT,
@@ -181,6 +181,8 @@ public final class Node implements AutoCloseable {
             new LinkedBlockingQueue<>(queueLength),
             new DefaultThreadFactory(threadName));
     closeSteps.push(workers::close);
+    // At a thread limit, a later start would fail inside a request.
+    workers.prestartAllCoreThreads();
     return workers;
   }
 

@@ -1,5 +1,6 @@
 package dev.currant.server;
 
+import java.io.UncheckedIOException;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.membership.Membership;
@@ -14,18 +15,22 @@ import org.slf4j.LoggerFactory;
 /** The entry point of {@code currant server --config FILE}. */
 public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration LOOKUP_RETRY_DELAY = Duration.ofSeconds(2);
 
   private NodeProcess() {}
 
   /**
-   * Runs one node until the process gets SIGTERM or SIGINT, which drains it.
+   * Runs one node until the process gets SIGTERM or SIGINT, which drains it. If an error ends
+   * a thread, the process halts with exit code 1.
    *
    * @throws IOException if a port is in use, the data directory is not this node's, or the node was
    *     replaced
    * @throws dev.currant.server.config.ConfigException if a configuration file is invalid
    */
   public static void runNode(Path settingsFile) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(NodeProcess::handleThreadFailure);
     NodeConfig config = Membership.recoverConfig(NodeConfig.readConfig(settingsFile));
+    awaitListenAddresses(config);
     try (Node node = new Node(config)) {
       Duration drainDelay = Duration.ofNanos(config.getSettings().getNanos(Setting.DRAIN_DELAY_MS));
       Runtime.getRuntime()
@@ -44,6 +49,31 @@ public final class NodeProcess {
       throw node.getRefusal().get();
     } catch (ExecutionException exception) {
       throw new IOException(exception);
+    }
+  }
+
+  /** DNS may still be down when the host starts its services. */
+  private static void awaitListenAddresses(NodeConfig config) throws InterruptedException {
+    while (true) {
+      try {
+        var _ = config.getClientListenAddress();
+        var _ = config.findMetricsAddress();
+        return;
+      } catch (UncheckedIOException exception) {
+        LOG.warn("{}; trying again", exception.getMessage());
+        Thread.sleep(LOOKUP_RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Skips the drain, which would wait for the dead thread and needs a new one. */
+  private static void handleThreadFailure(Thread thread, Throwable failure) {
+    try {
+      LOG.error("thread {} failed", thread.getName(), failure);
+    } finally {
+      if (failure instanceof Error) {
+        Runtime.getRuntime().halt(1);
+      }
     }
   }
 

@@ -15,6 +15,18 @@ final class BoundedTaskEventLoop extends SingleThreadIoEventLoop {
     super(null, threadFactory, ioHandlerFactory);
   }
 
+  /** Netty would only log the failure and end the thread. */
+  @Override
+  protected void run() {
+    try {
+      super.run();
+    } catch (RuntimeException | Error failure) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, new Error("the event loop failed", failure));
+      throw failure;
+    }
+  }
+
   @Override
   protected boolean runAllTasks(long timeoutNanos) {
     return super.runAllTasks(Math.min(timeoutNanos, MAX_TASK_RUN_NANOS));

@@ -50,17 +50,11 @@ public final class ClientListener implements AutoCloseable {
   }
 
   private static void openConnection(Channel channel, Worker worker) {
-    ClientResources resources = worker.thread().resources;
-    var _ = channel.closeFuture().addListener(_ -> resources.connectionCount.decrementAndGet());
-    if (resources.connectionCount.incrementAndGet() <= resources.maxConnectionCount) {
-      Connection connection = new Connection(channel, worker.thread(), worker.handlerFactory());
-      if (worker.tls() != null) {
-        channel.pipeline().addLast(new TlsDetector(worker.tls(), connection));
-      }
-      channel.pipeline().addLast(connection);
-      return;
+    Connection connection = new Connection(channel, worker.thread(), worker.handlerFactory());
+    if (worker.tls() != null) {
+      channel.pipeline().addLast(new TlsDetector(worker.tls(), connection));
     }
-    refuseConnection(channel, ErrorCode.BUSY, "max_connections is " + resources.maxConnectionCount);
+    channel.pipeline().addLast(connection);
   }
 
   /** Sends a plaintext error reply and closes {@code channel}. */
@@ -85,6 +79,15 @@ public final class ClientListener implements AutoCloseable {
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
       Worker worker = workers.get(nextWorkerIndex);
+      ClientResources resources = worker.thread().resources;
+      if (resources.connectionCount.get() >= resources.maxConnectionCount) {
+        // On this thread, so that refused sockets hold no descriptors in another one's queue.
+        var _ = context.channel().eventLoop().register(channel);
+        refuseConnection(channel, ErrorCode.BUSY, "max_connections is " + resources.maxConnectionCount);
+        return;
+      }
+      resources.connectionCount.incrementAndGet();
+      var _ = channel.closeFuture().addListener(_ -> resources.connectionCount.decrementAndGet());
       nextWorkerIndex = (nextWorkerIndex + 1) % workers.size();
       // One read per poll keeps a busy connection from delaying the others.
       channel

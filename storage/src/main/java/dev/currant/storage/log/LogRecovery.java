@@ -1,5 +1,6 @@
 package dev.currant.storage.log;
 
+import java.util.function.Consumer;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.RecoveredState;
@@ -144,12 +145,14 @@ public final class LogRecovery {
     long firstClock = Math.min(checkpointClock + 1, trustedBatch.oldestPendingClock());
     Map<EntryId, Entry> pendingEntries = new LinkedHashMap<>();
     List<Segment> segments = scan.getSegments();
+    // Only a log that is known to be damaged may lose a record here.
+    Consumer<IOException> readFailureListener = scan.getDamage() == null ? null : _ -> {};
     for (int index = 0; index < segments.size(); index++) {
       if (index + 1 < segments.size() && segments.get(index + 1).previousClock() < firstClock) {
         continue;
       }
       long salt = segments.get(index).salt();
-      try (SegmentReader reader = new SegmentReader(segments.get(index).path())) {
+      try (SegmentReader reader = new SegmentReader(segments.get(index).path(), readFailureListener)) {
         for (LogRecord record; (record = reader.searchRecord(salt)) != null; ) {
           long clock = record.getHeader().clock();
           if (clock >= trustedBatch.oldestPendingClock()) {

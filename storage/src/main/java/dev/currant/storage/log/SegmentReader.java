@@ -1,5 +1,6 @@
 package dev.currant.storage.log;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,14 +10,22 @@ import org.jspecify.annotations.Nullable;
 /** Reads the valid records of one segment file in order. One thread owns it. */
 final class SegmentReader implements AutoCloseable {
   private static final int BUFFER_BYTES = 256 << 10;
+  private static final int BLOCK_BYTES = 4096;
 
   private final FileChannel channel;
   private final long fileBytes;
+  private final @Nullable Consumer<IOException> readFailureListener;
   private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).limit(0);
   private long bufferOffset;
   private long offset = Segment.HEADER_BYTES;
 
   SegmentReader(Path path) throws IOException {
+    this(path, null);
+  }
+
+  /** With a {@code readFailureListener}, an unreadable block is reported and reads as zeros. */
+  SegmentReader(Path path, @Nullable Consumer<IOException> readFailureListener) throws IOException {
+    this.readFailureListener = readFailureListener;
     channel = FileChannel.open(path);
     fileBytes = channel.size();
   }
@@ -66,6 +75,25 @@ final class SegmentReader implements AutoCloseable {
     channel.close();
   }
 
+  private int fillBuffer(long position) throws IOException {
+    try {
+      return channel.read(buffer, position);
+    } catch (IOException error) {
+      if (readFailureListener == null) {
+        throw error;
+      }
+      ByteBuffer block = ByteBuffer.allocate(Math.min(buffer.remaining(), BLOCK_BYTES - (int) (position % BLOCK_BYTES)));
+      int readCount = block.capacity();
+      try {
+        readCount = channel.read(block, position);
+      } catch (IOException blockError) {
+        readFailureListener.accept(blockError);
+      }
+      buffer.put(block.array(), 0, Math.max(0, readCount));
+      return readCount;
+    }
+  }
+
   /** Returns fewer than {@code length} bytes only at the end of the file. */
   private ByteBuffer readBytes(long start, int length) throws IOException {
     if (start < bufferOffset || start + length > bufferOffset + buffer.limit()) {
@@ -73,7 +101,7 @@ final class SegmentReader implements AutoCloseable {
       bufferOffset = start;
       int readCount = 0;
       while (buffer.position() < length && readCount >= 0) {
-        readCount = channel.read(buffer, start + buffer.position());
+        readCount = fillBuffer(start + buffer.position());
       }
       buffer.flip();
     }

@@ -289,9 +289,11 @@ public final class RowDatabase implements AutoCloseable {
   private static IOException convertError(Path directory, RocksDBException error) {
     String message = "RocksDB failed in " + directory + ": " + error.getMessage();
     Status status = error.getStatus();
-    // RocksDB reports a missing manifest as an I/O error, and its Java status has no such subcode.
+    // A failed read and a missing manifest are I/O errors without a subcode in the Java status.
     boolean damaged =
         (status != null && status.getCode() == Status.Code.Corruption)
+            || message.contains("While pread")
+            || message.contains("While reading file sequentially")
             || (message.contains("No such file or directory") && message.contains("MANIFEST"));
     return damaged ? new CorruptDatabaseException(message, error) : new IOException(message, error);
   }

@@ -23,7 +23,6 @@ final class RowLoader implements AutoCloseable {
   private static final int THREAD_COUNT = 16;
 
   private static final int MAX_QUEUED_LOADS = 32_768;
-  private static final int IDLE_TIMEOUT_SECONDS = 60;
 
   private final RowCache cache;
   private final UnwrittenRows unwrittenRows;
@@ -40,11 +39,10 @@ final class RowLoader implements AutoCloseable {
         new ThreadPoolExecutor(
             THREAD_COUNT,
             THREAD_COUNT,
-            IDLE_TIMEOUT_SECONDS,
+            0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_LOADS),
             Thread.ofPlatform().daemon().name("currant-loader-", 0).factory());
-    executor.allowCoreThreadTimeOut(true);
     // A cold cache needs them all at once, and an I/O thread would otherwise create them.
     executor.prestartAllCoreThreads();
   }
