@@ -6,6 +6,7 @@ import static dev.currant.cli.ExternalProgram.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import dev.currant.cluster.process.Polling;
 import dev.currant.server.config.Address;
 import dev.currant.storage.io.DurableFiles;
@@ -46,15 +47,34 @@ class HostFaultEndToEndTest {
     requireProgram("cc");
     requireProgram("prlimit");
     faultLibrary = directory.resolve("inject-fault.so");
-    runProgram(createBuilder("cc", "-shared", "-fPIC", "-o", faultLibrary, "src/test/resources/inject-fault.c", "-ldl"));
+    runProgram(
+        createBuilder(
+            "cc",
+            "-shared",
+            "-fPIC",
+            "-o",
+            faultLibrary,
+            "src/test/resources/inject-fault.c",
+            "-ldl"));
     cluster = new TestCluster(directory.resolve("cluster"));
-    cluster.startCluster("--rtt-ms", "2", "--set", "warm_up=false", "--set", "drain_delay_ms=0", "--set", "io_threads=1").assertSuccess();
+    cluster
+        .startCluster(
+            "--rtt-ms",
+            "2",
+            "--set",
+            "warm_up=false",
+            "--set",
+            "drain_delay_ms=0",
+            "--set",
+            "io_threads=1")
+        .assertSuccess();
     port = Address.parseAddress(cluster.attachCluster().getNode("a0").getAddress("a")).port();
     cluster.attachCluster().killNode("a0");
     nodeDirectory = directory.resolve("cluster", "a0").toRealPath();
     hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1 node.test\n");
     outputFile = directory.resolve("output");
-    String settings = Files.readString(nodeDirectory.resolve("node.conf")).replaceAll("(?m)^listen_host.*", "");
+    String settings =
+        Files.readString(nodeDirectory.resolve("node.conf")).replaceAll("(?m)^listen_host.*", "");
     Files.writeString(nodeDirectory.resolve("test.conf"), settings + "\nlisten_host=node.test\n");
   }
 
@@ -78,7 +98,10 @@ class HostFaultEndToEndTest {
   void processExitsWhenAnIoThreadDies() throws Exception {
     startNode(Map.of("FAIL_IO_URING", "1"));
     waitUntilServing();
-    assumeTrue(runProgram(createBuilder("sh", "-c", "ls -l /proc/$0/fd || true", node.pid())).contains("io_uring"), "the kernel permits no io_uring");
+    assumeTrue(
+        runProgram(createBuilder("sh", "-c", "ls -l /proc/$0/fd || true", node.pid()))
+            .contains("io_uring"),
+        "the kernel permits no io_uring");
     openSockets(16);
     // The ring is used only when several sockets are readable in one poll.
     waitUntil(
@@ -127,10 +150,17 @@ class HostFaultEndToEndTest {
             .orElseThrow();
 
     startNode(Map.of("FAIL_READ_PATH", file.toString(), "FAIL_READ_OFFSET", "10000"));
-    waitUntil(() -> Files.exists(dataDirectory.resolve(directoryName + "-1.damaged").resolve(file.getFileName())));
+    waitUntil(
+        () ->
+            Files.exists(
+                dataDirectory.resolve(directoryName + "-1.damaged").resolve(file.getFileName())));
     waitUntilServing();
     assertThat(cluster.requestUntilAnswered("a", "GET " + directoryName)).isEqualTo(VALUE);
-    waitUntil(() -> cluster.requestUntilAnswered("a", "DIGEST").equals(cluster.requestUntilAnswered("b", "DIGEST")));
+    waitUntil(
+        () ->
+            cluster
+                .requestUntilAnswered("a", "DIGEST")
+                .equals(cluster.requestUntilAnswered("b", "DIGEST")));
   }
 
   @Test
@@ -138,9 +168,13 @@ class HostFaultEndToEndTest {
     startNode(Map.of());
     waitUntilServing();
     openSockets(1100);
-    assertThat(new String(sockets.getLast().getInputStream().readAllBytes(), UTF_8)).startsWith("-BUSY max_connections is ");
+    assertThat(new String(sockets.getLast().getInputStream().readAllBytes(), UTF_8))
+        .startsWith("-BUSY max_connections is ");
     assertThat(Path.of("/proc/" + node.pid(), "fd").toFile().list()).hasSizeBetween(400, 700);
-    assertThat(outputFile).content().contains("open files is 1024").doesNotContain("Too many open files");
+    assertThat(outputFile)
+        .content()
+        .contains("open files is 1024")
+        .doesNotContain("Too many open files");
   }
 
   private void startNode(Map<String, String> faults) throws IOException {

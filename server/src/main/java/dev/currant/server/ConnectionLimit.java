@@ -21,7 +21,9 @@ final class ConnectionLimit {
   private ConnectionLimit() {}
 
   static int computeLimit(NodeConfig config) throws IOException {
-    long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+    long descriptorLimit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
     int forwardingLinkCount = config.getTopology().nodes().size();
     long reservedCount =
         Math.max(MIN_RESERVED_COUNT, descriptorLimit / 4)
@@ -32,11 +34,14 @@ final class ConnectionLimit {
     if (availableCount >= configuredCount) {
       return configuredCount;
     }
-    String cause = "the limit on open files is %d, of which the node reserves %d; raise it with ulimit -n or LimitNOFILE".formatted(descriptorLimit, reservedCount);
+    String cause =
+        "the limit on open files is %d, of which the node reserves %d; raise it with ulimit -n or LimitNOFILE"
+            .formatted(descriptorLimit, reservedCount);
     if (availableCount <= 0) {
       throw new IOException(cause);
     }
-    LOG.warn("max_connections is reduced from {} to {}: {}", configuredCount, availableCount, cause);
+    LOG.warn(
+        "max_connections is reduced from {} to {}: {}", configuredCount, availableCount, cause);
     return (int) availableCount;
   }
 }

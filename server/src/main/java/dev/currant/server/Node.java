@@ -64,9 +64,7 @@ public final class Node implements AutoCloseable {
   Node(NodeConfig config, Credentials credentials) throws IOException {
     membership = new Membership(config);
     resources =
-        new ClientResources(
-            config.getClientMemoryBytes(),
-            ConnectionLimit.computeLimit(config));
+        new ClientResources(config.getClientMemoryBytes(), ConnectionLimit.computeLimit(config));
     try {
       ClusterSecret secret = credentials.clusterSecret();
       tls =

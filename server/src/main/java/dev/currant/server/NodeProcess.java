@@ -1,6 +1,6 @@
 package dev.currant.server;
 
-import java.io.UncheckedIOException;
+import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.membership.Membership;
@@ -20,12 +20,12 @@ public final class NodeProcess {
   private NodeProcess() {}
 
   /**
-   * Runs one node until the process gets SIGTERM or SIGINT, which drains it. If an error ends
-   * a thread, the process halts with exit code 1.
+   * Runs one node until the process gets SIGTERM or SIGINT, which drains it. If an error ends a
+   * thread, the process halts with exit code 1.
    *
    * @throws IOException if a port is in use, the data directory is not this node's, or the node was
    *     replaced
-   * @throws dev.currant.server.config.ConfigException if a configuration file is invalid
+   * @throws ConfigException if a configuration file is invalid
    */
   public static void runNode(Path settingsFile) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(NodeProcess::handleThreadFailure);
@@ -59,7 +59,7 @@ public final class NodeProcess {
         var _ = config.getClientListenAddress();
         var _ = config.findMetricsAddress();
         return;
-      } catch (UncheckedIOException exception) {
+      } catch (ConfigException exception) {
         LOG.warn("{}; trying again", exception.getMessage());
         Thread.sleep(LOOKUP_RETRY_DELAY);
       }

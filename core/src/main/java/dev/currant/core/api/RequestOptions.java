@@ -1,5 +1,6 @@
 package dev.currant.core.api;
 
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.WriteFence;
 
 /** The options of one read or write. Mutable for reuse; the replica copies what it keeps. */
@@ -30,6 +31,12 @@ public final class RequestOptions {
   /** A write is refused unless its version is below this clock. */
   public long beforeClock = WriteFence.NO_BEFORE_CLOCK;
 
+  /** See {@link Row#maxValueBytes}. For {@link ReplicaReader#readAsync} only. */
+  public int maxValueBytes = Integer.MAX_VALUE;
+
+  /** See {@link Row#clientId}. Reads only. */
+  public long clientId;
+
   public RequestOptions copyOptions() {
     RequestOptions copy = new RequestOptions();
     copy.confidence = confidence;
@@ -40,6 +47,8 @@ public final class RequestOptions {
     copy.lostNanos = lostNanos;
     copy.afterClock = afterClock;
     copy.beforeClock = beforeClock;
+    copy.maxValueBytes = maxValueBytes;
+    copy.clientId = clientId;
     return copy;
   }
 }

@@ -36,6 +36,8 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     this.check = check;
     this.arrivalNanos = check.nowNanos;
     this.callback = callback;
+    result.row.maxValueBytes = options.maxValueBytes;
+    result.row.clientId = options.clientId;
     context.asyncReadCount++;
   }
 

@@ -49,6 +49,7 @@ final class ReaderContext {
     }
     rowStore.loadRow(
         key,
+        target,
         row ->
             executor.execute(
                 row == null

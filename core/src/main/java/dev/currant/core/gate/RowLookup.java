@@ -2,15 +2,23 @@ package dev.currant.core.gate;
 
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Row;
+import dev.currant.core.wire.PacketWriter;
 import java.util.function.Consumer;
 
 /** Looks up visible rows for the replica thread without waiting for the disk. */
 final class RowLookup {
   private final LocalReplica local;
-  private final Row cachedRow = new Row();
+  private final Row cachedRow = createRow();
 
   RowLookup(LocalReplica local) {
     this.local = local;
+  }
+
+  /** No value that exceeds a packet is sent in a quorum reply. */
+  private static Row createRow() {
+    Row row = new Row();
+    row.maxValueBytes = PacketWriter.MAX_SECTION_BYTES;
+    return row;
   }
 
   /**
@@ -27,6 +35,7 @@ final class RowLookup {
         .rowStore()
         .loadRow(
             key,
+            createRow(),
             row -> {
               if (row != null) {
                 local.executeUnlessStopped(() -> consumer.accept(row));

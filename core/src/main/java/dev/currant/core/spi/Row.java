@@ -25,6 +25,17 @@ public class Row {
 
   public byte[] valueBuffer = new byte[0];
 
+  /** Set by the reader. Of a longer value, a store need only set {@link #valueLength}. */
+  public int maxValueBytes = Integer.MAX_VALUE;
+
+  /** Set by the reader. Disk reads with different ids take turns. */
+  public long clientId;
+
+  /** Returns true if the value exceeds {@link #maxValueBytes}, so only its length is known. */
+  public final boolean isValueOmitted() {
+    return valueLength > maxValueBytes;
+  }
+
   /** Returns the index for the value in the array of the last {@link #reserveValue}. */
   public int getValueOffset() {
     return 0;

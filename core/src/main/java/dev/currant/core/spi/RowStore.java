@@ -53,6 +53,11 @@ public interface RowStore {
    */
   void loadRow(byte[] key, Consumer<@Nullable Row> callback);
 
+  /** As {@link #loadRow(byte[], Consumer)}; the store may fill and pass {@code target}. */
+  default void loadRow(byte[] key, Row target, Consumer<@Nullable Row> callback) {
+    loadRow(key, callback);
+  }
+
   /**
    * Stores {@link Row#readMark} in the cached row that {@code row} was copied from. Thread-safe.
    * The mark may be lost if the row changed meanwhile, but no other data may be damaged.

@@ -76,6 +76,7 @@ public final class CommandExecutor {
 
   void beginInput(ClientSession session, long nowNanos) {
     settings.arrivalNanos = nowNanos;
+    settings.options.clientId = session.id;
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     draining = services.draining().getAsBoolean();
     dispatcher.beginBatch();

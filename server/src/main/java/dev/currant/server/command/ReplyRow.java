@@ -21,6 +21,7 @@ final class ReplyRow extends Row {
 
   void setFormat(ReadFormat format) {
     this.format = format;
+    maxValueBytes = format.hasValues() ? Integer.MAX_VALUE : 0;
   }
 
   void beginItem() {
@@ -43,7 +44,7 @@ final class ReplyRow extends Row {
 
   /** Leaves the accepted row's item in the writer, up to the end of its value. */
   void completeItem() {
-    if (valueLength == NO_VALUE || format == ReadFormat.EXISTS) {
+    if (valueLength == NO_VALUE || !format.hasValues()) {
       discardItem();
       format.writeValue(writer, null);
     }

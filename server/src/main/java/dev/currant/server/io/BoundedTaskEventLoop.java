@@ -22,7 +22,9 @@ final class BoundedTaskEventLoop extends SingleThreadIoEventLoop {
       super.run();
     } catch (RuntimeException | Error failure) {
       Thread thread = Thread.currentThread();
-      thread.getUncaughtExceptionHandler().uncaughtException(thread, new Error("the event loop failed", failure));
+      thread
+          .getUncaughtExceptionHandler()
+          .uncaughtException(thread, new Error("the event loop failed", failure));
       throw failure;
     }
   }

@@ -83,7 +83,8 @@ public final class ClientListener implements AutoCloseable {
       if (resources.connectionCount.get() >= resources.maxConnectionCount) {
         // On this thread, so that refused sockets hold no descriptors in another one's queue.
         var _ = context.channel().eventLoop().register(channel);
-        refuseConnection(channel, ErrorCode.BUSY, "max_connections is " + resources.maxConnectionCount);
+        refuseConnection(
+            channel, ErrorCode.BUSY, "max_connections is " + resources.maxConnectionCount);
         return;
       }
       resources.connectionCount.incrementAndGet();

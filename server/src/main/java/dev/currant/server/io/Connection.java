@@ -29,6 +29,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Longer input has enough keys to prefetch by itself, and is not parsed twice. */
   private static final int MAX_PREVIEW_BYTES = 200;
 
+  /** After copying this much, a connection lets the others of its thread run. */
+  private static final long QUANTUM_BYTES = 1 << 20;
+
   private final Channel channel;
   private final IoThread thread;
   private final RespWriter writer;
@@ -49,6 +52,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean diskSlow;
   private boolean ignoringInput;
   private boolean closingWhenIdle;
+  private long quantumEndBytes;
   private long lastReadNanos;
   private long lastProgressNanos;
 
@@ -233,6 +237,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void receiveInput(int length) {
+    beginQuantum();
     if (backlog.isEmpty()) {
       int position = executeCommands(thread.inputBuffer, 0, length, lastReadNanos);
       backlog.appendBytes(thread.inputBuffer, position, length - position);
@@ -279,7 +284,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       refuseLargeInput();
     }
     batch.resetBatch(thread.inputBuffer);
-    setPaused(!ignoringInput && !canExecute());
+    boolean yields = position < end && !hasQuantumLeft();
+    if (yields) {
+      flushes.scheduleFlush();
+    }
+    setPaused(!ignoringInput && (yields || isFull()));
     return ignoringInput ? end : position;
   }
 
@@ -305,9 +314,21 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     closeAfterReplies();
   }
 
+  private void beginQuantum() {
+    quantumEndBytes = writer.getTotalBulkBytes() + QUANTUM_BYTES;
+  }
+
+  private boolean hasQuantumLeft() {
+    return writer.getTotalBulkBytes() < quantumEndBytes;
+  }
+
   private boolean canExecute() {
+    return !ignoringInput && hasQuantumLeft() && !isFull();
+  }
+
+  private boolean isFull() {
     boolean draining = diskSlow || stalledInput.hasInputFromRecentStall();
-    return !ignoringInput && !output.isFull() && !replies.isFull(draining);
+    return output.isFull() || replies.isFull(draining);
   }
 
   private void setPaused(boolean nowPaused) {
@@ -321,7 +342,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void observeProgress() {
     lastProgressNanos = System.nanoTime();
-    if (paused || closingWhenIdle) {
+    if (paused || closingWhenIdle || replies.hasOmittedValues()) {
       flushes.scheduleFlush();
     }
   }
@@ -329,10 +350,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Also runs after the channel has closed, to release the memory of completed requests. */
   private void flushReplies() {
     try {
-      while (replies.writeNextReply()) {
+      beginQuantum();
+      while (hasQuantumLeft()
+          && (replies.writeNextReply()
+              || (!output.isFull() && replies.fetchNextValues(!channel.isActive())))) {
         sendFullChunks();
       }
-      if (paused && canExecute()) {
+      if (!hasQuantumLeft()) {
+        flushes.scheduleFlush();
+      } else if (paused && canExecute()) {
         executeBacklog(System.nanoTime());
       }
       output.sendBytes(writer);

@@ -12,6 +12,7 @@ public abstract class PendingReply {
   byte[] prefix = {};
 
   long chargedBytes;
+  long reservedValueBytes;
   long queuedNanos;
   boolean tagged;
   boolean resp3;
@@ -54,6 +55,19 @@ public abstract class PendingReply {
   protected final boolean tryChargeBytes(long byteCount) {
     return queue.tryChargeBytes(this, byteCount);
   }
+
+  /** Requests one call of {@link #fetchValues}, once the connection can take the values. */
+  protected final void awaitValueWindow() {
+    queue.awaitValueWindow(this);
+  }
+
+  /** Returns the total length of the values that {@link #fetchValues} would fetch. */
+  protected long getOmittedValueBytes() {
+    return 0;
+  }
+
+  /** If {@code discarded}, the connection has closed, and the request must end without them. */
+  protected void fetchValues(boolean discarded) {}
 
   protected final void completeReply() {
     queue.completeReply(this);

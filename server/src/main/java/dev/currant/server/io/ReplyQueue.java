@@ -43,6 +43,7 @@ public final class ReplyQueue {
   private final ArrayDeque<PendingReply> completedTaggedReplies = new ArrayDeque<>(1);
   private final ReplyCadence cadence = new ReplyCadence();
   private final PipelineWindow window = new PipelineWindow();
+  private final ValueWindow valueWindow;
   private final SequencedSet<PendingReply> taggedReads = new LinkedHashSet<>();
   private long taggedReadBytes;
   private long untaggedBytes;
@@ -55,6 +56,7 @@ public final class ReplyQueue {
       Runnable deferredFlushRequester) {
     this.writer = writer;
     this.budget = budget;
+    this.valueWindow = new ValueWindow(budget);
     this.flushRequester = flushRequester;
     this.deferredFlushRequester = deferredFlushRequester;
   }
@@ -139,7 +141,26 @@ public final class ReplyQueue {
     reply.writeReply(writer);
     chargeBytes(reply, -reply.chargedBytes);
     taggedReads.remove(reply);
+    valueWindow.releaseReply(reply);
     return true;
+  }
+
+  void awaitValueWindow(PendingReply reply) {
+    valueWindow.addReply(reply);
+    flushRequester.run();
+  }
+
+  boolean hasOmittedValues() {
+    return valueWindow.hasWaitingReplies();
+  }
+
+  /** Lets one reply fetch its large values; returns false if none may. */
+  boolean fetchNextValues(boolean discarded) {
+    PendingReply reply = valueWindow.admitNextReply(untaggedReplies.peek());
+    if (reply != null) {
+      reply.fetchValues(discarded);
+    }
+    return reply != null;
   }
 
   void completeReply(PendingReply reply) {

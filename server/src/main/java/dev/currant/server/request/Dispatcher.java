@@ -3,6 +3,8 @@ package dev.currant.server.request;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
@@ -271,8 +273,34 @@ public final class Dispatcher {
       mergeSessionClock(operation.request.settings.token, replica);
       operation.refused = result.refused;
       int confidence = Confidence.roundDown(result.confidence);
-      operation.completeOperation(
-          Outcome.createRead(result.row.version, result.row.copyValue(), confidence, result.path));
+      Outcome outcome = Outcome.createRead(result.row, confidence, result.path);
+      if (outcome.isValueOmitted()) {
+        operation.valueFetcher = () -> fetchValue(outcome);
+      }
+      operation.completeOperation(outcome);
+    }
+
+    private void fetchValue(Outcome gated) {
+      RowStore store = replica.instance().storage().getRowStore();
+      Row row = new Row();
+      row.clientId = operation.request.settings.options.clientId;
+      if (store.readCachedRow(operation.key, 0, operation.key.length, row)) {
+        completeFetch(gated, row);
+      } else {
+        store.loadRow(
+            operation.key, row, loaded -> executeTask(() -> completeFetch(gated, loaded)));
+      }
+    }
+
+    /** A newer version is stale in no more cases, so the read keeps its confidence and path. */
+    private void completeFetch(Outcome gated, @Nullable Row row) {
+      if (row == null || row.version < gated.version) {
+        onFailure(ErrorCode.UNAVAILABLE, "node " + nodeId + " cannot read the value now");
+      } else {
+        mergeSessionClock(operation.request.settings.token, replica);
+        operation.completeOperation(
+            Outcome.createRead(row, gated.confidenceBillionths, gated.path));
+      }
     }
 
     @Override

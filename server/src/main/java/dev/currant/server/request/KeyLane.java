@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A read waits for earlier writes, and a write for earlier reads.
  *   <li>Consecutive reads run together; each takes the newest version among it and its
- *       predecessors.
+ *       predecessors. So a read of the value waits for one of only its length.
  *   <li>Consecutive writes run together if the local replica coordinates all of them, since it
  *       stamps them in order. Otherwise they run one at a time, and of a waiting run of writes that
  *       report no version, only the last is executed.
@@ -66,6 +66,7 @@ final class KeyLane {
     if (running.isEmpty() && !waiting.isEmpty()) {
       // The next operation must start after this one has ended.
       dispatcher.beginBatch();
+      newestRead = null;
     }
     return true;
   }
@@ -76,8 +77,7 @@ final class KeyLane {
       newestRead = outcome;
       return outcome;
     }
-    return Outcome.createRead(
-        newestRead.version, newestRead.value, outcome.confidenceBillionths, outcome.path);
+    return newestRead.copyWithConfidence(outcome.confidenceBillionths, outcome.path);
   }
 
   private boolean startNextOperation() {
@@ -103,7 +103,7 @@ final class KeyLane {
 
   private boolean canOverlap(Operation previous, Operation next) {
     if (!next.write) {
-      return !previous.write;
+      return !previous.write && (previous.request.needsValues() || !next.request.needsValues());
     }
     return dispatcher.isCoordinating(previous);
   }

@@ -32,11 +32,19 @@ abstract class KeyRequest extends PendingReply {
   /** Returns true if the request's operations on one key must run in order even if tagged. */
   abstract boolean needsOrder();
 
+  /** Returns true if {@code operation} stays unfinished, and will be completed again. */
+  boolean deferOutcome(Operation operation, Outcome outcome) {
+    return false;
+  }
+
   /** Returns the outcome to keep: {@code outcome}, or a failure if it does not fit in memory. */
-  Outcome admitOutcome(Outcome outcome) {
-    return outcome.value == null || tryChargeBytes(outcome.value.length)
-        ? outcome
-        : Outcome.createFailure(ErrorCode.BUSY, "client_memory_mb has no room for the value");
+  Outcome admitOutcome(Outcome outcome, int prepaidBytes) {
+    return outcome;
+  }
+
+  /** Returns whether the reply shows the values that were read, not only their lengths. */
+  final boolean needsValues() {
+    return settings.options.maxValueBytes > 0;
   }
 
   final void finishOperation() {

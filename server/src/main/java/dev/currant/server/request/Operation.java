@@ -40,6 +40,12 @@ final class Operation {
   /** Whether the local gate made this read wait for another replica. */
   boolean refused;
 
+  /** Set by a read that omitted its value: completes the operation again, with the value. */
+  @Nullable Runnable valueFetcher;
+
+  /** The memory that the request was charged in advance for the omitted value. */
+  int prepaidBytes;
+
   @Nullable Outcome outcome;
 
   Operation(KeyRequest request, byte[] key, int slot, boolean write, byte @Nullable [] value) {
@@ -62,7 +68,10 @@ final class Operation {
   }
 
   void completeOperation(Outcome result) {
-    outcome = request.admitOutcome(result);
+    if (request.deferOutcome(this, result)) {
+      return;
+    }
+    outcome = request.admitOutcome(result, prepaidBytes);
     if (lane == null) {
       request.finishOperation();
     } else {

@@ -24,10 +24,15 @@ public enum ReadFormat {
     }
   }
 
+  /** Returns false if the reply needs at most the lengths of the values. */
+  public boolean hasValues() {
+    return this != EXISTS;
+  }
+
   /** Writes the value, or nil, and what precedes it. */
   public void writeValue(RespWriter writer, byte @Nullable [] value) {
     writeItemHeader(writer);
-    if (this == EXISTS) {
+    if (!hasValues()) {
       return;
     }
     if (value == null) {

@@ -1,19 +1,31 @@
 package dev.currant.server.request;
 
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.RespWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read command with at least one item that could not be answered at once. The other items are
- * already encoded, and the late ones are inserted between them.
+ * already encoded, and the late ones are inserted between them. A late item passes the gate without
+ * a large value, which it fetches once the connection can send it.
  */
 public final class ReadRequest extends KeyRequest {
   public static final int MAX_REPLY_BYTES = 32 << 20;
   public static final String REPLY_LIMIT_ERROR =
       "reply exceeds the limit of " + MAX_REPLY_BYTES + " bytes; request fewer keys";
 
+  /** A waiting read copies a value of up to this size at once; it is about the read's own size. */
+  private static final int MAX_EAGER_VALUE_BYTES = 1024;
+
   private final ReadFormat format;
+  private final List<Operation> readsWithoutValues = new ArrayList<>();
+  private long omittedValueBytes;
+  private int unansweredCount;
   private byte[] encodedItems = {};
   private int existingKeyCount;
   private long replyBytes;
@@ -26,6 +38,7 @@ public final class ReadRequest extends KeyRequest {
       ReadFormat format) {
     super(queue, dispatcher, order, settings);
     this.format = format;
+    this.settings.options.maxValueBytes = format.hasValues() ? MAX_EAGER_VALUE_BYTES : 0;
   }
 
   /** Adds a key whose item belongs at {@code replyOffset} in the encoded items. */
@@ -33,6 +46,7 @@ public final class ReadRequest extends KeyRequest {
     Operation operation = new Operation(this, key, slot, false, null);
     operation.replyOffset = replyOffset;
     operations.add(operation);
+    unansweredCount++;
   }
 
   /** Takes the reply's header and the items that were read at once, after their session clock. */
@@ -59,14 +73,67 @@ public final class ReadRequest extends KeyRequest {
   }
 
   @Override
-  Outcome admitOutcome(Outcome outcome) {
-    if (outcome.value != null && format != ReadFormat.EXISTS) {
-      if (replyBytes + outcome.value.length > MAX_REPLY_BYTES) {
-        return Outcome.createFailure(ErrorCode.ERR, REPLY_LIMIT_ERROR);
-      }
-      replyBytes += outcome.value.length;
+  boolean deferOutcome(Operation operation, Outcome outcome) {
+    boolean deferred = format.hasValues() && outcome.isValueOmitted();
+    if (deferred) {
+      operation.prepaidBytes = outcome.valueLength;
+      omittedValueBytes += outcome.valueLength;
+      readsWithoutValues.add(operation);
     }
-    return super.admitOutcome(outcome);
+    // A request that still waited at the gate would keep others out of the window.
+    if (--unansweredCount == 0 && !readsWithoutValues.isEmpty()) {
+      awaitValueWindow();
+    }
+    return deferred;
+  }
+
+  @Override
+  protected long getOmittedValueBytes() {
+    return omittedValueBytes;
+  }
+
+  @Override
+  protected void fetchValues(boolean discarded) {
+    List<Operation> reads = List.copyOf(readsWithoutValues);
+    readsWithoutValues.clear();
+    omittedValueBytes = 0;
+    unansweredCount = reads.size();
+    boolean abandoned =
+        discarded
+            || (settings.explicitDeadline
+                && reads.getFirst().deadlineNanos - System.nanoTime() <= 0);
+    for (Operation read : reads) {
+      Outcome failure =
+          abandoned
+              ? Outcome.createFailure(
+                  ErrorCode.DEADLINE, "the deadline passed before the value could be sent")
+              : chargeValue(read.prepaidBytes);
+      if (failure == null) {
+        Objects.requireNonNull(read.valueFetcher).run();
+      } else {
+        read.completeOperation(failure);
+      }
+    }
+  }
+
+  @Override
+  Outcome admitOutcome(Outcome outcome, int prepaidBytes) {
+    Outcome failure =
+        outcome.value == null || outcome.valueLength <= prepaidBytes
+            ? null
+            : chargeValue(outcome.valueLength - prepaidBytes);
+    return failure == null ? outcome : failure;
+  }
+
+  /** Returns the failure if {@code byteCount} does not fit the reply or the memory, else null. */
+  private @Nullable Outcome chargeValue(int byteCount) {
+    if (replyBytes + byteCount > MAX_REPLY_BYTES) {
+      return Outcome.createFailure(ErrorCode.ERR, REPLY_LIMIT_ERROR);
+    }
+    replyBytes += byteCount;
+    return tryChargeBytes(byteCount)
+        ? null
+        : Outcome.createFailure(ErrorCode.BUSY, "client_memory_mb has no room for the value");
   }
 
   @Override
@@ -97,7 +164,7 @@ public final class ReadRequest extends KeyRequest {
   }
 
   private void writeItem(RespWriter writer, Outcome outcome) {
-    existingKeyCount += outcome.value == null ? 0 : 1;
+    existingKeyCount += outcome.valueLength == Row.NO_VALUE ? 0 : 1;
     format.writeValue(writer, outcome.value);
     if (format.hasMetadata()) {
       ReadFormat.writeMetadata(writer, outcome.version, outcome.confidenceBillionths, outcome.path);

@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.ReplyQueue;
@@ -30,6 +31,7 @@ public final class WriteRequest extends KeyRequest {
       Format format) {
     super(queue, dispatcher, order, settings);
     this.format = format;
+    this.settings.options.maxValueBytes = 0;
   }
 
   /** A null {@code value} deletes the key. */
@@ -65,7 +67,7 @@ public final class WriteRequest extends KeyRequest {
     for (Operation operation : operations) {
       Outcome outcome = operation.getOutcome();
       if (!operation.write) {
-        existingKeyCount += outcome.value == null ? 0 : 1;
+        existingKeyCount += outcome.valueLength == Row.NO_VALUE ? 0 : 1;
         continue;
       }
       writeCount++;

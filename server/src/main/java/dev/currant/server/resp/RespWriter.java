@@ -21,6 +21,7 @@ public final class RespWriter {
   private final int retainedBytes;
   private byte[] buffer = new byte[1024];
   private int size;
+  private long totalBulkBytes;
   private boolean resp3;
 
   public RespWriter() {
@@ -38,6 +39,11 @@ public final class RespWriter {
 
   public int getSize() {
     return size;
+  }
+
+  /** Returns the length of all strings ever copied here, including discarded ones. */
+  public long getTotalBulkBytes() {
+    return totalBulkBytes;
   }
 
   public boolean isResp3() {
@@ -140,6 +146,7 @@ public final class RespWriter {
 
   /** Writes a bulk string without its content, and returns the content's index in the buffer. */
   public int reserveBulk(int length) {
+    totalBulkBytes += length;
     beginBulk(length);
     int offset = size;
     endLine(length);

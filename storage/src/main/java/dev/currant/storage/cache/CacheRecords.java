@@ -105,8 +105,8 @@ final class CacheRecords {
     row.writeHistory = getHistory(record);
     int lengths = memory.get(JAVA_INT, record + LENGTHS_OFFSET);
     int valueLength = (lengths >>> KEY_LENGTH_BITS) - 1;
-    if (valueLength == Row.NO_VALUE) {
-      row.valueLength = Row.NO_VALUE;
+    if (valueLength == Row.NO_VALUE || valueLength > row.maxValueBytes) {
+      row.valueLength = valueLength;
     } else {
       long valueStart = record + HEADER_BYTES + (lengths & KEY_LENGTH_MASK);
       byte[] target = row.reserveValue(valueLength);

@@ -1,6 +1,5 @@
 package dev.currant.storage.log;
 
-import java.util.function.Consumer;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.RecoveredState;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,7 +152,8 @@ public final class LogRecovery {
         continue;
       }
       long salt = segments.get(index).salt();
-      try (SegmentReader reader = new SegmentReader(segments.get(index).path(), readFailureListener)) {
+      try (SegmentReader reader =
+          new SegmentReader(segments.get(index).path(), readFailureListener)) {
         for (LogRecord record; (record = reader.searchRecord(salt)) != null; ) {
           long clock = record.getHeader().clock();
           if (clock >= trustedBatch.oldestPendingClock()) {

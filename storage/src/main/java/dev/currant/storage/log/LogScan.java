@@ -22,7 +22,10 @@ final class LogScan {
 
   LogScan(Path directory) throws IOException {
     for (Path path : DurableFiles.listFiles(directory, Segment.FILE_SUFFIX)) {
-      try (SegmentReader reader = new SegmentReader(path, error -> noteDamage(path + " has an unreadable block: " + error.getMessage()))) {
+      try (SegmentReader reader =
+          new SegmentReader(
+              path,
+              error -> noteDamage(path + " has an unreadable block: " + error.getMessage()))) {
         Segment segment = reader.readHeader(path);
         if (segment == null) {
           noteDamage(path + " has a damaged header");

@@ -1,10 +1,10 @@
 package dev.currant.storage.log;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the valid records of one segment file in order. One thread owns it. */
@@ -82,7 +82,9 @@ final class SegmentReader implements AutoCloseable {
       if (readFailureListener == null) {
         throw error;
       }
-      ByteBuffer block = ByteBuffer.allocate(Math.min(buffer.remaining(), BLOCK_BYTES - (int) (position % BLOCK_BYTES)));
+      ByteBuffer block =
+          ByteBuffer.allocate(
+              Math.min(buffer.remaining(), BLOCK_BYTES - (int) (position % BLOCK_BYTES)));
       int readCount = block.capacity();
       try {
         readCount = channel.read(block, position);

@@ -1,5 +1,6 @@
 package dev.currant.storage.rows;
 
+import dev.currant.core.spi.Row;
 import dev.currant.storage.cache.KeySource;
 import dev.currant.storage.cache.RowCache;
 import dev.currant.storage.io.StorageThreads;
@@ -84,6 +85,7 @@ final class CacheWarmer {
           permits.acquireUninterruptibly();
           loader.loadRow(
               key,
+              new Row(),
               row -> {
                 int valueLength = row == null ? 0 : row.valueLength;
                 loadedBytes.addAndGet(ROW_OVERHEAD_BYTES + key.length + valueLength);

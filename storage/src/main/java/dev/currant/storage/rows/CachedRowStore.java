@@ -105,7 +105,12 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
 
   @Override
   public void loadRow(byte[] key, Consumer<@Nullable Row> callback) {
-    loader.loadRow(key, callback);
+    loadRow(key, new Row(), callback);
+  }
+
+  @Override
+  public void loadRow(byte[] key, Row target, Consumer<@Nullable Row> callback) {
+    loader.loadRow(key, target, callback);
   }
 
   @Override

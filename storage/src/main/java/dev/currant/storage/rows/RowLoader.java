@@ -6,7 +6,6 @@ import dev.currant.protocol.Slots;
 import dev.currant.storage.cache.RowCache;
 import java.io.IOException;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,6 +27,7 @@ final class RowLoader implements AutoCloseable {
   private final UnwrittenRows unwrittenRows;
   private final RowDatabase database;
   private final ThreadPoolExecutor executor;
+  private final FairQueue<Runnable> loads = new FairQueue<>();
   private final LongAdder diskReadCount = new LongAdder();
 
   RowLoader(RowCache cache, UnwrittenRows unwrittenRows, RowDatabase database) {
@@ -41,41 +41,42 @@ final class RowLoader implements AutoCloseable {
             THREAD_COUNT,
             0,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_LOADS),
-            Thread.ofPlatform().daemon().name("currant-loader-", 0).factory());
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("currant-loader-", 0).factory(),
+            (load, _) -> load.run());
     // A cold cache needs them all at once, and an I/O thread would otherwise create them.
     executor.prestartAllCoreThreads();
   }
 
-  void loadRow(byte[] key, Consumer<@Nullable Row> callback) {
-    try {
-      executor.execute(() -> callback.accept(tryReadRow(key)));
-    } catch (RejectedExecutionException error) {
+  void loadRow(byte[] key, Row target, Consumer<@Nullable Row> callback) {
+    if (executor.getQueue().size() >= MAX_QUEUED_LOADS) {
       callback.accept(null);
+      return;
     }
+    loads.addItem(target.clientId, () -> callback.accept(tryReadRow(key, target)));
+    executor.execute(() -> loads.removeNextItem().run());
   }
 
   long getDiskReadCount() {
     return diskReadCount.sum();
   }
 
-  /** Queued loads still get their callbacks. */
+  /** Queued and later loads fail. */
   @Override
   public void close() {
     executor.shutdown();
   }
 
-  private @Nullable Row tryReadRow(byte[] key) {
+  private @Nullable Row tryReadRow(byte[] key, Row target) {
     try {
-      return readRow(key);
+      return executor.isShutdown() ? null : readRow(key, target);
     } catch (IOException error) {
       LOG.debug("A row load failed; the database has reported the cause", error);
       return null;
     }
   }
 
-  private Row readRow(byte[] key) throws IOException {
-    Row row = new Row();
+  private Row readRow(byte[] key, Row row) throws IOException {
     if (cache.readRowLocked(key, row)) {
       return row;
     }
@@ -91,8 +92,12 @@ final class RowLoader implements AutoCloseable {
     // A cached row takes precedence, so that no later read returns a lower version.
     if (!cache.readRowLocked(key, row)) {
       row.version = entry.getVersion();
+      row.writeHistory = 0;
+      row.readMark = 0;
+      row.cacheHandle = Row.NOT_CACHED;
       byte[] value = entry.getValue();
-      if (value != null) {
+      row.valueLength = value == null ? Row.NO_VALUE : value.length;
+      if (value != null && !row.isValueOmitted()) {
         System.arraycopy(value, 0, row.reserveValue(value.length), 0, value.length);
       }
     }

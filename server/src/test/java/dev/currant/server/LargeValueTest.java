@@ -1,0 +1,117 @@
+package dev.currant.server;
+
+import static dev.currant.server.TestClient.castList;
+import static dev.currant.server.TestClient.encodeCommand;
+import static dev.currant.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests for far more 1 MiB values than the row cache and {@code client_memory_mb} hold. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class LargeValueTest {
+  private static final String VALUE = "v".repeat(1 << 20);
+  private static final String QUORUM_READ = "CGET large QUORUM DEADLINE 60000";
+
+  private TestCluster cluster;
+  private TestClient client;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    Map<String, String> settings = Map.of("client_memory_mb", "64", "io_threads", "1");
+    cluster = new TestCluster(directory, List.of("a"), 1, settings).startAllNodes();
+    client = cluster.connectTo("a0");
+    writeValue("large");
+  }
+
+  @AfterAll
+  void stopCluster() throws IOException {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void waitingReadsGetTheirValuesAsFastAsTheClientReads() throws Exception {
+    client.sendText(encodeLine("TAG 1 " + QUORUM_READ).repeat(200));
+    for (int index = 0; index < 200; index++) {
+      assertThat(VALUE.equals(castList(castList(client.readReply()).get(1)).getFirst())).isTrue();
+    }
+    client.sendText(encodeLine(QUORUM_READ).repeat(200));
+    for (int index = 0; index < 200; index++) {
+      assertThat(VALUE.equals(castList(client.readReply()).getFirst())).isTrue();
+    }
+  }
+
+  @Test
+  void valuesOfAClosedConnectionAreNotCopied() throws Exception {
+    long startBytes = getAllocatedBytes();
+    String idleRequestBytes = client.getInfo().get("client_request_bytes");
+    try (TestClient closing = cluster.connectTo("a0")) {
+      closing.sendText(encodeLine("TAG 1 " + QUORUM_READ).repeat(500));
+      closing.readLine();
+    }
+    waitUntil(
+        "the requests end",
+        () -> client.getInfo().get("client_request_bytes").equals(idleRequestBytes));
+    assertThat(getAllocatedBytes() - startBytes).isLessThan(100L * VALUE.length());
+  }
+
+  @Test
+  void lateValueFollowsEarlierCommandsAndPrecedesLaterOnes() throws Exception {
+    StringBuilder pipeline = new StringBuilder();
+    for (int index = 0; index < 60; index++) {
+      String key = "ordered" + index % 3;
+      pipeline.append(encodeCommand("CSET", key, createValue(index), "DEADLINE", "60000"));
+      Stream.of("EXISTS ", "GET ", "MGET large ", "DEL ", "GET ")
+          .forEach(name -> pipeline.append(encodeLine(name + key)));
+    }
+    client.sendText(pipeline);
+    for (int index = 0; index < 60; index++) {
+      assertThat(client.readReplies(6))
+          .endsWith(1L, createValue(index), List.of(VALUE, createValue(index)), 1L, null);
+    }
+  }
+
+  @Test
+  void existsAndDeleteHoldNoValues() throws Exception {
+    List<String> keys = IntStream.range(0, 80).mapToObj(index -> "key" + index).toList();
+    for (String key : keys) {
+      writeValue(key);
+    }
+    Stream<String> names = Stream.of("EXISTS ", "DEL ", "EXISTS ");
+    client.sendText(
+        String.join("", names.map(name -> encodeLine(name + String.join(" ", keys))).toList()));
+    assertThat(client.readReplies(3)).containsExactly(80L, 80L, 0L);
+  }
+
+  private void writeValue(String key) throws IOException {
+    client.getList("CSET", key, VALUE, "DEADLINE", "60000");
+  }
+
+  private long getAllocatedBytes() throws Exception {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    EventLoop eventLoop = cluster.getNode("a0").getIoThreads().getFirst().getEventLoop();
+    return eventLoop.submit(threads::getCurrentThreadAllocatedBytes).get();
+  }
+
+  private static String createValue(int index) {
+    return (index + ",").repeat(1000);
+  }
+
+  private static String encodeLine(String line) {
+    return encodeCommand(line.split(" ", -1));
+  }
+}
