@@ -18,5 +18,9 @@
       <groupId>dev.currant</groupId>
       <artifactId>currant-history</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-client</artifactId>
+    </dependency>
   </dependencies>
 </project>

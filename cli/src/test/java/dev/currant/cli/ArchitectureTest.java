@@ -43,7 +43,7 @@ class ArchitectureTest {
           Map.entry("history", Set.of("protocol")),
           Map.entry("transfer", Set.of("protocol", "client")),
           Map.entry("cluster", Set.of("protocol", "core", "server", "client")),
-          Map.entry("simulation", Set.of("protocol", "core", "history")),
+          Map.entry("simulation", Set.of("protocol", "core", "client", "history")),
           Map.entry("bench", Set.of("protocol", "server", "client", "history", "cluster")),
           Map.entry(
               "cli",

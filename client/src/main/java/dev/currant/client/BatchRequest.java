@@ -1,7 +1,10 @@
 package dev.currant.client;
 
+import dev.currant.client.cache.LeaseRequest;
+import dev.currant.client.cache.VersionTracker;
 import dev.currant.protocol.ErrorCode;
 import java.net.ProtocolException;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,16 @@ final class BatchRequest extends Request {
           outcomes[keyIndex] = error;
         }
       }
-      if (missingItemCount.addAndGet(-keyIndexes.length) == 0) {
+      countFinishedItems(keyIndexes.length);
+    }
+
+    /** Sets the outcome of an item that needs no request. The caller must count it as finished. */
+    void setOutcome(int keyIndex, Object outcome) {
+      outcomes[keyIndex] = outcome;
+    }
+
+    void countFinishedItems(int itemCount) {
+      if (missingItemCount.addAndGet(-itemCount) == 0) {
         future.complete(new BatchResult(outcomes));
       }
     }
@@ -60,6 +72,13 @@ final class BatchRequest extends Request {
   @Override
   CallFuture<?> getFuture() {
     return batch.future;
+  }
+
+  @Override
+  void captureMinimumVersions(VersionTracker tracker) {
+    long[] versions = new long[keyIndexes.length];
+    Arrays.setAll(versions, index -> tracker.getMinimumVersion(batch.keys[keyIndexes[index]]));
+    minimumVersions = versions;
   }
 
   @Override
@@ -96,17 +115,25 @@ final class BatchRequest extends Request {
       }
       items[index] = error == null ? reader.readItem() : error;
     }
-    if (hasNewResult) {
-      reader.readTokenInto(getShardToken());
-    }
+    LeaseRequest precedingRequest = hasNewResult ? readTrackedToken(reader) : null;
     CurrantException refusal = null;
     for (int index = 0; index < items.length; index++) {
       if (batch.outcomes[keyIndexes[index]] != null) {
         continue;
       }
       if (items[index] instanceof CurrantException error && error.getCode() != ErrorCode.ERR) {
-        refusal = error;
+        refusal = refusal == null ? error : refusal;
+      } else if (items[index] instanceof ReadResult answer
+          && !reachesMinimumVersion(index, answer)) {
+        refusal = ShardRouter.OLDER_VERSION_ERROR;
       } else {
+        if (items[index] instanceof ReadResult answer) {
+          recordVersion(
+              batch.keys[keyIndexes[index]],
+              answer.getVersion(),
+              answer.getValue(),
+              precedingRequest);
+        }
         batch.outcomes[keyIndexes[index]] = items[index];
       }
     }

@@ -17,6 +17,7 @@ public final class ClientConfig {
   final @Nullable String password;
   final @Nullable TlsTrust tlsTrust;
   final boolean allowsPlaintextPassword;
+  final long nearCacheBytes;
   final int ioThreadCount;
   final int maxInFlightRequests;
   final double hedgeBudgetRatio;
@@ -31,6 +32,7 @@ public final class ClientConfig {
     password = builder.password == null || builder.password.isBlank() ? null : builder.password;
     tlsTrust = builder.tlsTrust;
     allowsPlaintextPassword = builder.allowsPlaintextPassword;
+    nearCacheBytes = builder.nearCacheBytes;
     ioThreadCount = builder.ioThreadCount;
     maxInFlightRequests = builder.maxInFlightRequests;
     hedgeBudgetRatio = builder.hedgeBudgetRatio;
@@ -58,6 +60,7 @@ public final class ClientConfig {
     private @Nullable String password = System.getenv("CURRANT_PASSWORD");
     private @Nullable TlsTrust tlsTrust;
     private boolean allowsPlaintextPassword;
+    private long nearCacheBytes;
     private int ioThreadCount = 1;
     private int maxInFlightRequests = 65_536;
     private double hedgeBudgetRatio = 0.02;
@@ -123,6 +126,18 @@ public final class ClientConfig {
      */
     public Builder setAllowsPlaintextPassword(boolean allowsPlaintextPassword) {
       this.allowsPlaintextPassword = allowsPlaintextPassword;
+      return this;
+    }
+
+    /**
+     * Sets the heap size of the near cache, which answers repeated reads of all sessions without a
+     * packet, and never with a stale value. Default: 0, which is none, because it takes the
+     * application's memory and makes the cluster's writes about 15 ms slower. Turn it on from a few
+     * thousand reads per second (journal/near-cache.md).
+     */
+    public Builder setNearCacheBytes(long nearCacheBytes) {
+      checkArgument(nearCacheBytes >= 0, "nearCacheBytes must not be negative", nearCacheBytes);
+      this.nearCacheBytes = nearCacheBytes;
       return this;
     }
 

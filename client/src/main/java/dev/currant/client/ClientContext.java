@@ -1,8 +1,10 @@
 package dev.currant.client;
 
+import dev.currant.client.cache.NearCache;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** What all threads of one client share. Every field is immutable or thread-safe. */
 final class ClientContext {
@@ -14,6 +16,7 @@ final class ClientContext {
 
   final TopologyRefresher refresher;
   final ConnectPacer connectPacer;
+  final @Nullable NearCache nearCache;
 
   /** One permit for each {@link ReadDuplicator} that may still open connections. */
   final Semaphore duplicatorPermits;
@@ -29,6 +32,7 @@ final class ClientContext {
   /** Blocks until a seed returns the topology. */
   ClientContext(ClientConfig config) {
     this.config = config;
+    nearCache = config.nearCacheBytes == 0 ? null : NearCache.createBounded(config.nearCacheBytes);
     TopologyFetcher fetcher = new TopologyFetcher(config, clock);
     topology = fetcher.fetchTopology(config.seeds, config.region);
     refresher = new TopologyRefresher(fetcher, config.seeds, topology);

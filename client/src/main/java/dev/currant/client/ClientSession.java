@@ -31,7 +31,12 @@ final class ClientSession implements Session {
     if (key.length > Limits.MAX_KEY_BYTES) {
       return CompletableFuture.failedFuture(createKeySizeError(key));
     }
-    return submitRequest(new ReadRequest(findRouter(key), tokens, options, key));
+    ShardRouter router = findRouter(key);
+    CacheReader cache = router.getCacheReader(options);
+    ReadResult hit = cache == null ? null : cache.findResult(key, tokens);
+    return hit != null
+        ? CompletableFuture.completedFuture(hit)
+        : submitRequest(new ReadRequest(router, tokens, options, key, cache != null));
   }
 
   @Override
@@ -47,13 +52,27 @@ final class ClientSession implements Session {
     // Sorting (shard index, key index) pairs groups the keys at a cost independent of shard count.
     long[] pairs = new long[keys.length];
     int pairCount = 0;
+    long nowNanos = routers.get(0).context.clock.getNanos();
+    long wallMillis = System.currentTimeMillis();
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-      if (keys[keyIndex].length > Limits.MAX_KEY_BYTES) {
-        batch.finishItems(new int[] {keyIndex}, createKeySizeError(keys[keyIndex]));
-      } else {
-        pairs[pairCount++] = (long) topology.findShardIndex(keys[keyIndex]) << 32 | keyIndex;
+      byte[] key = keys[keyIndex];
+      if (key.length > Limits.MAX_KEY_BYTES) {
+        batch.setOutcome(keyIndex, createKeySizeError(key));
+        continue;
       }
+      ShardRouter router = findRouter(key);
+      CacheReader cache = router.getCacheReader(options);
+      ReadResult hit = cache == null ? null : cache.findResult(key, tokens, nowNanos, wallMillis);
+      if (hit != null) {
+        batch.setOutcome(keyIndex, hit);
+        continue;
+      }
+      if (cache != null) {
+        cache.countMiss();
+      }
+      pairs[pairCount++] = (long) router.shardIndex << 32 | keyIndex;
     }
+    batch.countFinishedItems(keys.length - pairCount);
     Arrays.sort(pairs, 0, pairCount);
     int end = 0;
     while (end < pairCount) {
@@ -112,7 +131,7 @@ final class ClientSession implements Session {
     SessionToken token = topology.createEmptyToken();
     byte[] text = exportToken().getBytes(StandardCharsets.US_ASCII);
     token.mergeText(text, 0, text.length);
-    return token.getHighestForeignClock(-1) | Versions.REPLICA_INDEX_MASK;
+    return token.getHighestClock() | Versions.REPLICA_INDEX_MASK;
   }
 
   /** Returns one batcher per shard. */

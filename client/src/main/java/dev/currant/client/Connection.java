@@ -1,6 +1,8 @@
 package dev.currant.client;
 
 import dev.currant.client.FailureDetector.NodeState;
+import dev.currant.client.cache.LeaseChannel;
+import dev.currant.client.cache.NearCache;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.HealthReply;
 import java.io.IOException;
@@ -25,6 +27,7 @@ final class Connection {
   final SendBatcher batcher;
 
   private final Node node;
+  private final @Nullable LeaseChannel leases;
   private final byte[] probeCommand;
   private final MonotonicClock clock;
   private final SocketChannel channel;
@@ -45,6 +48,8 @@ final class Connection {
     ClientConfig config = loop.context.config;
     config.checkPasswordProtection(address);
     this.node = node;
+    NearCache cache = loop.context.nearCache;
+    this.leases = cache != null && node.isInClientRegion() ? new LeaseChannel(cache) : null;
     this.probeCommand =
         RespWriter.encodeCommand(
             "TAG", Long.toString(PROBE_TAG), "HEALTH", loop.context.topology.clusterId);
@@ -59,7 +64,7 @@ final class Connection {
           config.tlsTrust == null
               ? null
               : new TlsChannel(channel, config.tlsTrust.createEngine(address));
-      this.sender = new RequestSender(getStream(), inFlight, loop.encoder, node.attemptBit);
+      this.sender = new RequestSender(getStream(), inFlight, loop.encoder, node.attemptBit, leases);
       channel.configureBlocking(false);
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       int operations = channel.connect(address) ? SelectionKey.OP_WRITE : SelectionKey.OP_CONNECT;
@@ -260,7 +265,12 @@ final class Connection {
       sender.window.recordProbeReply(detector.getShortestRoundTripNanos());
       return;
     }
+    if (tag == RequestEncoder.LEASE_TAG && leases != null) {
+      leases.receiveGrant(error == null ? reader.readLeaseGrant() : null);
+      return;
+    }
     Request request = inFlight.removeRequest(tag);
+    request.replyingNode = node;
     if (error == null && !request.finished && !request.isCancelled()) {
       try {
         error = request.decodeReply(reader);

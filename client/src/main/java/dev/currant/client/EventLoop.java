@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An I/O thread, which owns some shards with their connections and timers. Each iteration reads
  * replies, takes all submitted requests, and makes one write system call per connection. Other
- * threads may call only {@link #submitRequest} and {@link #requestStop}.
+ * threads may call only {@link #submitRequest}, {@link #isStopping} and {@link #requestStop}.
  */
 final class EventLoop extends Thread {
   final ClientContext context;
@@ -84,6 +84,10 @@ final class EventLoop extends Thread {
   void requestStop() {
     stopping = true;
     selector.wakeup();
+  }
+
+  boolean isStopping() {
+    return stopping;
   }
 
   boolean isPacing() {

@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.client.cache.NearCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -127,11 +128,15 @@ final class MultiplexingClient implements CurrantClient {
 
   @Override
   public ClientStatistics getStatistics() {
+    NearCache cache = context.nearCache;
     return new ClientStatistics(
         context.hedgedReadCount.sum(),
         context.failoverCount.sum(),
         context.suspicionCount.sum(),
-        context.openConnectionCount.sum());
+        context.openConnectionCount.sum(),
+        cache == null ? 0 : cache.getHitCount(),
+        cache == null ? 0 : cache.getMissCount(),
+        cache == null ? 0 : cache.getLapsedLeaseCount());
   }
 
   @Override

@@ -59,6 +59,10 @@ final class Node extends TimerWheel.Timer {
     return node;
   }
 
+  boolean isInClientRegion() {
+    return context.topology.regions.get(regionIndex).equals(context.topology.localRegion);
+  }
+
   boolean isHealthy() {
     return healthy;
   }
@@ -195,8 +199,8 @@ final class Node extends TimerWheel.Timer {
   /** Other regions' nodes are rarely used, so their probes need not grow with their number. */
   private long computeIdleProbeIntervalNanos() {
     Topology topology = context.topology;
-    boolean isLocal = topology.regions.get(regionIndex).equals(topology.localRegion);
-    long spreadNanos = isLocal ? 0 : topology.shards.size() * REMOTE_PROBE_SPACING_NANOS;
+
+    long spreadNanos = isInClientRegion() ? 0 : topology.shards.size() * REMOTE_PROBE_SPACING_NANOS;
     return Math.max(
         FailureDetector.IDLE_PROBE_INTERVAL_NANOS, Math.min(MAX_SILENCE_NANOS, spreadNanos));
   }

@@ -1,5 +1,7 @@
 package dev.currant.client;
 
+import dev.currant.client.cache.LeaseRequest;
+import dev.currant.client.cache.VersionTracker;
 import dev.currant.protocol.WriteFence;
 import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,26 @@ abstract class Request extends TimerWheel.Timer {
 
   /** Whether this write has an unknown outcome, and only waits for {@code expiryNanos}. */
   boolean abandoned;
+
+  /** By key, the version that a read must reach because it sends the aged token; else null. */
+  long @Nullable [] minimumVersions;
+
+  /**
+   * Whether an answer has missed its minimum version, so that later attempts carry the whole token.
+   */
+  boolean sendsCurrentToken;
+
+  /** The replicas that were sent such an attempt. */
+  int currentTokenMask;
+
+  /** The lease request that preceded the latest attempt at a connection with leases. */
+  @Nullable LeaseRequest leaseRequest;
+
+  /** The {@link Node#attemptBit} of that attempt. */
+  int leaseAttemptBit;
+
+  /** The node whose reply {@link #decodeReply} gets. */
+  @Nullable Node replyingNode;
 
   @Nullable CurrantException lastError;
   boolean finished;
@@ -99,11 +121,62 @@ abstract class Request extends TimerWheel.Timer {
   }
 
   final ShardToken getShardToken() {
-    return session.getShardToken(router.shardIndex);
+    return session.getShardToken(router);
+  }
+
+  /** Notes that an attempt is being sent, behind {@code precedingRequest} if that is not null. */
+  final void recordSend(int attemptBit, @Nullable LeaseRequest precedingRequest) {
+    sentMask |= attemptBit;
+    currentTokenMask |= sendsCurrentToken ? attemptBit : 0;
+    if (precedingRequest != null && isRead()) {
+      leaseRequest = precedingRequest;
+      leaseAttemptBit = attemptBit;
+    } else if (leaseAttemptBit == attemptBit) {
+      leaseRequest = null;
+    }
+  }
+
+  /** Sets {@link #minimumVersions}, if this kind of request checks them. */
+  void captureMinimumVersions(VersionTracker tracker) {}
+
+  final boolean checksVersions() {
+    return minimumVersions != null && !sendsCurrentToken;
+  }
+
+  /**
+   * Returns whether the answer for the request's key at {@code index} keeps the session's order.
+   */
+  final boolean reachesMinimumVersion(int index, ReadResult answer) {
+    return minimumVersions == null
+        || answer.getVersion() >= minimumVersions[index]
+        || (replyingNode != null && (currentTokenMask & replyingNode.attemptBit) != 0);
   }
 
   @Override
   final void handleTimer(long nowNanos) {
     router.handleRequestTimer(this, nowNanos);
+  }
+
+  /**
+   * Reads the token of a reply whose versions the caller then passes to {@link #recordVersion}.
+   *
+   * @return the lease request under which the reply's rows may be cached, or null
+   */
+  final @Nullable LeaseRequest readTrackedToken(RespReader reader) throws ProtocolException {
+    if (router.tracker == null || replyingNode == null) {
+      reader.readTokenInto(getShardToken());
+      return null;
+    }
+    reader.readToken(router.replyToken);
+    boolean cacheable =
+        getShardToken().trackToken(router.replyToken, replyingNode.regionIndex, getStartNanos());
+    return cacheable && replyingNode.attemptBit == leaseAttemptBit ? leaseRequest : null;
+  }
+
+  final void recordVersion(
+      byte[] key, long version, byte @Nullable [] value, @Nullable LeaseRequest precedingRequest) {
+    if (router.tracker != null) {
+      router.tracker.recordVersion(key, version, value, precedingRequest);
+    }
   }
 }

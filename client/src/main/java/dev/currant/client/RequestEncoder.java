@@ -2,6 +2,11 @@ package dev.currant.client;
 
 /** Encodes tagged requests with their options. One I/O thread's connections share an instance. */
 final class RequestEncoder {
+  /** Above every tag of an {@link InFlightTable}. */
+  static final long LEASE_TAG = 1L << Integer.SIZE;
+
+  private static final byte[] LEASE =
+      RespWriter.encodeArguments("TAG", Long.toString(LEASE_TAG), "LEASE");
   private static final byte[] TAG = RespWriter.encodeArguments("TAG");
   private static final byte[] CLOCK = RespWriter.encodeArguments("LOCAL", "CLOCK");
   private static final byte[] BULK = RespWriter.encodeArguments("BULK");
@@ -28,6 +33,12 @@ final class RequestEncoder {
     encodedClock = clockWriter.copyBytes();
   }
 
+  void encodeLeaseRequest() {
+    writer.writeArrayHeader(6);
+    writer.writeEncoded(LEASE);
+    writer.writeEncoded(encodedClock);
+  }
+
   void encodeRequest(Request request, int tag) {
     long timeoutMillis = MonotonicClock.convertToMillis(request.deadlineNanos - sendNanos);
     if (!request.isRead()) {
@@ -50,7 +61,7 @@ final class RequestEncoder {
     writer.writeArgument(timeoutMillis);
     writer.writeEncoded(encodedClock);
     writer.writeEncoded(SESSION);
-    writer.writeArgument(request.session.encodeShardToken(request.router.shardIndex));
+    writer.writeArgument(request.session.encodeShardToken(request));
   }
 
   private static int countWriteArguments(Request write) {

@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.client.cache.LeaseChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -25,6 +26,8 @@ final class RequestSender {
   private final InFlightTable inFlight;
   private final RequestEncoder encoder;
   private final int attemptBit;
+  private final @Nullable LeaseChannel leases;
+  private boolean hasNewReads;
   private final ArrayDeque<Request> queuedRequests = new ArrayDeque<>();
   private final ArrayDeque<byte[]> controlCommands = new ArrayDeque<>(2);
   private int purgeSize = MIN_PURGE_SIZE;
@@ -39,7 +42,12 @@ final class RequestSender {
   private ByteBuffer remainder = ByteBuffer.allocate(0);
 
   RequestSender(
-      WritableByteChannel channel, InFlightTable inFlight, RequestEncoder encoder, int attemptBit) {
+      WritableByteChannel channel,
+      InFlightTable inFlight,
+      RequestEncoder encoder,
+      int attemptBit,
+      @Nullable LeaseChannel leases) {
+    this.leases = leases;
     this.channel = channel;
     this.inFlight = inFlight;
     this.encoder = encoder;
@@ -53,6 +61,7 @@ final class RequestSender {
     }
     request.attemptMask |= attemptBit;
     queuedRequests.add(request);
+    hasNewReads |= request.checksVersions();
   }
 
   /** Queues an encoded AUTH or probe, ahead of all requests. */
@@ -114,7 +123,7 @@ final class RequestSender {
       }
     }
     while (!controlCommands.isEmpty() || canSendRequest()) {
-      if (!writeChunk(encodeChunk(clock.getNanos()))) {
+      if (!writeChunk(encodeChunk(clock.getNanos(), System.currentTimeMillis()))) {
         return false;
       }
     }
@@ -122,11 +131,15 @@ final class RequestSender {
   }
 
   /** Returns the number of elements that it stored in {@code chunkEntries}. */
-  private int encodeChunk(long nowNanos) {
+  private int encodeChunk(long nowNanos, long wallMillis) {
     encoder.startChunk(nowNanos);
     while (!controlCommands.isEmpty()) {
       encoder.writer.writeEncoded(controlCommands.remove());
     }
+    if (leases != null && hasNewReads && leases.startRequestIfDue(nowNanos, wallMillis)) {
+      encoder.encodeLeaseRequest();
+    }
+    hasNewReads = false;
     int entryCount = 0;
     while (encoder.writer.getLength() < CHUNK_BYTES && canSendRequest()) {
       Request request = queuedRequests.remove();
@@ -139,7 +152,7 @@ final class RequestSender {
       int tag = inFlight.addRequest(request);
       chunkEntries[entryCount++] = encoder.writer.getLength();
       chunkEntries[entryCount++] = tag;
-      request.sentMask |= attemptBit;
+      request.recordSend(attemptBit, leases == null ? null : leases.getLatestRequest());
       encoder.encodeRequest(request, tag);
     }
     return entryCount;

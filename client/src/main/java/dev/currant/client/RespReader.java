@@ -1,7 +1,9 @@
 package dev.currant.client;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.SessionToken;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -106,11 +108,31 @@ final class RespReader {
     return new ReadResult(readValue(), readVersion(), readConfidence(), readPath());
   }
 
+  LeaseGrant readLeaseGrant() throws ProtocolException {
+    expectArray(5);
+    return new LeaseGrant(
+        readInteger() != 0,
+        readInteger(),
+        readVersion(),
+        LeaseGrant.decodeHashes(readBytes()),
+        LeaseGrant.decodeHashes(readBytes()));
+  }
+
   /** Reads a session token and merges it into {@code token}. */
   void readTokenInto(ShardToken token) throws ProtocolException {
+    readTokenWith(() -> token.mergeText(buffer, stringStart, stringEnd));
+  }
+
+  /** Replaces the clocks of {@code token} with those of the next element. */
+  void readToken(SessionToken token) throws ProtocolException {
+    token.clearClocks();
+    readTokenWith(() -> token.mergeText(buffer, stringStart, stringEnd - stringStart));
+  }
+
+  private void readTokenWith(Runnable decoder) throws ProtocolException {
     readString();
     try {
-      token.mergeText(buffer, stringStart, stringEnd);
+      decoder.run();
     } catch (IllegalArgumentException exception) {
       throw new ProtocolException(exception.getMessage());
     }

@@ -18,25 +18,32 @@ final class SessionTokens {
   private final Topology topology;
   private final AtomicReferenceArray<@Nullable ShardToken> shardTokens;
   private volatile byte @Nullable [] importText;
+  private volatile long importClock;
 
   SessionTokens(Topology topology) {
     this.topology = topology;
     this.shardTokens = new AtomicReferenceArray<>(topology.shards.size());
   }
 
-  /** Only the shard's I/O thread may call this method. */
-  ShardToken getShardToken(int shardIndex) {
-    ShardToken token = shardTokens.get(shardIndex);
-    if (token == null) {
-      token = new ShardToken(topology.createEmptyToken());
-      shardTokens.set(shardIndex, token);
+  /** From this call on, an export covers the shard. */
+  ShardToken getShardToken(ShardRouter router) {
+    ShardToken token = shardTokens.get(router.shardIndex);
+    if (token != null) {
+      return token;
     }
-    return token;
+    ShardToken created = new ShardToken(topology.createEmptyToken(), router.tracker);
+    ShardToken concurrent = shardTokens.compareAndExchange(router.shardIndex, null, created);
+    return concurrent == null ? created : concurrent;
+  }
+
+  /** Returns the highest clock of the session's floor in the shard. */
+  long getFloorClock(ShardRouter router) {
+    return Math.max(importClock, getShardToken(router).getHighestClock());
   }
 
   /** Only the shard's I/O thread may call this method. */
-  byte[] encodeShardToken(int shardIndex) {
-    return getShardToken(shardIndex).encodeText(importText);
+  byte[] encodeShardToken(Request request) {
+    return getShardToken(request.router).encodeText(importText, request.checksVersions());
   }
 
   String exportToken() {
@@ -59,6 +66,7 @@ final class SessionTokens {
     SessionToken merged = decodeImportedToken();
     merged.mergeText(text, 0, text.length);
     importText = merged.encodeText();
+    importClock = merged.getHighestClock();
   }
 
   private SessionToken decodeImportedToken() {

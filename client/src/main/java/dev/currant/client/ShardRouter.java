@@ -3,7 +3,10 @@ package dev.currant.client;
 import static dev.currant.client.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.MonotonicClock.NEVER;
 
+import dev.currant.client.cache.NearCache;
+import dev.currant.client.cache.VersionTracker;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,6 +37,11 @@ final class ShardRouter {
    */
   private static final int DEADLINE_TO_BACKLOG_RATIO = 16;
 
+  /** The outcome of an attempt whose answer is older than one that the client has returned. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // A marker, which is never thrown.
+  static final CurrantException OLDER_VERSION_ERROR =
+      CurrantException.createForCode(ErrorCode.UNAVAILABLE, "the replica is behind the session");
+
   private record Backlog(long delayNanos, CurrantException error) {}
 
   final int shardIndex;
@@ -41,6 +49,14 @@ final class ShardRouter {
   final EventLoop loop;
   final WriteFence writeFence = new WriteFence();
 
+  /** Null if each session's token is checked in full. */
+  final @Nullable VersionTracker tracker;
+
+  /** Holds the token of the reply that is being decoded. */
+  final SessionToken replyToken;
+
+  private final @Nullable CacheReader cacheReader;
+  private final @Nullable SharedMisses sharedMisses;
   private final Node[] nodes;
   private final Node localNode;
   private final ReadDuplicator duplicator = new ReadDuplicator(this);
@@ -56,11 +72,23 @@ final class ShardRouter {
     this.shardIndex = shardIndex;
     this.loop = loop;
     this.context = loop.context;
+    this.replyToken = context.topology.createEmptyToken();
+    NearCache cache = context.nearCache;
+    this.tracker =
+        cache == null ? null : new VersionTracker(replyToken, cache, context.clock.getNanos());
+    this.cacheReader =
+        cache == null || tracker == null ? null : new CacheReader(this, cache, tracker);
+    this.sharedMisses = cacheReader == null ? null : new SharedMisses(this, cacheReader);
     this.nodes = new Node[context.topology.regions.size()];
     for (int regionIndex = 0; regionIndex < nodes.length; regionIndex++) {
       nodes[regionIndex] = Node.startNode(this, regionIndex, 1 << regionIndex);
     }
     this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
+  }
+
+  /** Returns null unless the near cache may answer a read with {@code options}. Thread-safe. */
+  @Nullable CacheReader getCacheReader(RequestOptions options) {
+    return CacheReader.allowsHit(options) ? cacheReader : null;
   }
 
   /** Returns the error for a request that would wait too long, or null. Thread-safe. */
@@ -90,7 +118,19 @@ final class ShardRouter {
     if (request.isRead()) {
       hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + context.config.hedgeBudgetRatio);
     }
-    routeRequest(request, nowNanos);
+    if (tracker != null) {
+      request.captureMinimumVersions(tracker);
+    }
+    // Another region grants no lease in time, so its answer could not be shared.
+    boolean shared =
+        sharedMisses != null
+            && localNode.isReady()
+            && request instanceof ReadRequest read
+            && read.isCacheMiss
+            && sharedMisses.tryShareRequest(read, nowNanos);
+    if (!shared) {
+      routeRequest(request, nowNanos);
+    }
   }
 
   /** Sets the expiry of the attempt of {@code write} that is being sent. */
@@ -117,6 +157,11 @@ final class ShardRouter {
     }
     if (error == null) {
       settleRequest(request, null, nowNanos);
+      return;
+    }
+    if (error.equals(OLDER_VERSION_ERROR)) {
+      request.sendsCurrentToken = true;
+      routeRequest(request, nowNanos);
       return;
     }
     request.lastError = error;
@@ -177,7 +222,7 @@ final class ShardRouter {
   }
 
   /** Starts an attempt if the request needs one and a replica can take it, and sets its timer. */
-  private void routeRequest(Request request, long nowNanos) {
+  void routeRequest(Request request, long nowNanos) {
     if (request.abandoned) {
       return;
     }
@@ -315,7 +360,7 @@ final class ShardRouter {
     finishRequest(request, error);
   }
 
-  private void finishRequest(Request request, @Nullable CurrantException error) {
+  void finishRequest(Request request, @Nullable CurrantException error) {
     request.finished = true;
     if (request.previousRequest != null) {
       request.previousRequest.nextRequest = request.nextRequest;
@@ -331,5 +376,8 @@ final class ShardRouter {
     request.nextRequest = null;
     loop.timers.cancelTimer(request);
     loop.completeRequest(request, error);
+    if (sharedMisses != null && request instanceof ReadRequest read) {
+      sharedMisses.releaseWaitingReads(read);
+    }
   }
 }

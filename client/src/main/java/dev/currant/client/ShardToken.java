@@ -1,21 +1,26 @@
 package dev.currant.client;
 
+import dev.currant.client.cache.VersionTracker;
 import dev.currant.protocol.SessionToken;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one session has seen of one shard. Owned by the shard's I/O thread; other threads may call
- * only {@link #mergeInto}, so only changes and that method take the lock.
+ * What one session has seen of one shard. With a {@link VersionTracker}, only the session's floor
+ * is kept here. Owned by the shard's I/O thread; other threads may call only {@link #mergeInto} and
+ * {@link #getHighestClock}, so only changes and the former take the lock.
  */
 final class ShardToken {
   private final SessionToken token;
+  private final @Nullable VersionTracker tracker;
+  private volatile long highestClock;
   private byte[] lastMergedText = new byte[0];
   private byte @Nullable [] mergedImportText;
   private byte @Nullable [] encodedText;
 
-  ShardToken(SessionToken emptyToken) {
-    token = emptyToken;
+  ShardToken(SessionToken emptyToken, @Nullable VersionTracker tracker) {
+    this.token = emptyToken;
+    this.tracker = tracker;
   }
 
   /** Merges a token in text form. A repeat of the previous text costs only a comparison. */
@@ -27,6 +32,7 @@ final class ShardToken {
     synchronized (this) {
       token.mergeText(buffer, start, end - start);
     }
+    highestClock = token.getHighestClock();
     if (lastMergedText.length != end - start) {
       lastMergedText = new byte[end - start];
     }
@@ -34,11 +40,33 @@ final class ShardToken {
     encodedText = null;
   }
 
-  /** Returns the text form, after merging the session's imported token if that has changed. */
-  byte[] encodeText(byte @Nullable [] importText) {
+  /** Passes a reply's token to {@link VersionTracker#recordToken}, and returns its result. */
+  boolean trackToken(SessionToken replyToken, int clockIndex, long nowNanos) {
+    return tracker != null && tracker.recordToken(replyToken, clockIndex, token, nowNanos);
+  }
+
+  long getHighestClock() {
+    return highestClock;
+  }
+
+  /**
+   * Returns the text form, after merging the session's imported token if that has changed.
+   *
+   * @param checksVersions whether the request checks its keys' recent versions by itself
+   */
+  byte[] encodeText(byte @Nullable [] importText, boolean checksVersions) {
     if (importText != null && !Arrays.equals(importText, mergedImportText)) {
       mergeText(importText, 0, importText.length);
       mergedImportText = importText;
+    }
+    if (tracker != null) {
+      SessionToken requestToken = token.copyToken();
+      if (checksVersions) {
+        tracker.mergeAgedTokenInto(requestToken);
+      } else {
+        tracker.mergeCurrentTokenInto(requestToken);
+      }
+      return requestToken.encodeText();
     }
     if (encodedText == null) {
       encodedText = token.encodeText();
@@ -48,5 +76,8 @@ final class ShardToken {
 
   synchronized void mergeInto(SessionToken target) {
     target.mergeToken(token);
+    if (tracker != null) {
+      tracker.mergeCurrentTokenInto(target);
+    }
   }
 }

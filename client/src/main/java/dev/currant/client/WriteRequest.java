@@ -43,7 +43,7 @@ final class WriteRequest extends SingleKeyRequest<WriteResult> {
   @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
     reader.expectArray(2);
     result = new WriteResult(reader.readVersion());
-    reader.readTokenInto(getShardToken());
+    recordVersion(key, result.version(), null, readTrackedToken(reader));
     return null;
   }
 

@@ -8,6 +8,7 @@ import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.ConvergenceCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.client.CachingWorkload;
 import dev.currant.simulation.client.Clients;
 import dev.currant.simulation.client.FinalProbes;
 import dev.currant.simulation.client.Workload;
@@ -88,6 +89,9 @@ public final class Simulation {
     scenario.describeScenario().forEach(trace::logLine);
     new FaultInjector(shard).scheduleFaults(this::sampleShard);
     new Workload(shard, clients).scheduleTraffic();
+    if (scenario.cachedCallsPerSecond > 0) {
+      new CachingWorkload(shard, clients).scheduleTraffic();
+    }
     sampleShardPeriodically();
     FinalProbes probes = new FinalProbes(shard, clients);
     List<Stage> stages =

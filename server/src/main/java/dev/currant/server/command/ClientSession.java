@@ -1,6 +1,7 @@
 package dev.currant.server.command;
 
 import dev.currant.core.api.ClientClockTracker;
+import dev.currant.core.api.LeaseCursor;
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.io.CommandHandler;
@@ -18,6 +19,7 @@ final class ClientSession implements CommandHandler {
   final SessionToken token;
 
   final KeyOrder keyOrder;
+  final LeaseCursor leaseCursor = new LeaseCursor();
   final ClientClockBaseline clockBaseline = new ClientClockBaseline();
   final RefusedModes refusedModes = new RefusedModes();
   @Nullable String name;

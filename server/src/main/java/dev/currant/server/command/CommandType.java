@@ -14,6 +14,7 @@ enum CommandType {
   /** Reports its first key only: the others follow a count, and any node serves any key. */
   CMGET(-3, Access.READ, 2, 2, 1),
   CEXPLAIN(-2, Access.READ, 1, 1, 1),
+  LEASE(-1, Access.READ, 0, 0, 0),
   SCAN(-2, Access.READ, 0, 0, 0),
   CSCAN(-2, Access.READ, 0, 0, 0),
   SET(-3, Access.WRITE, 1, 1, 1),

@@ -100,7 +100,7 @@ final class NodeCollector {
 
   private void addReadPaths(Map<String, String> info) {
     Map<Labels, Long> counts = new HashMap<>();
-    for (ReadPath path : ReadPath.values()) {
+    for (ReadPath path : ReadPath.NODE_PATHS) {
       counts.put(
           Labels.of("path", path.getWireName()),
           Long.valueOf(info.getOrDefault("reads_" + path.getWireName(), "0")));

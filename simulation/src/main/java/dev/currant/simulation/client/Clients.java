@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client per region. They send calls, merge session tokens and record the history. */
@@ -33,6 +34,7 @@ public final class Clients {
   private final Map<ReadPath, Long> dynamicReadCounts = new EnumMap<>(ReadPath.class);
   private long acknowledgedWriteCount;
   private int openCallCount;
+  private IntConsumer acknowledgementListener = _ -> {};
 
   public Clients(Shard shard, DiskCopyCheck diskCopyCheck, AvailabilityCheck availabilityCheck) {
     this.shard = shard;
@@ -109,8 +111,9 @@ public final class Clients {
       }
       if (call.isWrite) {
         acknowledgedWriteCount++;
+        acknowledgementListener.accept(call.keyIndex);
       } else if (call.mode == ReadRecord.Mode.DYNAMIC) {
-        dynamicReadCounts.merge(call.path, 1L, Long::sum);
+        countDynamicRead(call.path);
       }
     }
     call.completionListener.accept(call);
@@ -130,6 +133,15 @@ public final class Clients {
       connections[regionIndex][nodeIndex] = connection;
     }
     return connection;
+  }
+
+  /** {@code listener} gets the key index of each write when its sender learns of its success. */
+  void setAcknowledgementListener(IntConsumer listener) {
+    acknowledgementListener = listener;
+  }
+
+  void countDynamicRead(ReadPath path) {
+    dynamicReadCounts.merge(path, 1L, Long::sum);
   }
 
   WrittenValues getWrittenValues() {

@@ -1,6 +1,7 @@
 package dev.currant.simulation.node;
 
 import dev.currant.core.api.ClientClockTracker;
+import dev.currant.core.api.LeaseCursor;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaReader;
@@ -11,6 +12,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -20,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,7 @@ public final class RequestHandler {
   private final SimulatedThread thread;
   private final ReplicaReader reader;
   private final List<Exchange> batch = new ArrayList<>();
+  private final List<Runnable> leaseRequests = new ArrayList<>();
   private final Set<Exchange> openExchanges = new LinkedHashSet<>();
   private final RequestOptions options = new RequestOptions();
   private final ReadResult result = new ReadResult();
@@ -79,6 +83,17 @@ public final class RequestHandler {
     }
   }
 
+  /** As {@link #receiveRequest}. {@code lostNanos} measures the request's client clock. */
+  public void receiveLeaseRequest(
+      LeaseCursor cursor, LongSupplier lostNanos, Consumer<LeaseGrant> onGrant) {
+    Runnable answer =
+        () -> {
+          options.lostNanos = lostNanos.getAsLong();
+          onGrant.accept(reader.grantLease(cursor, options));
+        };
+    thread.execute(() -> leaseRequests.add(answer));
+  }
+
   void resetConnections() {
     openExchanges.forEach(Exchange::resetConnection);
     openExchanges.clear();
@@ -89,10 +104,12 @@ public final class RequestHandler {
   }
 
   private void handleBatch() {
-    if (batch.isEmpty()) {
+    if (batch.isEmpty() && leaseRequests.isEmpty()) {
       return;
     }
     reader.beginBatch();
+    leaseRequests.forEach(Runnable::run);
+    leaseRequests.clear();
     for (Exchange exchange : batch) {
       scheduler.passPreemptionPoint();
       if (!batchedWrites.isEmpty()

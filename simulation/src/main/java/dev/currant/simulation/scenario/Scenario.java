@@ -80,6 +80,10 @@ public final class Scenario {
   public double reconnectProbability = 0.001;
 
   public boolean clientsSendClock = true;
+
+  /** The rate of each region's client with a near cache; 0 for no such clients. */
+  public double cachedCallsPerSecond;
+
   public final List<TrafficPhase> trafficPhases = new ArrayList<>();
   public final List<Fault> faults = new ArrayList<>();
 
@@ -135,9 +139,11 @@ public final class Scenario {
 
   /** Returns whether the promises about staleness and real-time version order apply. */
   public boolean isWithinTimingAssumption() {
-    boolean stopsClock =
-        faults.stream().anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
-    return timingModel != TimingModel.UNCONSTRAINED && (clientsSendClock || !stopsClock);
+    return timingModel != TimingModel.UNCONSTRAINED && (clientsSendClock || !stopsNodeClock());
+  }
+
+  public boolean stopsNodeClock() {
+    return faults.stream().anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
   }
 
   /** Returns the settings as text, a few to a line. */
@@ -152,6 +158,7 @@ public final class Scenario {
         "keyCount=%d, maxValueBytes=%d, confidences=%s, clientsSendClock=%b, meanPointsPerPreemption=%d"
             .formatted(
                 keyCount, maxValueBytes, confidences, clientsSendClock, meanPointsPerPreemption));
+    lines.add("cachedCallsPerSecond=" + cachedCallsPerSecond);
     trafficPhases.forEach(phase -> lines.add(phase.toString()));
     faults.forEach(fault -> lines.add(fault.toString()));
     return lines;

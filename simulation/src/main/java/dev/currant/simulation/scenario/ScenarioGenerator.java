@@ -49,6 +49,7 @@ public final class ScenarioGenerator {
     generator.drawTraffic();
     generator.drawIdlePolicy();
 
+    generator.scenario.cachedCallsPerSecond = generator.choices.drawOneOf(0, 0, 0, 150, 400);
     return generator.scenario;
   }
 

@@ -1,0 +1,294 @@
+package dev.currant.simulation.client;
+
+import dev.currant.client.cache.CachedRow;
+import dev.currant.client.cache.LeaseRequest;
+import dev.currant.client.cache.NearCache;
+import dev.currant.client.cache.VersionTracker;
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.history.Operation;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.SessionToken;
+import dev.currant.simulation.node.NodeProcess;
+import dev.currant.simulation.node.Shard;
+import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.runtime.MachineClock;
+import dev.currant.simulation.runtime.SimulationContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import org.jspecify.annotations.Nullable;
+
+/** A client with the Java client's near cache and per-key session checks, on its own machine. */
+final class CachingClient {
+  private static final double STALL_PROBABILITY = 0.01;
+  private static final double OTHER_NODE_PROBABILITY = 0.05;
+  private static final double EVICTION_PROBABILITY = 0.02;
+
+  final int regionIndex;
+  final MachineClock clock;
+  final NearCache cache;
+  private final Shard shard;
+  private final SimulationContext context;
+  private final Clients clients;
+  private final ConcurrentMap<Long, CachedRow> rows = new ConcurrentHashMap<>();
+  private final VersionTracker tracker;
+  private final Session refreshSession;
+  private final long clockOffsetNanos;
+  private final Map<Integer, LeasingConnection> connectionsByNodeIndex = new HashMap<>();
+  private final List<Runnable> pausedTasks = new ArrayList<>();
+  private boolean paused;
+
+  CachingClient(Shard shard, Clients clients, int regionIndex, SessionToken emptyToken) {
+    this.shard = shard;
+    this.context = shard.getContext();
+    this.clients = clients;
+    this.regionIndex = regionIndex;
+    this.clock = new MachineClock(context, 0);
+    this.cache = new NearCache(rows);
+    this.tracker = new VersionTracker(emptyToken, cache, clock.getMonotonicNanos());
+    this.refreshSession = new Session(Operation.NO_SESSION, emptyToken);
+    this.clockOffsetNanos = clock.getWallNanos() - clock.getMonotonicNanos();
+  }
+
+  /** Answers from the cache, or else from a node. The session's token is its floor. */
+  void readKey(Session session, int keyIndex, double confidence, Runnable onSuccess) {
+    if (context.drawBoolean(EVICTION_PROBABILITY)) {
+      rows.remove(LeaseGrant.hashKey(shard.getKeySpace().getKey(keyIndex)));
+    }
+    if (confidence < 1 && tryCache(session, keyIndex)) {
+      onSuccess.run();
+    } else if (!paused) {
+      new Read(session, keyIndex, confidence, onSuccess).sendAttempt();
+    }
+  }
+
+  /** Records a hit in the history, or returns false. */
+  boolean tryCache(Session session, int keyIndex) {
+    CachedRow row =
+        paused
+            ? null
+            : cache.findRow(
+                shard.getKeySpace().getKey(keyIndex),
+                tracker.getRequiredClock(session.token().getHighestClock()),
+                clock.getMonotonicNanos(),
+                getWallMillis(),
+                _ -> new Read(refreshSession, keyIndex, 0, () -> {}).sendAttempt());
+    if (row != null) {
+      ReadResult result = new ReadResult();
+      byte[] value = row.copyValue();
+      if (value != null) {
+        result.row.valueBuffer = value;
+        result.row.valueLength = value.length;
+      }
+      result.row.version = row.getVersion();
+      result.path = ReadPath.LEASE;
+      result.confidence = 1;
+      Read hit = new Read(session, keyIndex, 0, () -> {});
+      hit.adoptResult(result);
+      hit.recordRead();
+    }
+    return row != null;
+  }
+
+  void writeKey(Session session, int keyIndex, Runnable onSuccess) {
+    Call call = new Call(clients, true, keyIndex, regionIndex);
+    SessionToken token = exportToken(session);
+    call.nodeIndex = drawNodeIndex();
+    call.session = new Session(session.id(), token);
+    call.completionListener =
+        _ -> {
+          if (call.hasSucceeded()) {
+            recordReply(session, token, call.nodeIndex, call, null, null);
+            onSuccess.run();
+          }
+        };
+    clients.sendCall(call);
+  }
+
+  SessionToken exportToken(Session session) {
+    SessionToken token = session.token().copyToken();
+    tracker.mergeCurrentTokenInto(token);
+    return token;
+  }
+
+  /** Stops the process, and optionally the machine's monotonic clock as a suspension does. */
+  void pauseProcess(long durationNanos, boolean stopsClock) {
+    if (paused) {
+      return;
+    }
+    paused = true;
+    if (stopsClock) {
+      clock.stopClocksUntil(context.getNowNanos() + durationNanos, false);
+    }
+    context
+        .events()
+        .scheduleAfter(
+            durationNanos,
+            () -> {
+              paused = false;
+              pausedTasks.forEach(Runnable::run);
+              pausedTasks.clear();
+            });
+  }
+
+  void runUnlessPaused(Runnable task) {
+    if (paused) {
+      pausedTasks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  long drawStallNanos() {
+    return context.drawBoolean(STALL_PROBABILITY)
+        ? context.drawUpTo(30 * Durations.MILLISECOND)
+        : 0;
+  }
+
+  long getWallMillis() {
+    return clock.getWallNanos() / Durations.MILLISECOND;
+  }
+
+  private int drawNodeIndex() {
+    return context.drawBoolean(OTHER_NODE_PROBABILITY) || !shard.getNode(regionIndex).isServing()
+        ? context.random().nextInt(shard.getScenario().replicaCount)
+        : regionIndex;
+  }
+
+  private void recordReply(
+      Session session,
+      SessionToken token,
+      int nodeIndex,
+      RecordedCall call,
+      byte @Nullable [] value,
+      @Nullable LeaseRequest leaseRequest) {
+    boolean cacheable =
+        tracker.recordToken(token, nodeIndex, session.token(), clock.getMonotonicNanos());
+    tracker.recordVersion(
+        shard.getKeySpace().getKey(call.keyIndex),
+        call.version,
+        value,
+        cacheable ? leaseRequest : null);
+  }
+
+  private @Nullable LeasingConnection openConnection(int nodeIndex) {
+    NodeProcess process = shard.getNode(nodeIndex).getProcess();
+    if (process == null) {
+      return null;
+    }
+    return connectionsByNodeIndex.compute(
+        nodeIndex,
+        (_, connection) ->
+            connection == null
+                    || connection.isClosed()
+                    || context.drawBoolean(shard.getScenario().reconnectProbability)
+                ? new LeasingConnection(shard, this, nodeIndex, process.drawRequestHandler())
+                : connection);
+  }
+
+  private final class Read extends RecordedCall {
+    private final Session session;
+    private final Runnable onSuccess;
+    private final int nodeIndex = drawNodeIndex();
+    private final long minimumVersion;
+    private final SessionToken token;
+    private boolean hasCurrentToken;
+    private long clientClockNanos;
+    private @Nullable LeasingConnection connection;
+    private @Nullable LeaseRequest leaseRequest;
+    private byte @Nullable [] value;
+
+    Read(Session session, int keyIndex, double confidence, Runnable onSuccess) {
+      super(false, keyIndex, CachingClient.this.regionIndex);
+      this.session = session;
+      this.onSuccess = onSuccess;
+      this.confidence = confidence;
+      this.sentNanos = context.getNowNanos();
+      this.minimumVersion = tracker.getMinimumVersion(shard.getKeySpace().getKey(keyIndex));
+      this.token = session.token().copyToken();
+      tracker.mergeAgedTokenInto(token);
+    }
+
+    void sendAttempt() {
+      LeasingConnection opened = openConnection(nodeIndex);
+      if (opened != null) {
+        connection = opened;
+        clientClockNanos = clock.getMonotonicNanos() + clockOffsetNanos;
+        opened.sendRead(this);
+        leaseRequest = opened.leases.getLatestRequest();
+      }
+    }
+
+    @Override
+    public byte @Nullable [] getValue() {
+      return value;
+    }
+
+    @Override
+    public long getClientClockNanos() {
+      return clientClockNanos;
+    }
+
+    @Override
+    public void copyOptionsTo(RequestOptions options) {
+      options.confidence = confidence;
+      options.quorum = false;
+      options.timeoutNanos = Call.DEFAULT_TIMEOUT_NANOS;
+      options.sessionClock = token.getHighestForeignClock(nodeIndex);
+    }
+
+    @Override
+    public void replyToRead(ReadResult result, long sessionClock) {
+      adoptResult(result);
+      token.mergeClock(nodeIndex, sessionClock);
+      Objects.requireNonNull(connection).deliverReply(this::receiveAnswer);
+    }
+
+    @Override
+    public void replyToWrite(long version, long sessionClock) {
+      throw new IllegalStateException("a read got the reply to a write");
+    }
+
+    @Override
+    public void replyWithError(ErrorCode code, String message) {
+      errorCode = code;
+    }
+
+    void adoptResult(ReadResult result) {
+      writeId = clients.getWrittenValues().identifyValue(keyIndex, result.row);
+      value = result.row.copyValue();
+      setReadResult(result);
+    }
+
+    void recordRead() {
+      addRecord(clients.getHistory(), context.getNowNanos(), session.id(), false);
+      clients.countDynamicRead(path);
+      if (context.trace().isLogging()) {
+        context
+            .trace()
+            .logLine(
+                "caching client %d, session %d: key %d has version %d by %s"
+                    .formatted(regionIndex, session.id(), keyIndex, version, path));
+      }
+    }
+
+    private void receiveAnswer() {
+      if (version < minimumVersion && !hasCurrentToken) {
+        hasCurrentToken = true;
+        tracker.mergeCurrentTokenInto(token);
+        sendAttempt();
+        return;
+      }
+      recordReply(session, token, nodeIndex, this, value, leaseRequest);
+      recordRead();
+      onSuccess.run();
+    }
+  }
+}
