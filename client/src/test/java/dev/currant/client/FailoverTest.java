@@ -205,6 +205,19 @@ class FailoverTest {
   }
 
   @Test
+  void nodeOfAnotherClusterGetsNoRequests() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(2, 1)) {
+      FakeNode local = cluster.getNode(0);
+      local.clusterId = "other";
+      local.handler = command -> command.replyError("ERR the token belongs to another cluster");
+      cluster.getNode(1).handler = command -> command.replySaved(2);
+      CurrantClient client = cluster.connectClient();
+
+      assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void nodeWithoutHealthCommandGetsRequests() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       cluster.getNode(0).probeReply = "-ERR unknown command 'HEALTH'\r\n";

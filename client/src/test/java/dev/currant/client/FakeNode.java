@@ -28,6 +28,7 @@ final class FakeNode implements AutoCloseable {
   volatile Consumer<Command> handler = commands::add;
   volatile String probeReply = "+READY\r\n";
   volatile long probeDelayMillis;
+  volatile String clusterId = FakeCluster.CLUSTER_ID;
 
   private final FakeCluster cluster;
   private final int regionIndex;
@@ -187,7 +188,8 @@ final class FakeNode implements AutoCloseable {
           if (probeDelayMillis > 0) {
             Thread.sleep(probeDelayMillis);
           }
-          String reply = probeReply;
+          boolean isForeign = arguments.size() > 3 && !arguments.get(3).equals(clusterId);
+String reply = isForeign ? "-UNAVAILABLE another cluster_id\r\n" : probeReply;
           probe.replyRaw(
               reply.startsWith("+") ? reply.strip() + " " + getShardClock() + "\r\n" : reply);
         } else {

@@ -91,6 +91,13 @@ final class ForwarderTest {
   }
 
   @Test
+  void nodeOfAnotherClusterGetsNoRequests() throws Exception {
+    near.mode = Mode.OTHER_CLUSTER;
+    TestCluster.waitUntil("the other region answers", () -> forwardRead().getText().equals("b1"));
+    assertThat(forwardCommand("CSET", Kind.WRITE, LONG_TIMEOUT_MILLIS).getText()).isEqualTo("b1");
+  }
+
+  @Test
   void lostWriteIsReportedAfterItsExpiryAndBoundsLaterWrites() {
     far.mode = Mode.REFUSE;
     near.mode = Mode.DISCONNECT;

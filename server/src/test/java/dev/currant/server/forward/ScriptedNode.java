@@ -17,6 +17,8 @@ final class ScriptedNode implements AutoCloseable {
     DEGRADED,
     /** Reports DEGRADED, and answers only probes. */
     ISOLATED,
+    /** Answers like a serving node with another cluster_id. */
+    OTHER_CLUSTER,
     /** Answers nothing, not even probes. */
     FROZEN,
     DISCONNECT
@@ -71,7 +73,9 @@ final class ScriptedNode implements AutoCloseable {
         }
         if (mode != Mode.FROZEN && (probe || mode != Mode.ISOLATED)) {
           String reply = mode == Mode.REFUSE && !probe ? "-UNAVAILABLE scripted" : "+" + nodeId;
-          if (command.get(2).equals("CMGET")) {
+          if (mode == Mode.OTHER_CLUSTER && command.size() > 3) {
+            reply = probe ? "-UNAVAILABLE another cluster_id" : "-ERR another cluster's token";
+          } else if (command.get(2).equals("CMGET")) {
             reply = "*2\r\n*1\r\n" + reply + "\r\n+token";
           } else if (command.get(2).equals("HEALTH")) {
             reply = getHealthReply();
