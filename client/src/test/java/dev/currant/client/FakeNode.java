@@ -189,7 +189,7 @@ final class FakeNode implements AutoCloseable {
             Thread.sleep(probeDelayMillis);
           }
           boolean isForeign = arguments.size() > 3 && !arguments.get(3).equals(clusterId);
-String reply = isForeign ? "-UNAVAILABLE another cluster_id\r\n" : probeReply;
+          String reply = isForeign ? "-UNAVAILABLE another cluster_id\r\n" : probeReply;
           probe.replyRaw(
               reply.startsWith("+") ? reply.strip() + " " + getShardClock() + "\r\n" : reply);
         } else {

@@ -23,6 +23,7 @@ final class OptionParser {
     CLOCK,
     AFTER,
     BEFORE,
+    MAXVALUE,
     LOCAL,
     BULK
   }
@@ -103,6 +104,7 @@ final class OptionParser {
       case BEFORE ->
           settings.options.beforeClock =
               Math.min(settings.options.beforeClock, parseNanos(index + 1, option));
+      case MAXVALUE -> parseMaxValue(index + 1);
       case DEADLINE -> {
         long millis = arguments.parseInteger(index + 1, "DEADLINE", 1, Limits.MAX_DEADLINE_MILLIS);
         settings.options.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(millis);
@@ -159,6 +161,15 @@ final class OptionParser {
     }
     settings.confidenceBillionths = billionths;
     settings.options.confidence = Confidence.convertToDouble(billionths);
+  }
+
+  /** Untagged reads of one key share their outcomes, so all of them need the value. */
+  private void parseMaxValue(int index) {
+    if (!settings.tagged) {
+      throw new CommandException("option MAXVALUE needs a tagged command");
+    }
+    settings.maxReplyValueBytes =
+        (int) arguments.parseInteger(index, "MAXVALUE", 0, Limits.MAX_VALUE_BYTES);
   }
 
   private void parseToken(int index) {

@@ -49,7 +49,7 @@ final class ReadCommands {
     boolean readLocally = false;
     ReadRequest request = null;
     format.writeHeader(writer, endIndex - firstIndex);
-    row.setFormat(format);
+    row.setFormat(format, settings.maxReplyValueBytes);
     for (int index = firstIndex; index < endIndex; index++) {
       if (replica != null && endIndex - firstIndex > 1) {
         prefetchKeys(replica, index, firstIndex, endIndex);

@@ -19,9 +19,9 @@ final class ReplyRow extends Row {
     this.writer = writer;
   }
 
-  void setFormat(ReadFormat format) {
+  void setFormat(ReadFormat format, int maxReplyValueBytes) {
     this.format = format;
-    maxValueBytes = format.hasValues() ? Integer.MAX_VALUE : 0;
+    maxValueBytes = format.hasValues() ? maxReplyValueBytes : 0;
   }
 
   void beginItem() {
@@ -47,6 +47,9 @@ final class ReplyRow extends Row {
     if (valueLength == NO_VALUE || !format.hasValues()) {
       discardItem();
       format.writeValue(writer, null);
+    } else if (isValueOmitted()) {
+      discardItem();
+      format.writeValueLength(writer, valueLength);
     }
   }
 

@@ -69,6 +69,11 @@ public abstract class PendingReply {
   /** If {@code discarded}, the connection has closed, and the request must end without them. */
   protected void fetchValues(boolean discarded) {}
 
+  /** Returns whether the connection has no other request in progress. */
+  public final boolean isOnlyRequest() {
+    return queue.getChargedBytes() == chargedBytes;
+  }
+
   protected final void completeReply() {
     queue.completeReply(this);
   }

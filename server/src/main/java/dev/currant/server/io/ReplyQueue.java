@@ -100,6 +100,10 @@ public final class ReplyQueue {
     }
   }
 
+  long getChargedBytes() {
+    return untaggedBytes + taggedBytes;
+  }
+
   boolean isEmpty() {
     return untaggedBytes == 0 && taggedBytes == 0;
   }

@@ -221,8 +221,19 @@ public final class Dispatcher {
       operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, refusal));
     } else {
       remoteCalls.forwardOperation(
-          getShardIndex(operation.slot), operation, outcome -> finishAttempt(operation, outcome));
+          getShardIndex(operation.slot), operation, outcome -> receiveOutcome(operation, outcome));
     }
+  }
+
+  private void receiveOutcome(Operation operation, Outcome outcome) {
+    if (outcome.isValueOmitted()) {
+      operation.valueFetcher =
+          () -> {
+            beginBatch();
+            startOperation(operation);
+          };
+    }
+    finishAttempt(operation, outcome);
   }
 
   private void handleLocalFailure(Operation operation, ErrorCode code, String message) {

@@ -42,6 +42,12 @@ public enum ReadFormat {
     }
   }
 
+  /** As {@link #writeValue}, for a value that exceeds {@code MAXVALUE}. */
+  public void writeValueLength(RespWriter writer, int valueLength) {
+    writeItemHeader(writer);
+    writer.writeInteger(valueLength);
+  }
+
   /** Writes what precedes a value. */
   public void writeItemHeader(RespWriter writer) {
     if (hasMetadata()) {

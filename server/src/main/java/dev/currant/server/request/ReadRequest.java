@@ -74,7 +74,7 @@ public final class ReadRequest extends KeyRequest {
 
   @Override
   boolean deferOutcome(Operation operation, Outcome outcome) {
-    boolean deferred = format.hasValues() && outcome.isValueOmitted();
+    boolean deferred = format.hasValues() && outcome.isValueOmitted() && !exceedsMaxValue(outcome);
     if (deferred) {
       operation.prepaidBytes = outcome.valueLength;
       omittedValueBytes += outcome.valueLength;
@@ -163,9 +163,17 @@ public final class ReadRequest extends KeyRequest {
     format.writeTrailer(writer, existingKeyCount, settings.token);
   }
 
+  private boolean exceedsMaxValue(Outcome outcome) {
+    return outcome.valueLength > settings.maxReplyValueBytes;
+  }
+
   private void writeItem(RespWriter writer, Outcome outcome) {
     existingKeyCount += outcome.valueLength == Row.NO_VALUE ? 0 : 1;
-    format.writeValue(writer, outcome.value);
+    if (exceedsMaxValue(outcome)) {
+      format.writeValueLength(writer, outcome.valueLength);
+    } else {
+      format.writeValue(writer, outcome.value);
+    }
     if (format.hasMetadata()) {
       ReadFormat.writeMetadata(writer, outcome.version, outcome.confidenceBillionths, outcome.path);
     }

@@ -30,6 +30,12 @@ final class RemoteCalls {
   private static final int MAX_PAGE_KEY_COUNT =
       ReadRequest.MAX_REPLY_BYTES / Limits.MAX_VALUE_BYTES - 1;
 
+  /**
+   * A longer value takes a second request, once its connection can send it. Otherwise one pipeline
+   * would fill the memory, and the link that all connections share. See journal/forwarding.md.
+   */
+  private static final int MAX_EAGER_VALUE_BYTES = 4096;
+
   private record PageItem(Operation operation, Consumer<Outcome> callback) {}
 
   private final Executor ioExecutor;
@@ -78,7 +84,7 @@ final class RemoteCalls {
     if (operation.write) {
       addWriteOptions(settings.options);
     } else {
-      addReadOptions(settings);
+      addReadOptions(operation);
     }
     sendCommand(
         shardIndex,
@@ -95,7 +101,7 @@ final class RemoteCalls {
     for (PageItem item : page) {
       addArgument(item.operation.key);
     }
-    addReadOptions(first.request.settings);
+    addReadOptions(first);
     sendCommand(
         shardIndex,
         first.request.settings.token,
@@ -115,15 +121,27 @@ final class RemoteCalls {
     }
     if (options.afterClock != WriteFence.NO_AFTER_CLOCK) {
       addArgument("AFTER");
-      addArgument(Long.toString(options.afterClock));
+      addArgument(options.afterClock);
     }
     if (options.beforeClock != WriteFence.NO_BEFORE_CLOCK) {
       addArgument("BEFORE");
-      addArgument(Long.toString(options.beforeClock));
+      addArgument(options.beforeClock);
     }
   }
 
-  private void addReadOptions(RequestSettings settings) {
+  private static int computeMaxValueBytes(Operation read) {
+    if (!read.request.needsValues()) {
+      return 0;
+    }
+    return read.request.operations.size() == 1 && read.request.isOnlyRequest()
+        ? Limits.MAX_VALUE_BYTES
+        : Math.max(MAX_EAGER_VALUE_BYTES, 2 * read.prepaidBytes);
+  }
+
+  private void addReadOptions(Operation read) {
+    RequestSettings settings = read.request.settings;
+    addArgument("MAXVALUE");
+    addArgument(Math.min(settings.maxReplyValueBytes, computeMaxValueBytes(read)));
     addArgument("CONFIDENCE");
     writer.writeConfidence(settings.confidenceBillionths);
     argumentCount++;
@@ -134,6 +152,11 @@ final class RemoteCalls {
 
   void addArgument(String text) {
     writer.writeBulk(text);
+    argumentCount++;
+  }
+
+  private void addArgument(long number) {
+    writer.writeBulkNumber(number);
     argumentCount++;
   }
 
@@ -208,11 +231,14 @@ final class RemoteCalls {
       return Outcome.createWrite(parseVersion(item.getElement(0)));
     }
     byte[] confidence = item.getElement(2).getBytes();
-    return Outcome.createRead(
-        parseVersion(item.getElement(1)),
-        item.getElement(0).isNil() ? null : item.getElement(0).getBytes(),
-        Math.max(0, Confidence.parseBillionths(confidence, 0, confidence.length)),
-        parsePath(item.getElement(3).getText()));
+    int billionths = Math.max(0, Confidence.parseBillionths(confidence, 0, confidence.length));
+    Reply value = item.getElement(0);
+    long version = parseVersion(item.getElement(1));
+    ReadPath path = parsePath(item.getElement(3).getText());
+    return value.isInteger()
+        ? Outcome.createReadWithoutValue(
+            version, Integer.parseInt(value.getText()), billionths, path)
+        : Outcome.createRead(version, value.isNil() ? null : value.getBytes(), billionths, path);
   }
 
   private static long parseVersion(Reply reply) {

@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.resp.Confidence;
@@ -28,6 +29,9 @@ public final class RequestSettings {
   /** Without {@code DEADLINE}, waiting for the connection's earlier commands is not counted. */
   public boolean explicitDeadline;
 
+  /** The reply has the length of a longer value instead of the value. */
+  public int maxReplyValueBytes;
+
   public long arrivalNanos;
 
   /** The I/O thread's stall count before the command can have been sent. */
@@ -46,6 +50,7 @@ public final class RequestSettings {
   public void resetOptions() {
     confidenceBillionths = DEFAULT_BILLIONTHS;
     local = false;
+    maxReplyValueBytes = Limits.MAX_VALUE_BYTES;
     explicitDeadline = false;
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
@@ -60,6 +65,7 @@ public final class RequestSettings {
   public void adoptOptions(RequestSettings source) {
     confidenceBillionths = source.confidenceBillionths;
     local = source.local;
+    maxReplyValueBytes = source.maxReplyValueBytes;
     explicitDeadline = source.explicitDeadline;
     options.confidence = source.options.confidence;
     options.quorum = source.options.quorum;
@@ -82,6 +88,7 @@ public final class RequestSettings {
     copy.confidenceBillionths = confidenceBillionths;
     copy.tagged = tagged;
     copy.local = local;
+    copy.maxReplyValueBytes = maxReplyValueBytes;
     copy.explicitDeadline = explicitDeadline;
     copy.arrivalNanos = arrivalNanos;
     copy.stallCount = stallCount;

@@ -10,25 +10,34 @@ public final class Reply {
   private final @Nullable List<Reply> elements;
   private final byte @Nullable [] bytes;
   private final @Nullable ErrorCode errorCode;
+  private final boolean integer;
 
   private Reply(
-      @Nullable List<Reply> elements, byte @Nullable [] bytes, @Nullable ErrorCode errorCode) {
+      @Nullable List<Reply> elements,
+      byte @Nullable [] bytes,
+      @Nullable ErrorCode errorCode,
+      boolean integer) {
     this.elements = elements;
     this.bytes = bytes;
     this.errorCode = errorCode;
+    this.integer = integer;
   }
 
   static Reply createArray(List<Reply> elements) {
-    return new Reply(elements, null, null);
+    return new Reply(elements, null, null, false);
   }
 
-  /** Represents a bulk string, a simple string, the digits of an integer, or nil. */
+  /** Represents a bulk string, a simple string, or nil. */
   static Reply createString(byte @Nullable [] bytes) {
-    return new Reply(null, bytes, null);
+    return new Reply(null, bytes, null, false);
+  }
+
+  static Reply createInteger(byte[] digits) {
+    return new Reply(null, digits, null, true);
   }
 
   public static Reply createError(ErrorCode code, String detail) {
-    return new Reply(null, detail.getBytes(StandardCharsets.UTF_8), code);
+    return new Reply(null, detail.getBytes(StandardCharsets.UTF_8), code, false);
   }
 
   /** Returns null unless this is an error, whose detail {@link #getText} returns. */
@@ -48,6 +57,11 @@ public final class Reply {
       throw new IllegalArgumentException("reply has no element " + index);
     }
     return getElements().get(index);
+  }
+
+  /** Returns true for an integer, whose digits {@link #getText} returns. */
+  public boolean isInteger() {
+    return integer;
   }
 
   public boolean isNil() {

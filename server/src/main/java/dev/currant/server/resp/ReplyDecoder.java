@@ -48,7 +48,9 @@ public final class ReplyDecoder extends ByteToMessageDecoder {
         requireValid(length >= 0 && openArrays.size() < MAX_DEPTH);
         openArrays.push(new OpenArray(length, new ArrayList<>()));
       }
-      case '+', ':' ->
+      case ':' ->
+          reply = Reply.createInteger(ByteBufUtil.getBytes(input, start + 1, lineLength - 1));
+      case '+' ->
           reply = Reply.createString(ByteBufUtil.getBytes(input, start + 1, lineLength - 1));
       case '-' ->
           reply = parseError(input.toString(start + 1, lineLength - 1, StandardCharsets.UTF_8));
