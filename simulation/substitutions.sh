@@ -1,4 +1,4 @@
-# Compiles text substitutions in core's sources into a temporary directory. Sourced by the scripts
+# Compiles text substitutions in the sources into a temporary directory. Sourced by the scripts
 # beside it.
 
 root=$(CDPATH='' cd -P "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
@@ -20,11 +20,15 @@ find_java() {
   class_path="$(dirname "${jar% }")/*"
 }
 
-# Replaces the only occurrence of $2 with $3 in the copy of core's file $1.
+# Replaces the only occurrence of $2 with $3 in the copy of file $1, which is core's unless it
+# starts with "MODULE:".
 substitute_text() {
-  local copy=$build_directory/source/$1 text
+  local module=core text
+  [[ $1 != *:* ]] || module=${1%%:*}
+  local path=$module/src/main/java/dev/currant/$module/${1#*:}
+  local copy=$build_directory/source/$path
   mkdir -p "$(dirname "$copy")"
-  [[ -f $copy ]] || cp "$CORE_DIRECTORY/$1" "$copy"
+  [[ -f $copy ]] || cp "$root/$path" "$copy"
   text=$(<"$copy")
   [[ $text == *"$2"* && ${text#*"$2"} != *"$2"* ]] ||
     fail "$paragraph_name: $1 must contain this text exactly once: $2"

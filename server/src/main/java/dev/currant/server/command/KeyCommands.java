@@ -22,6 +22,7 @@ final class KeyCommands {
   private static final int MAX_SCAN_ROW_COUNT = 10_000;
 
   private final Arguments arguments;
+  private final RespWriter writer;
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final BlockingTasks blockingTasks;
@@ -35,6 +36,7 @@ final class KeyCommands {
       Dispatcher dispatcher,
       BlockingTasks blockingTasks) {
     this.arguments = arguments;
+    this.writer = writer;
     this.settings = settings;
     this.dispatcher = dispatcher;
     this.blockingTasks = blockingTasks;
@@ -63,6 +65,11 @@ final class KeyCommands {
       case CMGET -> {
         format = ReadFormat.CMGET;
         endIndex = firstIndex + parseKeyCount(1);
+      }
+      case LEASE -> {
+        optionParser.parseOptions(session, 1, false);
+        LeaseCommand.executeLease(session, dispatcher.getServingView(), settings.options, writer);
+        return null;
       }
       case CEXPLAIN -> {
         KeyLimits.getKeyLength(arguments, 1);
