@@ -21,8 +21,7 @@ trap 'wait; ./currant cluster stop --dir "$cluster" &>/dev/null || true; rm -rf 
 # The debug information of inlined code charges the estimator with its callers' work, so its entry
 # points stay calls. That adds their overhead to the result.
 export CURRANT_NODE_JAVA_OPTIONS='-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints -XX:CompileCommand=quiet'
-for method in ReadScorer::{findToleratedGap,replayRead,recordCandidate} RowScorer::{prepareReads,scoreRead} \
-  Estimator::{updateHistory,refreshModel}; do
+for method in ReadScorer::{findToleratedGap,replayRead,tryEstimate} Estimator::{updateHistory,refreshModel}; do
   CURRANT_NODE_JAVA_OPTIONS+=" -XX:CompileCommand=dontinline,*$method"
 done
 

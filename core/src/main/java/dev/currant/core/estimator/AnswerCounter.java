@@ -5,7 +5,7 @@ package dev.currant.core.estimator;
  * ErrorBudget} in blocks. Owned by the reader's thread.
  */
 public final class AnswerCounter {
-  private static final int BLOCK_SIZE = 256;
+  private static final int BLOCK_SIZE = 512;
   private static final int CONFIDENCE_COUNT = 8;
 
   private final ErrorBudget errorBudget;
@@ -13,20 +13,30 @@ public final class AnswerCounter {
   private final int[] answerCounts = new int[CONFIDENCE_COUNT];
   private int nextReplacedIndex;
 
+  // The entry of the last answer is cached here, so that the usual answer touches no array.
+  private int currentIndex;
+  private double currentConfidence;
+  private int currentCount;
+
   public AnswerCounter(ErrorBudget errorBudget) {
     this.errorBudget = errorBudget;
   }
 
-  /** Answers at confidence 0 do not count, since each may spend all the budget that it adds. */
   public void countAnswer(double confidence) {
-    if (confidence == 0) {
-      return;
+    if (confidence != currentConfidence) {
+      selectConfidence(confidence);
     }
-    int index = findIndex(confidence);
-    if (++answerCounts[index] == BLOCK_SIZE) {
-      answerCounts[index] = 0;
+    if (++currentCount == BLOCK_SIZE) {
+      currentCount = 0;
       errorBudget.addAnswers(confidence, BLOCK_SIZE, true);
     }
+  }
+
+  private void selectConfidence(double confidence) {
+    answerCounts[currentIndex] = currentCount;
+    currentIndex = findIndex(confidence);
+    currentConfidence = confidence;
+    currentCount = answerCounts[currentIndex];
   }
 
   private int findIndex(double confidence) {

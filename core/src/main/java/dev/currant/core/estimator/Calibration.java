@@ -6,14 +6,34 @@ package dev.currant.core.estimator;
  * longer than x. Owned by the replica thread.
  */
 final class Calibration {
-  private static final double LONG_MEMORY_SECONDS = 30;
+
   private static final double SHORT_MEMORY_SECONDS = 0.5;
 
   private final double[] longCounts = new double[ReadEvidence.SIZE];
   private final double[] shortCounts = new double[ReadEvidence.SIZE];
 
+  private final double longMemorySeconds;
+
+  Calibration(double longMemorySeconds) {
+    this.longMemorySeconds = longMemorySeconds;
+  }
+
+  /** Returns the number of reads in the long memory. */
+  double countReads() {
+    double readCount = 0;
+    for (int riskClass = 0; riskClass < WriteHistory.CLASS_COUNT; riskClass++) {
+      readCount += longCounts[ReadEvidence.getClassIndex(riskClass)];
+    }
+    return readCount;
+  }
+
+  /** Forgets all but the short memory, after the traffic has changed. */
+  void discardOldEvidence() {
+    System.arraycopy(shortCounts, 0, longCounts, 0, longCounts.length);
+  }
+
   void addEvidence(long[] counts, double elapsedSeconds) {
-    double longDecay = Math.exp(-elapsedSeconds / LONG_MEMORY_SECONDS);
+    double longDecay = Math.exp(-elapsedSeconds / longMemorySeconds);
     double shortDecay = Math.exp(-elapsedSeconds / SHORT_MEMORY_SECONDS);
     for (int index = 0; index < counts.length; index++) {
       longCounts[index] = decayCount(longCounts[index], longDecay) + counts[index];
@@ -30,10 +50,9 @@ final class Calibration {
    */
   float[] computeRiskTable() {
     float[] table = new float[WriteHistory.CLASS_COUNT * GapBuckets.COUNT];
-    double totalReads = 0;
+    double totalReads = countReads();
     double[] totalReplayed = new double[GapBuckets.COUNT];
     for (int riskClass = 0; riskClass < WriteHistory.CLASS_COUNT; riskClass++) {
-      totalReads += longCounts[ReadEvidence.getClassIndex(riskClass)];
       double replayed = 0;
       for (int bucket = 0; bucket < GapBuckets.COUNT; bucket++) {
         replayed += longCounts[ReadEvidence.getReplayIndex(riskClass, bucket)];

@@ -55,6 +55,10 @@ public final class ErrorBudget {
     this.countersByConfidence = new StaleCounterTable(strict);
   }
 
+  boolean isStrict() {
+    return strict;
+  }
+
   /** Declares, before the first read, that no earlier process can have spent this node's share. */
   public void markFirstBoot() {
     countersByConfidence.markHistoryComplete();
@@ -94,11 +98,15 @@ public final class ErrorBudget {
   }
 
   /**
-   * Counts single-replica answers, which move stale reads out of the window.
+   * Counts single-replica answers, which move stale reads out of the window. Those at confidence 0
+   * do not count, since each may spend all the budget that it adds.
    *
    * @param frequent whether the confidence is common enough for a counter of its own
    */
   void addAnswers(double confidence, int answerCount, boolean frequent) {
+    if (confidence == 0) {
+      return;
+    }
     errorRateSum.addAndGet(answerCount * computeErrorRate(confidence));
     overallCounter.addAnswers(answerCount);
     if (frequent) {

@@ -16,19 +16,36 @@ import java.util.function.LongSupplier;
  * Owned by the replica thread, except {@link #createEvidence}.
  */
 public final class Estimator implements RowStore.HistoryUpdater {
-  private static final long REBUILD_INTERVAL_NANOS = 20 * MILLISECOND;
+  /**
+   * How quickly the model follows the traffic.
+   *
+   * @param calibrationNanos the interval between risk tables in steady traffic; one costs a hundred
+   *     times the rest of a model
+   */
+  private record Schedule(long rebuildNanos, long calibrationNanos, double memorySeconds) {}
 
-  /** The risk table costs a hundred times the rest of a model, so steady traffic gets fewer. */
-  private static final long STEADY_CALIBRATION_NANOS = 200 * MILLISECOND;
+  private static final Schedule STATISTICAL_SCHEDULE =
+      new Schedule(20 * MILLISECOND, 200 * MILLISECOND, 30);
+
+  /** A strict budget keeps the stale bound however late the model reacts. */
+  private static final Schedule STRICT_SCHEDULE =
+      new Schedule(125 * MILLISECOND, 500 * MILLISECOND, 120);
+
+  /** With this many reads in the calibration, sampling slows to the rate that maintains them. */
+  private static final int SUFFICIENT_READ_COUNT = 20_000;
+
+  private static final int INITIAL_SAMPLES_PER_SECOND = 2_000;
+  private static final int STEADY_SAMPLES_PER_SECOND = 400;
 
   /** Up to this count, the lower confidence bound of the replays is not positive. */
   private static final int INSIGNIFICANT_REPLAY_COUNT = 4;
 
   private static final double RATE_MEMORY_SECONDS = 1;
 
-  private final ReplicaConfig config;
+  private final int replicaIndex;
   private final List<ReadEvidence> readerEvidence = new CopyOnWriteArrayList<>();
-  private final Calibration calibration = new Calibration();
+  private final Calibration calibration;
+  private final Schedule schedule;
   private final ErrorBudget errorBudget;
   private final GapLimit gapLimit;
   private final long[] newCounts = new long[ReadEvidence.SIZE];
@@ -36,6 +53,8 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private long clock;
   private long lastRebuildNanos = Times.DISTANT_PAST;
   private long lastEvidenceNanos = Times.DISTANT_PAST;
+  private long nextRebuildNanos = Times.DISTANT_PAST;
+  private int samplesPerSecond = INITIAL_SAMPLES_PER_SECOND;
   private long newWriteCount;
   private double readsPerSecond;
   private double writesPerSecond;
@@ -44,8 +63,10 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private float[] riskTable = model.getRiskTable();
 
   public Estimator(ReplicaConfig config) {
-    this.config = config;
+    this.replicaIndex = config.replicaIndex();
     this.errorBudget = new ErrorBudget(config);
+    this.schedule = errorBudget.isStrict() ? STRICT_SCHEDULE : STATISTICAL_SCHEDULE;
+    this.calibration = new Calibration(schedule.memorySeconds());
     this.gapLimit = new GapLimit(config);
   }
 
@@ -69,12 +90,10 @@ public final class Estimator implements RowStore.HistoryUpdater {
   public long updateHistory(
       long previousVersion, long previousHistory, int previousMark, long version) {
     newWriteCount++;
-    boolean coordinatedHere = Versions.getCoordinatorIndex(version) == config.replicaIndex();
-    return WriteHistory.appendWrite(
-        previousVersion,
-        previousHistory,
-        version,
-        coordinatedHere ? -1 : Math.max(0, clock - version));
+    // All ones for a write coordinated here, which makes its lag negative without a branch.
+    long localMask = ((Versions.getCoordinatorIndex(version) ^ replicaIndex) - 1L) >> 63;
+    long lagNanos = Math.max(0, clock - version) | localMask;
+    return WriteHistory.appendWrite(previousVersion, previousHistory, version, lagNanos);
   }
 
   /**
@@ -85,9 +104,14 @@ public final class Estimator implements RowStore.HistoryUpdater {
    */
   public RiskModel refreshModel(long nowNanos, long clock, long roundTripNanos) {
     this.clock = clock;
-    if (nowNanos - lastRebuildNanos < REBUILD_INTERVAL_NANOS) {
-      return model;
+    if (nowNanos >= nextRebuildNanos) {
+      rebuildModel(nowNanos, roundTripNanos);
     }
+    return model;
+  }
+
+  private void rebuildModel(long nowNanos, long roundTripNanos) {
+    nextRebuildNanos = nowNanos + schedule.rebuildNanos();
     double elapsedSeconds = (double) Math.max(1, nowNanos - lastRebuildNanos) / Times.SECOND;
     lastRebuildNanos = nowNanos;
     gapLimit.recordRoundTrip(roundTripNanos, nowNanos);
@@ -110,22 +134,21 @@ public final class Estimator implements RowStore.HistoryUpdater {
     model =
         new RiskModel(
             riskTable,
+            samplesPerSecond,
             readsPerSecond,
             Math.max(writesPerSecond, recentWritesPerSecond),
             computeMaxGap(nowNanos));
-    return model;
   }
 
   /** Evidence of a rising risk does not wait: a stale read, or twice the recent rate of replays. */
   private boolean isCalibrationDue(long replayCount, long nowNanos) {
     long elapsedNanos = nowNanos - lastEvidenceNanos;
-    return elapsedNanos >= STEADY_CALIBRATION_NANOS
+    return elapsedNanos >= schedule.calibrationNanos()
         || errorBudget.getTotalStaleCount() > calibratedStaleCount
         || replayCount > INSIGNIFICANT_REPLAY_COUNT + 2 * replaysPerNano * elapsedNanos;
   }
 
   private void recalibrateRisk(long replayCount, long nowNanos) {
-    calibratedStaleCount = errorBudget.getTotalStaleCount();
     // A rise counts as usual only gradually, so that each model follows it meanwhile.
     double elapsedNanos = (double) Math.max(1, nowNanos - lastEvidenceNanos);
     replaysPerNano +=
@@ -135,7 +158,16 @@ public final class Estimator implements RowStore.HistoryUpdater {
     lastEvidenceNanos = nowNanos;
 
     Arrays.fill(newCounts, 0);
+    long staleCount = errorBudget.getTotalStaleCount();
+    if (staleCount > calibratedStaleCount && errorBudget.isExhausted()) {
+      calibration.discardOldEvidence();
+    }
+    calibratedStaleCount = staleCount;
     riskTable = calibration.computeRiskTable();
+    samplesPerSecond =
+        calibration.countReads() < SUFFICIENT_READ_COUNT
+            ? INITIAL_SAMPLES_PER_SECOND
+            : STEADY_SAMPLES_PER_SECOND;
   }
 
   /** Returns 0 after a second without reads, until new evidence has aged the calibration. */

@@ -20,14 +20,11 @@ public final class RiskModel {
   /** The gap assumed when a read that needed no estimate is sampled for calibration. */
   static final long MIN_CANDIDATE_GAP_NANOS = 4 * Times.MILLISECOND;
 
-  /** One slot in 16 to 256 is sampled: the smallest share that gives this many reads a second. */
-  private static final int MIN_SAMPLES_PER_SECOND = 2_000;
-
   public static final int SLOT_GROUP_COUNT = 256;
   private static final int MAX_SAMPLED_GROUP_COUNT = 16;
 
   /** Refuses every read. */
-  static final RiskModel EMPTY = new RiskModel(new Calibration().computeRiskTable(), 0, 0, 0);
+  static final RiskModel EMPTY = new RiskModel(new Calibration(1).computeRiskTable(), 0, 0, 0, 0);
 
   private final float[] calibratedRisk;
   private final double readsPerNano;
@@ -35,13 +32,18 @@ public final class RiskModel {
   private final long maxGapNanos;
   private final int sampledGroupCount;
 
+  /** One slot in 16 to 256 is sampled: the smallest share that gives {@code samplesPerSecond}. */
   RiskModel(
-      float[] calibratedRisk, double readsPerSecond, double writesPerSecond, long maxGapNanos) {
+      float[] calibratedRisk,
+      int samplesPerSecond,
+      double readsPerSecond,
+      double writesPerSecond,
+      long maxGapNanos) {
     this.calibratedRisk = calibratedRisk;
     this.readsPerNano = readsPerSecond / Times.SECOND;
     this.writesPerSecond = writesPerSecond;
     this.maxGapNanos = Math.min(maxGapNanos, GapBuckets.MAX_NANOS);
-    double groupCount = Math.ceil(SLOT_GROUP_COUNT * MIN_SAMPLES_PER_SECOND / readsPerSecond);
+    double groupCount = Math.ceil(SLOT_GROUP_COUNT * samplesPerSecond / readsPerSecond);
     this.sampledGroupCount = Math.clamp((long) groupCount, 1, MAX_SAMPLED_GROUP_COUNT);
   }
 

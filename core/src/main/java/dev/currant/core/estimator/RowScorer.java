@@ -126,7 +126,7 @@ public final class RowScorer {
     if (sinceArrivalNanos <= GapBuckets.MAX_NANOS) {
       // Behind a longer gap this read would have seen the row as it was before the write.
       evidence.countReplay(
-          WriteHistory.getPreviousClass(row.writeHistory),
+          WriteHistory.findPreviousClass(row.version, row.writeHistory),
           GapBuckets.findBucket(sinceArrivalNanos));
     }
     long refillNanos = ReadMark.isBurstUsed(row.readMark) ? 2 * capIntervalNanos : capIntervalNanos;

@@ -1,14 +1,12 @@
 package dev.currant.core.estimator;
 
-import dev.currant.core.time.Times;
-
 /**
- * The write history of one key, packed in the 64 bits that the row cache keeps beside the record.
+ * The write history of one key, packed in the 64 bits that the row cache keeps beside the record. A
+ * write only shifts an interval in; the few reads that are scored do the arithmetic.
  *
  * <pre>
- * bits  0-47  mean interval over the last 1, 4 and 16 writes, in seconds, as three 16-bit floats
- * bits 48-52  the key's risk class just before its last write
- * bits 53-63  1 + milliseconds from that write's stamp to its arrival here; 0 if not applicable
+ * bits  0-49  the last 5 intervals between writes, newest first, as 10-bit floats; 0 if unknown
+ * bits 53-63  1 + the lag from the last write's stamp to its arrival here, in 2^20 ns; 0 if none
  * </pre>
  */
 final class WriteHistory {
@@ -24,52 +22,65 @@ final class WriteHistory {
   static final int CLASS_COUNT = UNKNOWN_CLASS + 1;
 
   private static final int LOWEST_RATE_EXPONENT = -10;
-  private static final int CLASS_SHIFT = 48;
   private static final int LAG_SHIFT = 53;
+  private static final int LAG_UNIT_SHIFT = 20;
   private static final long MAX_LAG_CODE = (1 << (Long.SIZE - LAG_SHIFT)) - 1;
-  private static final float MIN_INTERVAL_SECONDS = 1e-6f;
+
+  /** One more interval is kept, for the rate before the last write. */
+  private static final int RATE_INTERVAL_COUNT = 4;
+
+  private static final int INTERVAL_BITS = 10;
+  private static final int INTERVAL_MASK = (1 << INTERVAL_BITS) - 1;
+  private static final long ALL_INTERVALS_MASK =
+      (1L << (INTERVAL_BITS * (RATE_INTERVAL_COUNT + 1))) - 1;
+
+  /** An interval keeps 4 of a float's 23 mantissa bits. */
+  private static final int DROPPED_MANTISSA_BITS = 19;
+
+  /** Makes the code of 1 ns positive, and that of the longest interval fit 10 bits. */
+  private static final int INTERVAL_BIAS = 126 << 4;
 
   private WriteHistory() {}
 
   /**
-   * Returns the history after a write.
+   * Returns the history after a write, whose {@code version} exceeds {@code previousVersion}.
    *
    * @param lagNanos from the stamp to the arrival, or negative for a write coordinated here
    */
   static long appendWrite(long previousVersion, long previousHistory, long version, long lagNanos) {
-    long lagCode = lagNanos < 0 ? 0 : 1 + Math.ceilDiv(lagNanos, Times.MILLISECOND);
-    long history = (lagCode > MAX_LAG_CODE ? 0 : lagCode) << LAG_SHIFT;
-    if (previousVersion == 0) {
-      return history | ((long) UNKNOWN_CLASS << CLASS_SHIFT);
-    }
-    float interval = Math.max(MIN_INTERVAL_SECONDS, toSeconds(version - previousVersion));
-    int previousClass =
-        findClass(previousVersion, computeRate(previousHistory, interval), interval);
-    history |= (long) previousClass << CLASS_SHIFT;
-    for (int scale = 0; scale < 3; scale++) {
-      float mean = hasRate(previousHistory) ? getMeanInterval(previousHistory, scale) : interval;
-      float weight = 1f / (1 << (2 * scale));
-      mean = mean * (1 - weight) + interval * weight;
-      // Truncation shortens the interval, which errs toward a higher rate.
-      history |=
-          (long) (Float.floatToRawIntBits(Math.max(MIN_INTERVAL_SECONDS, mean)) >>> 16)
-              << (16 * scale);
-    }
-    return history;
+    // Rounds up. The unsigned shift takes a negative lag past the maximum.
+    long lagCode = 2 + (lagNanos >>> LAG_UNIT_SHIFT);
+    // Truncation shortens the interval, which errs toward a higher rate.
+    int floatBits = Float.floatToRawIntBits((float) (version - previousVersion));
+    long intervals =
+        (previousHistory << INTERVAL_BITS)
+            | ((floatBits >>> DROPPED_MANTISSA_BITS) - INTERVAL_BIAS);
+    // Masks instead of branches, which would be mispredicted for a third of all writes.
+    long lagMask = (lagCode - MAX_LAG_CODE - 1) >> 63;
+    long intervalMask = (-previousVersion >> 63) & ALL_INTERVALS_MASK;
+    return ((lagCode & lagMask) << LAG_SHIFT) | (intervals & intervalMask);
   }
 
   /**
-   * Returns the highest of n / (span of the last n writes + silence) for n = 1, 4 and 16, in writes
-   * per second, or 0 for a key with fewer than two known writes.
+   * Returns the higher of n / (span of the last n writes + silence) for n = 1 and 4, in writes per
+   * second, or 0 for a key with fewer than two known writes. The oldest known interval stands for
+   * the unknown ones.
    */
   static float computeRate(long history, float silenceSeconds) {
     if (!hasRate(history)) {
       return 0;
     }
-    float fast = getMeanInterval(history, 0) + silenceSeconds;
-    float medium = getMeanInterval(history, 1) + silenceSeconds / 4;
-    float slow = getMeanInterval(history, 2) + silenceSeconds / 16;
-    return 1 / Math.min(fast, Math.min(medium, slow));
+    float lastInterval = getLastIntervalSeconds(history);
+    float interval = lastInterval;
+    float span = lastInterval;
+    for (int index = 1; index < RATE_INTERVAL_COUNT; index++) {
+      long earlierHistory = history >>> (INTERVAL_BITS * index);
+      interval = hasRate(earlierHistory) ? getLastIntervalSeconds(earlierHistory) : interval;
+      span += interval;
+    }
+    float recentMean = lastInterval + silenceSeconds;
+    float overallMean = (span + silenceSeconds) / RATE_INTERVAL_COUNT;
+    return 1 / Math.min(recentMean, overallMean);
   }
 
   static int findClass(long version, float rate, float silenceSeconds) {
@@ -84,14 +95,19 @@ final class WriteHistory {
         FIRST_SILENCE_CLASS + powerOfFour, FIRST_SILENCE_CLASS, NEVER_WRITTEN_CLASS - 1);
   }
 
-  static int getPreviousClass(long history) {
-    return (int) (history >>> CLASS_SHIFT) & 31;
+  /** Returns the key's risk class just before its last write, which has {@code version}. */
+  static int findPreviousClass(long version, long history) {
+    if (!hasRate(history)) {
+      return UNKNOWN_CLASS;
+    }
+    float silence = getLastIntervalSeconds(history);
+    return findClass(version, computeRate(history >>> INTERVAL_BITS, silence), silence);
   }
 
   /** Returns the shard time at which the last write arrived from another coordinator, or 0. */
   static long getArrivalClock(long version, long history) {
     long lagCode = history >>> LAG_SHIFT;
-    return lagCode == 0 ? 0 : version + (lagCode - 1) * Times.MILLISECOND;
+    return lagCode == 0 ? 0 : version + ((lagCode - 1) << LAG_UNIT_SHIFT);
   }
 
   static float toSeconds(long nanos) {
@@ -99,10 +115,11 @@ final class WriteHistory {
   }
 
   private static boolean hasRate(long history) {
-    return (history & 0xffff) != 0;
+    return (history & INTERVAL_MASK) != 0;
   }
 
-  private static float getMeanInterval(long history, int scale) {
-    return Float.intBitsToFloat((int) (history >>> (16 * scale)) << 16);
+  private static float getLastIntervalSeconds(long history) {
+    int code = (int) history & INTERVAL_MASK;
+    return Float.intBitsToFloat((code + INTERVAL_BIAS) << DROPPED_MANTISSA_BITS) * 1e-9f;
   }
 }

@@ -11,6 +11,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class EstimatorTest {
@@ -85,14 +86,16 @@ class EstimatorTest {
   }
 
   @Test
-  void samplesFewerSlotsOnlyAtHighReadRates() {
-    runTraffic(5 * SECOND, 0);
+  void samplesFewerSlotsAtHighReadRatesAndWithSufficientEvidence() {
+    runTraffic(SECOND / 2, 0);
     assertThat(model.getSampledGroupCount()).isEqualTo(16);
     for (int step = 0; step < 250; step++) {
       readCount += 3_000;
       advanceClock(STEP);
     }
     assertThat(model.getSampledGroupCount()).as("at 150,000 reads/s").isEqualTo(4);
+    runTraffic(10 * SECOND, 0);
+    assertThat(model.getSampledGroupCount()).as("calibrated, at 20,000 reads/s").isEqualTo(6);
   }
 
   @Test
@@ -205,6 +208,31 @@ class EstimatorTest {
   }
 
   @Test
+  void recoversTheClassAndArrivalOfTheLastWrite() {
+    SplittableRandom random = new SplittableRandom(1);
+    Row row = createColdRow();
+    for (int count = 0; count < 1_000; count++) {
+      // Powers of two are encoded without rounding.
+      long intervalNanos = 1L << random.nextInt(20, 44);
+      float silence = WriteHistory.toSeconds(intervalNanos);
+      int expectedClass =
+          WriteHistory.findClass(
+              row.version, WriteHistory.computeRate(row.writeHistory, silence), silence);
+      long lagNanos = random.nextLong(-SECOND, 2 * SECOND);
+      row.writeHistory =
+          WriteHistory.appendWrite(
+              row.version, row.writeHistory, row.version + intervalNanos, lagNanos);
+      row.version += intervalNanos;
+
+      assertThat(WriteHistory.findPreviousClass(row.version, row.writeHistory))
+          .isEqualTo(expectedClass);
+      long expectedArrivalClock = lagNanos < 0 ? 0 : row.version + lagNanos;
+      assertThat(WriteHistory.getArrivalClock(row.version, row.writeHistory))
+          .isBetween(expectedArrivalClock, expectedArrivalClock + (1 << 20));
+    }
+  }
+
+  @Test
   void raisesWriteRateAtOnceAndLowersItSlowly() {
     Row row = createColdRow();
     writeRow(row, clock);
@@ -214,7 +242,7 @@ class EstimatorTest {
       writeRow(row, clock);
       assertThat(RiskModel.computeWriteRate(row, clock)).isCloseTo(5_000, withinPercentage(25));
     }
-    assertThat(RiskModel.computeWriteRate(row, clock + 16 * SECOND))
+    assertThat(RiskModel.computeWriteRate(row, clock + 4 * SECOND))
         .isCloseTo(1, withinPercentage(5));
   }
 }
