@@ -4,6 +4,7 @@ import static dev.currant.server.TestClient.encodeCommand;
 import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.server.replica.ReplicaInstance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,44 @@ final class OverloadTest {
         assertThat(client.readReplies(2)).isEqualTo(List.of("OK", "v".repeat(500) + index));
       }
       assertThat(sending.get()).isTrue();
+    }
+  }
+
+  @Test
+  void writeOverloadRefusesOnlyTheConnectionThatCausesIt() throws Exception {
+    CompletableFuture<Boolean> pauseStart = new CompletableFuture<>();
+    CompletableFuture<Boolean> pauseEnd = new CompletableFuture<>();
+    try (TestCluster cluster = startNode(Map.of("client_memory_mb", "512"));
+        TestClient busyClient = cluster.connectTo("a0");
+        TestClient otherClient = cluster.connectTo("a0")) {
+      cluster
+          .getNode("a0")
+          .getSupervisor()
+          .getReplicaThread()
+          .execute(
+              () -> {
+                pauseStart.complete(true);
+                pauseEnd.join();
+              });
+      pauseStart.join();
+      try {
+        String value = "v".repeat(1 << 20);
+        ReplicaInstance instance = cluster.getNode("a0").getSupervisor().getInstance();
+        while (!instance.replica().isOverloadedByWrites()) {
+          busyClient.sendCommand("TAG", "1", "CSET", "key", value, "DEADLINE", "60000");
+          busyClient.sendCommand("PING");
+          while (!busyClient.readReply().equals("PONG")) {
+            // A stall of the I/O thread has refused the write.
+          }
+        }
+
+        assertThat(busyClient.getList("TAG", "2", "CSET", "key", "v").get(1))
+            .isEqualTo("-BUSY too many writes are in progress");
+        otherClient.sendCommand("TAG", "3", "CSET", "other", "v", "DEADLINE", "60000");
+        assertThat(otherClient.runCommand("PING").toString()).doesNotContain("BUSY");
+      } finally {
+        pauseEnd.complete(true);
+      }
     }
   }
 

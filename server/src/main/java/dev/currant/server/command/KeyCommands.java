@@ -1,11 +1,13 @@
 package dev.currant.server.command;
 
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.request.BatchWriteRequest;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.ExplainRequest;
+import dev.currant.server.request.LocalReplicaView;
 import dev.currant.server.request.ReadFormat;
 import dev.currant.server.request.RequestSettings;
 import dev.currant.server.request.ScanRequest;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyCommands {
   private static final int DEFAULT_SCAN_ROW_COUNT = 100;
   private static final int MAX_SCAN_ROW_COUNT = 10_000;
+
+  /** Under write overload, a connection may have this much of tagged requests in progress. */
+  private static final long MAX_TAGGED_BYTES_UNDER_OVERLOAD = 64 << 10;
 
   private final Arguments arguments;
   private final RespWriter writer;
@@ -112,6 +117,7 @@ final class KeyCommands {
     for (int index = firstIndex; index < endIndex; index += step) {
       KeyLimits.getKeyLength(arguments, index);
     }
+    refuseExcessWrite(session);
     if (type == CommandType.CMSET && settings.tagged && settings.options.bulk) {
       BatchWriteRequest batched =
           new BatchWriteRequest(
@@ -134,6 +140,18 @@ final class KeyCommands {
       request.addKey(arguments.copyBytes(index), hasValues ? arguments.copyBytes(index + 1) : null);
     }
     return request;
+  }
+
+  /** A refusal here copies nothing, involves no other thread, and covers all keys or none. */
+  private void refuseExcessWrite(ClientSession session) {
+    LocalReplicaView view = dispatcher.getServingView();
+    if (settings.tagged
+        && !settings.options.bulk
+        && session.connection.getReplies().getTaggedBytes() > MAX_TAGGED_BYTES_UNDER_OVERLOAD
+        && view != null
+        && view.instance().replica().isOverloadedByWrites()) {
+      throw new CommandException(ErrorCode.BUSY, "too many writes are in progress");
+    }
   }
 
   private int parseKeyCount(int argumentsPerKey) {

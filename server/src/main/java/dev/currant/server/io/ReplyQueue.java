@@ -104,6 +104,11 @@ public final class ReplyQueue {
     return untaggedBytes + taggedBytes;
   }
 
+  /** Returns the memory of the tagged requests in progress. */
+  public long getTaggedBytes() {
+    return taggedBytes;
+  }
+
   boolean isEmpty() {
     return untaggedBytes == 0 && taggedBytes == 0;
   }
