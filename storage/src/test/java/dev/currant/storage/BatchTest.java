@@ -109,7 +109,7 @@ class BatchTest {
     long clock = node.clock.incrementAndGet();
     TestNode.awaitResult(
         node.submitBatch(new LogBatch(clock, clock, clock, true, List.of(), batches)));
-    batches.forEach(batch -> node.storage.getRowStore().installRows(batch, (_, _, _, _) -> 0));
+    batches.forEach(batch -> node.storage.getRowStore().installRows(batch, (_, _, _) -> 0));
   }
 
   private static void assertRows(TestNode node, Entry[] expectedRows) {

@@ -169,7 +169,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   }
 
   void installEntry(Entry entry) {
-    storage.getRowStore().installRow(entry, (previous, history, mark, version) -> history + 1);
+    storage.getRowStore().installRow(entry, (previous, history, version) -> history + 1);
   }
 
   Row readRow(int keyIndex) {

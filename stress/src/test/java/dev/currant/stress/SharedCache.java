@@ -37,7 +37,7 @@ final class SharedCache {
   void installNextRow() {
     long version = installedVersion.get() + 1;
     Entry entry = new Entry(getKey(version), getValue(version), version);
-    cache.installRow(entry, (_, _, _, _) -> ~version, _ -> {});
+    cache.installRow(entry, (_, _, _) -> ~version, _ -> {});
     installedVersion.set(version);
   }
 

@@ -50,7 +50,7 @@ public class EstimatorBenchmark {
       row.cacheHandle = index;
       row.version = CLOCK - random.nextLong(intervalNanos);
       long previousVersion = random.nextBoolean() ? row.version - intervalNanos : 0;
-      row.writeHistory = estimator.updateHistory(previousVersion, 0, 0, row.version);
+      row.writeHistory = estimator.updateHistory(previousVersion, 0, row.version);
       long markClock = CLOCK - (1L << random.nextInt(20, 40));
       row.readMark =
           scorer
@@ -89,7 +89,7 @@ public class EstimatorBenchmark {
   @Benchmark
   public long updateHistory() {
     Row row = getNextRow();
-    return estimator.updateHistory(row.version, row.writeHistory, row.readMark, CLOCK + 1);
+    return estimator.updateHistory(row.version, row.writeHistory, CLOCK + 1);
   }
 
   /** Runs 50 times a second; every tenth call also computes the risk table. */

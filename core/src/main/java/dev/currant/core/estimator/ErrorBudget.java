@@ -55,7 +55,7 @@ public final class ErrorBudget {
     this.countersByConfidence = new StaleCounterTable(strict);
   }
 
-  boolean isStrict() {
+  public boolean isStrict() {
     return strict;
   }
 

@@ -87,8 +87,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
   }
 
   @Override
-  public long updateHistory(
-      long previousVersion, long previousHistory, int previousMark, long version) {
+  public long updateHistory(long previousVersion, long previousHistory, long version) {
     newWriteCount++;
     // All ones for a write coordinated here, which makes its lag negative without a branch.
     long localMask = ((Versions.getCoordinatorIndex(version) ^ replicaIndex) - 1L) >> 63;

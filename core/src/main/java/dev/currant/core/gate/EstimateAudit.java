@@ -41,6 +41,7 @@ final class EstimateAudit {
     this.context = context;
     this.errorBudget = errorBudget;
     this.evidence = evidence;
+    currentRow.maxValueBytes = 0;
   }
 
   /** Takes over the reservation of the read of {@code check}, which returned {@code version}. */

@@ -36,6 +36,9 @@ final class GateCheck {
    */
   boolean keyHeld;
 
+  /** Whether only its risk kept the read from an estimate, which more calibration can change. */
+  boolean refusedForRisk;
+
   private final Gate gate;
   private final EntryTable table;
   private final boolean holdsAdaptive;
@@ -62,6 +65,7 @@ final class GateCheck {
     this.confidence = options.confidence;
     this.unheldBucket = NO_BUCKET;
     this.keyHeld = false;
+    this.refusedForRisk = false;
     this.startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();
     if (gapNanos > 0) {

@@ -57,11 +57,7 @@ final class ReadScorer {
   /** Accepts the row if the watermarks prove it current or the estimator gives it confidence. */
   boolean tryAccept(ReadResult result, GateCheck check) {
     if (check.gapNanos <= 0) {
-      int slotGroup =
-          (check.slot + (int) (check.nowNanos >> SAMPLING_PERIOD_SHIFT) * SAMPLING_STRIDE)
-              & (RiskModel.SLOT_GROUP_COUNT - 1);
-      boolean sampled = slotGroup < check.snapshot.model().getSampledGroupCount();
-      if (sampled || check.unheldBucket != GateCheck.NO_BUCKET) {
+      if (needsReplay(check)) {
         replayRead(result.row, check);
       }
       acceptRead(result, check, ReadPath.WATERMARK, 1);
@@ -75,14 +71,25 @@ final class ReadScorer {
     return tryEstimate(result, check);
   }
 
+  private static boolean needsReplay(GateCheck check) {
+    int slotGroup =
+        (check.slot + (int) (check.nowNanos >> SAMPLING_PERIOD_SHIFT) * SAMPLING_STRIDE)
+            & (RiskModel.SLOT_GROUP_COUNT - 1);
+    return slotGroup < check.snapshot.model().getSampledGroupCount()
+        || check.unheldBucket != GateCheck.NO_BUCKET;
+  }
+
   private boolean tryEstimate(ReadResult result, GateCheck check) {
     if (!errorBudget.hasCapacity(check.confidence)) {
       return false;
     }
     RowScorer scorer = prepareScorer(check, check.gapNanos);
     double score = scorer.scoreRead(result.row);
-    if (score == RiskModel.REFUSED
-        || !errorBudget.tryReserveEstimate(check.confidence, 1 - score)) {
+    if (score == RiskModel.REFUSED) {
+      check.refusedForRisk = scorer.passesExposureCap(result.row);
+      return false;
+    }
+    if (!errorBudget.tryReserveEstimate(check.confidence, 1 - score)) {
       return false;
     }
     audit.addEstimate(check, result.row.version, scorer.findRiskClass(result.row));
@@ -103,13 +110,18 @@ final class ReadScorer {
 
   /** Accepts a row that was proven current after a wait. */
   void acceptAfterWait(ReadResult result, GateCheck check, ReadPath path) {
-    replayRead(result.row, check);
+    if (check.refusedForRisk || needsReplay(check)) {
+      replayRead(result.row, check);
+    }
     acceptRead(result, check, path, 1);
   }
 
-  /** Returns a shorter gap behind which a refused read would pass, or 0. */
+  /**
+   * Returns a shorter gap behind which a refused read would pass, or 0. A strict budget is kept for
+   * the reads that need not wait at all.
+   */
   long findToleratedGap(Row row, GateCheck check) {
-    if (!errorBudget.hasCapacity(check.confidence)) {
+    if (errorBudget.isStrict() || !errorBudget.hasCapacity(check.confidence)) {
       return 0;
     }
     return singleReadScorer.findToleratedGap(

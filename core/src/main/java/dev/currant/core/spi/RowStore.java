@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public interface RowStore {
   /** Computes {@link Row#writeHistory} when a cached row gets a higher version. */
   interface HistoryUpdater {
-    /** The three {@code previous} values are 0 if the row was not cached. */
-    long updateHistory(long previousVersion, long previousHistory, int previousMark, long version);
+    /** The {@code previous} values are 0 if the row was not cached. */
+    long updateHistory(long previousVersion, long previousHistory, long version);
   }
 
   /**

@@ -50,8 +50,7 @@ class EstimatorTest {
 
   private void writeRow(Row row, long stampClock) {
     long version = (stampClock & ~7L) | REMOTE_COORDINATOR;
-    row.writeHistory =
-        estimator.updateHistory(row.version, row.writeHistory, row.readMark, version);
+    row.writeHistory = estimator.updateHistory(row.version, row.writeHistory, version);
     row.version = version;
   }
 

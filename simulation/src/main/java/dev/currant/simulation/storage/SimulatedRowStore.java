@@ -70,7 +70,7 @@ public final class SimulatedRowStore implements RowStore {
       cacheRow(keyIndex);
       writeHistories[keyIndex] =
           historyUpdater.updateHistory(
-              previousVersion, writeHistories[keyIndex], readMarks[keyIndex], entry.getVersion());
+              previousVersion, writeHistories[keyIndex], entry.getVersion());
     }
     scheduler.passPreemptionPoint();
   }

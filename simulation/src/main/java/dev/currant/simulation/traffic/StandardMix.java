@@ -66,7 +66,7 @@ final class StandardMix implements Catalog {
     }
     long history = 0;
     for (int index = versions.length - 1; index > 0; index--) {
-      history = historyEncoder.updateHistory(versions[index], history, 0, versions[index - 1]);
+      history = historyEncoder.updateHistory(versions[index], history, versions[index - 1]);
     }
     return history;
   }

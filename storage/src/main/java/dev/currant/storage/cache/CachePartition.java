@@ -110,7 +110,7 @@ final class CachePartition {
     int position = findKey(hash, entry.getKey());
     if (position == CacheIndex.NOT_FOUND) {
       diskWriter.accept(entry);
-      long history = updater.updateHistory(0, 0, 0, entry.getVersion());
+      long history = updater.updateHistory(0, 0, entry.getVersion());
       if (!uncachedKeys.isNewerThanAll(entry.getVersion())
           || !(mayEvict || policy.hasRoom())
           || !addRow(hash, entry, history)) {
@@ -258,10 +258,7 @@ final class CachePartition {
     int readMark = records.getReadMark(oldRecord);
     long history =
         updater.updateHistory(
-            records.getVersion(oldRecord),
-            records.getHistory(oldRecord),
-            readMark,
-            entry.getVersion());
+            records.getVersion(oldRecord), records.getHistory(oldRecord), entry.getVersion());
     int sizeBytes = CacheRecords.computeSize(entry);
     int oldSizeBytes = records.getSize(oldRecord);
     if (sizeBytes <= oldSizeBytes && sizeBytes > oldSizeBytes / 4) {

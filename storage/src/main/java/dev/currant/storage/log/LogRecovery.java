@@ -173,7 +173,7 @@ public final class LogRecovery {
   private void installEntries(List<Entry> entries, Map<EntryId, Entry> pendingEntries)
       throws IOException {
     for (Entry entry : entries) {
-      rowStore.installRow(entry, (previousVersion, history, readMark, version) -> 0);
+      rowStore.installRow(entry, (previousVersion, history, version) -> 0);
       if (!pendingEntries.isEmpty()) {
         pendingEntries.remove(new EntryId(entry));
       }

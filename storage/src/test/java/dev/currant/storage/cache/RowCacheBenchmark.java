@@ -59,7 +59,7 @@ final class RowCacheBenchmark {
   private static void loadKeys(RowCache cache) {
     byte[] value = new byte[VALUE_BYTES];
     for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
-      cache.installRow(new Entry(createKey(keyIndex), value, 1), (_, _, _, _) -> 0, _ -> {});
+      cache.installRow(new Entry(createKey(keyIndex), value, 1), (_, _, _) -> 0, _ -> {});
     }
   }
 

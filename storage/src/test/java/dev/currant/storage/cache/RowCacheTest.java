@@ -33,7 +33,7 @@ class RowCacheTest {
   @Test
   void installBelowTheDiskBoundIsWrittenButNotCached() {
     List<Entry> written = new ArrayList<>();
-    cache.installRow(createEntry(1, DISK_VERSION - 1, 10), (_, _, _, _) -> 0, written::add);
+    cache.installRow(createEntry(1, DISK_VERSION - 1, 10), (_, _, _) -> 0, written::add);
 
     assertThat(written).hasSize(1);
     assertThat(readRow(1, row)).isFalse();
@@ -47,7 +47,7 @@ class RowCacheTest {
         List.of(createEntry(0, ++lastVersion, 200), createEntry(-1, lastVersion + 1, 200));
     List<Entry> written = new ArrayList<>();
 
-    entries.forEach(entry -> cache.installBulkRow(entry, (_, _, _, _) -> 0, written::add));
+    entries.forEach(entry -> cache.installBulkRow(entry, (_, _, _) -> 0, written::add));
     cache.fillRow(createEntry(-1, DISK_VERSION, 200), sequence);
 
     assertThat(written).isEqualTo(entries);
@@ -96,8 +96,7 @@ class RowCacheTest {
       long previousVersion = lastVersion;
       cache.installRow(
           createEntry(1, ++lastVersion, valueBytes),
-          (version, history, mark, _) ->
-              version == previousVersion && mark == -7 ? history + 1 : -9,
+          (version, history, _) -> version == previousVersion ? history + 1 : -9,
           _ -> {});
     }
 
@@ -214,7 +213,7 @@ class RowCacheTest {
   }
 
   private void installRow(Entry entry) {
-    cache.installRow(entry, (_, _, _, _) -> 0, _ -> {});
+    cache.installRow(entry, (_, _, _) -> 0, _ -> {});
   }
 
   private void writeKeys(int firstKeyIndex, int count, int valueBytes) {
