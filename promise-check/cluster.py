@@ -1,6 +1,7 @@
 """Controls a local cluster through `./currant cluster` and signals, and records a timeline."""
 
 import asyncio
+import contextlib
 import json
 import os
 import shutil
@@ -19,6 +20,7 @@ from resp import ErrorReply
 LAUNCHER = Path(__file__).resolve().parent.parent / "currant"
 LAUNCHER_ENVIRONMENT = {"CURRANT_NODE_JAVA_OPTIONS": "-Xms512m -Xmx512m", **os.environ}
 RECOVERY_TIMEOUT_S = 60
+EMULATOR_PORT_OFFSET = 999
 # From docs/deployment.md: a node keeps serving for this long after SIGTERM.
 DRAIN_DELAY_NS = 1_500_000_000
 SECRET_FILE_NAMES = {
@@ -151,10 +153,35 @@ class Cluster:
                 self._cut_since_ns[link] = time.monotonic_ns()
             await self.run_command("link", link[0], link[1], *options)
             if "--restore" in options and link in self._cut_since_ns:
-                start_ns = self._cut_since_ns.pop(link)
-                self.timeline.cuts.append(Interval(link, start_ns, time.monotonic_ns()))
+                self._record_end_of_cut(link)
 
         await asyncio.gather(*map(change_link, links))
+
+    async def set_incoming_links_cut(self, region: str, is_cut: bool) -> None:
+        """Calls the link emulator directly, since `cluster link` takes too long to time a burst."""
+        links = [link for link in await self._call_emulator([]) if link["destination"] == region]
+        for link in links:
+            link["settings"]["cut"] = is_cut
+            self._cut_since_ns.setdefault(link["source"] + region, time.monotonic_ns())
+        await self._call_emulator(links)
+        if not is_cut:
+            for link in links:
+                self._record_end_of_cut(link["source"] + region)
+
+    async def _call_emulator(self, changed_links: list[Any]) -> list[Any]:
+        """Returns the settings of all links."""
+        state = self._read_state()
+        port = state["spec"]["base_port"] + EMULATOR_PORT_OFFSET
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        request = {"cluster_id": state["cluster_id"], "links": changed_links}
+        with contextlib.closing(writer):
+            writer.write(json.dumps(request).encode())
+            writer.write_eof()
+            return json.loads(await reader.read())["links"]
+
+    def _record_end_of_cut(self, link: str) -> None:
+        start_ns = self._cut_since_ns.pop(link)
+        self.timeline.cuts.append(Interval(link, start_ns, time.monotonic_ns()))
 
     def _build_setting_options(self, settings: list[str]) -> list[str]:
         defaults = ["io_threads=2", "cache_size_mb=64", f"marker_directory={self.marker_directory}"]
@@ -186,9 +213,11 @@ class Cluster:
         await wait_until(f"node {node_id} serves", is_serving)
         self.timeline.not_serving.append(Interval(node_id, start_ns, time.monotonic_ns()))
 
+    def _read_state(self) -> dict[str, Any]:
+        return json.loads((self.directory / "cluster.json").read_text())
+
     def _read_nodes(self) -> dict[str, Any]:
-        document = json.loads((self.directory / "cluster.json").read_text())
-        return {node["id"]: node for node in document["nodes"]}
+        return {node["id"]: node for node in self._read_state()["nodes"]}
 
 
 async def wait_for_exit(pids: list[int]) -> None:

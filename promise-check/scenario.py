@@ -15,6 +15,7 @@ from bulk_load import BulkLoad, SortedFileCounter
 from bursts import Bursts
 from cluster import Cluster, ClusterError, wait_until
 from faults import Faults
+from flapping import FlappingLinks
 from idle import IdlePeriods
 from recorder import Command, Node, Recorder, Route
 from records import OK, History, Interval, Read, Timeline
@@ -155,9 +156,8 @@ async def run_faults_under_load(
     for process in processes:
         process.start()
     recorder = Recorder("burst", cluster.nodes)
-    idle_periods = IdlePeriods(cluster, recorder, signals, seed)
     file_counter = SortedFileCounter(cluster)
-    phases = list_phases(scenario, cluster, seed, Bursts(recorder), idle_periods, transfers)
+    phases = list_phases(scenario, cluster, seed, recorder, signals, transfers)
     try:
         for phase in phases:
             start_ns = time.monotonic_ns()
@@ -182,13 +182,14 @@ def list_phases(
     scenario: Scenario,
     cluster: Cluster,
     seed: str,
-    bursts: Bursts,
-    idle_periods: IdlePeriods,
+    recorder: Recorder,
+    signals: Signals,
     transfers: Transfers,
 ) -> list[Phase]:
-    faults = Faults(cluster, seed)
+    faults, bursts = Faults(cluster, seed), Bursts(recorder)
     phases: list[Phase] = [
-        idle_periods.end_idle_periods,
+        IdlePeriods(cluster, recorder, signals, seed).end_idle_periods,
+        FlappingLinks(cluster, recorder, signals).follow_bursts_behind_flapping_links,
         bursts.run_flash_sale,
         bursts.follow_cold_keys,
         faults.freeze_nodes,
