@@ -84,6 +84,7 @@ final class IdleDetector {
       if (sender == null
           || !sender.isDrained()
           || !peer.isReachableVoter(nowNanos)
+          || (local.config.isReadReplica() && !peer.isIdle())
           || peer.clock.getOffsetAgeNanos(nowNanos) > MAX_OFFSET_AGE_NANOS) {
         return true;
       }

@@ -57,9 +57,7 @@ final class PacketReceiver {
   private @Nullable List<PacketSection> decodePacket(ByteBuffer buffer, long nowNanos) {
     try {
       header.decodeFrom(buffer, local.config.shardFingerprint());
-      if (header.senderIndex < 0
-          || header.senderIndex >= local.config.replicaCount()
-          || header.senderIndex == local.config.replicaIndex()) {
+      if (!parts.peers.containsPeer(header.senderIndex)) {
         throw new IllegalArgumentException("sender index " + header.senderIndex + " is no peer's");
       }
       return PacketSection.decodeSections(buffer);
@@ -74,7 +72,7 @@ final class PacketReceiver {
 
   /** Applies the segments that have arrived in order, unless the disk is too far behind. */
   void applySegments(long nowNanos) {
-    for (Peer peer : parts.peers) {
+    for (Peer peer : parts.peers.getAllPeers()) {
       IncomingStream stream = peer.getIncoming();
       boolean applied = true;
       while (applied && !parts.commit.isBacklogged()) {
@@ -101,10 +99,7 @@ final class PacketReceiver {
         parts.peers.resetPeer(index);
         parts.replicator.voidVotes(index);
       } else if (local.getState() == ReplicaState.RECOVERING) {
-        // The wall clock went back across a restart. The step is random, since an earlier process
-        // may have answered the same incarnation just before it ended.
-        local.incarnations[index] =
-            header.incarnations[index] + 1 + local.environment.random().nextInt(1 << 30);
+        local.incarnations[index] = drawIncarnationAbove(header.incarnations[index]);
         parts.peers.resetAllPeers();
       } else {
         LOGGER.warn("A peer knows a higher incarnation of this node; the replica stops");
@@ -112,12 +107,50 @@ final class PacketReceiver {
         return false;
       }
     }
-    return header.incarnations[header.senderIndex] == local.incarnations[header.senderIndex]
-        && header.incarnations[localIndex] == local.incarnations[localIndex];
+    return mergeReadReplicaIncarnation()
+        && isIncarnationCurrent(header.senderIndex)
+        && isIncarnationCurrent(localIndex);
+  }
+
+  /**
+   * Returns whether the packet names the newest incarnation of the link's read replica, if any. A
+   * read replica has no votes to void, so it can take a higher one in any state.
+   */
+  private boolean mergeReadReplicaIncarnation() {
+    long incarnation = header.readReplicaIncarnation;
+    if (local.config.isReadReplica()) {
+      if (incarnation > local.readReplicaIncarnation) {
+        local.readReplicaIncarnation = drawIncarnationAbove(incarnation);
+        parts.peers.resetAllPeers();
+      }
+      return incarnation == local.readReplicaIncarnation;
+    }
+    Peer sender = parts.peers.getPeer(header.senderIndex);
+    if (sender.isReadReplica() && incarnation > sender.readReplicaIncarnation) {
+      parts.peers.resetReadReplica(sender.index, incarnation);
+    }
+    return incarnation >= sender.readReplicaIncarnation;
+  }
+
+  private boolean isIncarnationCurrent(int memberId) {
+    return memberId >= local.incarnations.length
+        || header.incarnations[memberId] == local.incarnations[memberId];
+  }
+
+  /**
+   * Needed when the wall clock went back across a restart. The step is random, since an earlier
+   * process may have answered the same incarnation just before it ended.
+   */
+  private long drawIncarnationAbove(long incarnation) {
+    return incarnation + 1 + local.environment.random().nextInt(1 << 30);
   }
 
   private void applyHeader(Peer peer, long nowNanos) {
-    local.clock.observeClock(header.clock);
+    if (peer.isReadReplica()) {
+      peer.recordPacket(header, nowNanos);
+      return;
+    }
+    local.observeVoterClock(header.clock);
     parts.peers.recordIncarnations(peer, header.incarnations);
     boolean wasReachable = peer.isReachable(nowNanos);
     long lostNanos = peer.recordPacket(header, nowNanos);
@@ -150,6 +183,8 @@ final class PacketReceiver {
 
   private void applyRecord(Peer peer, StreamRecord record, long nowNanos) {
     switch (record) {
+      case EntryRecord entry when peer.isReadReplica() ->
+          parts.replicator.receiveRelay(peer, entry, nowNanos);
       case EntryRecord entry -> parts.stagedBatches.receiveRecord(peer, entry, nowNanos);
       case BatchReference reference ->
           parts.stagedBatches.receiveReference(peer, reference, nowNanos);

@@ -8,6 +8,7 @@ import dev.currant.core.time.Times;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.Section;
 import dev.currant.core.wire.Watermark;
+import dev.currant.protocol.Limits;
 import java.util.Arrays;
 
 /**
@@ -21,6 +22,14 @@ final class PacketSender {
   /** More data per heartbeat than this is sent in two bursts. */
   private static final long MAX_BURST_BYTES = 16 << 10;
 
+  /** A read replica's heartbeats carry only acknowledgements and clock samples. */
+  private static final long READ_REPLICA_INTERVAL_NANOS = 8 * Times.MILLISECOND;
+
+  /**
+   * Sparse heartbeats measure a noisy link badly, so an older clock offset restores the full rate.
+   */
+  private static final long MAX_SPARSE_OFFSET_AGE_NANOS = 2 * Times.SECOND;
+
   private final ReplicaParts parts;
   private final LocalReplica local;
   private final IdleDetector idleDetector;
@@ -32,7 +41,7 @@ final class PacketSender {
   PacketSender(ReplicaParts parts) {
     this.parts = parts;
     this.local = parts.local;
-    this.lastHeartbeatNanos = new long[local.config.replicaCount()];
+    this.lastHeartbeatNanos = new long[Limits.MAX_MEMBER_COUNT];
     this.idleDetector = parts.idleDetector;
     this.promisedExtensionNanos = new long[lastHeartbeatNanos.length];
     Arrays.fill(lastHeartbeatNanos, Times.DISTANT_PAST);
@@ -41,9 +50,11 @@ final class PacketSender {
   /** Sends what is due, and returns when the next heartbeat is. */
   long sendDuePackets(long nowNanos) {
     idleDetector.updateState(nowNanos);
-    long extensionNanos = idleDetector.isShardIdle() ? local.config.getIdleExtensionNanos() : 0;
-    long nextNanos = nowNanos + UNREACHABLE_INTERVAL_NANOS + extensionNanos;
-    for (Peer peer : parts.peers) {
+    long shardExtensionNanos =
+        idleDetector.isShardIdle() ? local.config.getIdleExtensionNanos() : 0;
+    long nextNanos = nowNanos + UNREACHABLE_INTERVAL_NANOS + shardExtensionNanos;
+    for (Peer peer : parts.peers.getAllPeers()) {
+      long extensionNanos = peer.isIdle() || !peer.isReachable(nowNanos) ? shardExtensionNanos : 0;
       promisedExtensionNanos[peer.index] =
           Math.min(promisedExtensionNanos[peer.index], extensionNanos);
       // Sending slightly early lets one wake-up serve all peers.
@@ -67,6 +78,10 @@ final class PacketSender {
       intervalNanos = Math.max(intervalNanos, UNREACHABLE_INTERVAL_NANOS);
     } else if (sender != null && sender.getUnsentBytes() > MAX_BURST_BYTES) {
       intervalNanos /= 2;
+    } else if (local.config.isReadReplica()
+        && parts.waitingReads.getWaitingCount() == 0
+        && peer.clock.getOffsetAgeNanos(nowNanos) < MAX_SPARSE_OFFSET_AGE_NANOS) {
+      intervalNanos = Math.max(intervalNanos, READ_REPLICA_INTERVAL_NANOS);
     }
     return lastHeartbeatNanos[peer.index] + intervalNanos;
   }
@@ -94,7 +109,8 @@ final class PacketSender {
             Math.max(
                 HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
                 local.config.holdMarginNanos() + local.leases.getLeaseNanos(nowNanos)),
-            parts.replicator.getAckDelayNanos())
+            parts.replicator.getAckDelayNanos(),
+            parts.hold.readReplicas.computeDelayNanos(nowNanos))
         .writeTo(peer.writer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);
     if (peer.getIncoming().isBroken()) {

@@ -15,6 +15,7 @@ import dev.currant.core.time.Times;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,9 @@ public final class ReplicaNode implements Replica {
     long nextWriteNanos = parts.writes.pollWrites(nowNanos);
 
     parts.replicator.pollReplication(nowNanos);
+    if (local.config.isReadReplica()) {
+      parts.overdueRelay.relayOverdueEntries(parts.gate.getCausalHorizonNanos(), nowNanos);
+    }
     local.timers.runDueActions(nowNanos);
     long nextRequestNanos = parts.quorumReads.sendDueRequests(nowNanos);
     long nextPacketNanos = sender.sendDuePackets(local.getNowNanos());
@@ -79,6 +83,11 @@ public final class ReplicaNode implements Replica {
             Math.min(nextRequestNanos, nextPacketNanos),
             Math.min(nextWriteNanos, parts.commit.getNextDueNanos(nowNanos)));
     return moreReadsWait ? nowNanos : Math.min(nextNanos, local.timers.getNextDueNanos());
+  }
+
+  @Override
+  public void setReadReplicaIds(Set<Integer> memberIds) {
+    parts.peers.setReadReplicaIds(memberIds);
   }
 
   @Override
@@ -108,7 +117,7 @@ public final class ReplicaNode implements Replica {
   @Override
   public void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted) {
     if (local.getState() != ReplicaState.STOPPED) {
-      local.clock.observeClock(donorClock);
+      local.observeVoterClock(donorClock);
       parts.replicator.acceptSavedRows(rows, onAccepted);
     }
   }
@@ -135,7 +144,7 @@ public final class ReplicaNode implements Replica {
 
   @Override
   public long getSessionClock() {
-    return local.clock.getLastClock();
+    return local.getSessionClock();
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.currant.core.replication.BulkPacer;
 import dev.currant.core.replication.CatchUp;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.GroupCommit;
+import dev.currant.core.replication.OverdueRelay;
 import dev.currant.core.replication.Recovery;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.replication.StagedBatches;
@@ -36,6 +37,7 @@ final class ReplicaParts {
   final GroupCommit commit;
   final VoteHold hold;
   final Replicator replicator;
+  final OverdueRelay overdueRelay;
   final StagedBatches stagedBatches;
 
   final CatchUp catchUp;
@@ -61,6 +63,7 @@ final class ReplicaParts {
     VotePublisher publisher = new VotePublisher(local, peers, table, commit, hold, heldKeys);
     replicator =
         new Replicator(local, peers, table, commit, publisher, estimator, gate::getHorizonNanos);
+    overdueRelay = new OverdueRelay(peers, table);
     stagedBatches = new StagedBatches(local, peers, table, replicator);
 
     catchUp = new CatchUp(local, peers, replicator, publisher);

@@ -18,6 +18,7 @@ final class StatusReport {
     long nowNanos = local.getNowNanos();
     SequencedMap<String, String> status = new LinkedHashMap<>();
     status.put("replica_state", local.getState().name().toLowerCase(Locale.ROOT));
+    status.put("member_role", local.config.isReadReplica() ? "read_replica" : "voter");
     status.put("waiting_for", parts.recovery.describeWait());
     status.put("ack_hold", local.config.ackHold().name().toLowerCase(Locale.ROOT));
     for (ReadPath path : ReadPath.NODE_PATHS) {
@@ -43,8 +44,10 @@ final class StatusReport {
         "whole_shard_held",
         parts.heldKeys.isWholeShardHeld(parts.heldKeys.getConfirmedSequence()) ? "1" : "0");
     status.put("catch_up_donor_index", Integer.toString(parts.catchUp.getDonorIndex()));
-    for (Peer peer : parts.peers) {
-      status.put("peer" + peer.index, describePeer(parts, peer, nowNanos));
+    for (Peer peer : parts.peers.getAllPeers()) {
+      status.put(
+          (peer.isReadReplica() ? "read_replica" : "peer") + peer.index,
+          describePeer(parts, peer, nowNanos));
     }
     return status;
   }

@@ -10,5 +10,8 @@ public final class Limits {
   public static final int MAX_DEADLINE_MILLIS = 60_000;
   public static final int MAX_REPLICA_COUNT = 5;
 
+  /** Bounds the member ids of a shard: voters have 0 to N-1, and read replicas any of the rest. */
+  public static final int MAX_MEMBER_COUNT = Integer.SIZE;
+
   private Limits() {}
 }

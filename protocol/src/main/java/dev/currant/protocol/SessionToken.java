@@ -65,15 +65,23 @@ public final class SessionToken {
     }
   }
 
-  public void mergeClock(int regionIndex, long clock) {
-    regionClocks[regionIndex] = Math.max(regionClocks[regionIndex], clock);
+  /**
+   * Merges the clock of a reply. A voter's {@code memberId} is the index of its entry. A read
+   * replica has no entry and raises all, because its region's voter may lack what it returned.
+   */
+  public void mergeClock(int memberId, long clock) {
+    for (int index = 0; index < regionClocks.length; index++) {
+      if (index == memberId || memberId >= regionClocks.length) {
+        regionClocks[index] = Math.max(regionClocks[index], clock);
+      }
+    }
   }
 
-  /** Returns the highest clock among the regions other than {@code regionIndex}. */
-  public long getHighestForeignClock(int regionIndex) {
+  /** Returns the highest clock outside the entry of {@code memberId}, if it has one. */
+  public long getHighestForeignClock(int memberId) {
     long highestClock = 0;
     for (int index = 0; index < regionClocks.length; index++) {
-      if (index != regionIndex) {
+      if (index != memberId) {
         highestClock = Math.max(highestClock, regionClocks[index]);
       }
     }
@@ -89,8 +97,9 @@ public final class SessionToken {
     }
   }
 
-  public long getClock(int regionIndex) {
-    return regionClocks[regionIndex];
+  /** Returns the highest clock among the entries that a reply of {@code memberId} raises. */
+  public long getClock(int memberId) {
+    return memberId < regionClocks.length ? regionClocks[memberId] : getHighestClock();
   }
 
   public long getHighestClock() {

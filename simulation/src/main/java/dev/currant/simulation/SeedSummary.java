@@ -18,6 +18,7 @@ public final class SeedSummary {
   private long seedCount;
   private long failedSeedCount;
   private long timingSeedCount;
+  private long readReplicaSeedCount;
   private long wholeWindowSeedCount;
   private long simulatedNanos;
   private long writeCount;
@@ -29,6 +30,8 @@ public final class SeedSummary {
     seedCount++;
     failedSeedCount += result.violations().isEmpty() ? 0 : 1;
     timingSeedCount += result.scenario().isWithinTimingAssumption() ? 1 : 0;
+    readReplicaSeedCount +=
+        result.scenario().getNodeCount() > result.scenario().replicaCount ? 1 : 0;
     wholeWindowSeedCount += result.fillsWindowWithAllPaths() ? 1 : 0;
     simulatedNanos += result.simulatedNanos();
     writeCount += result.acknowledgedWriteCount();
@@ -55,6 +58,7 @@ public final class SeedSummary {
     lines.add(formatLine("  failed", failedSeedCount));
     lines.add(formatLine("  within the timing assumption", timingSeedCount));
     lines.add(formatLine("  with a whole window and all three paths", wholeWindowSeedCount));
+    lines.add(formatLine("  with read replicas", readReplicaSeedCount));
     seedCountsByQuorum.forEach((quorum, count) -> lines.add(formatLine("  " + quorum, count)));
     lines.add(formatLine("simulated seconds", simulatedNanos / Durations.SECOND));
     lines.add(formatLine("acknowledged writes", writeCount));

@@ -5,6 +5,7 @@ import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.RowBatch;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,12 @@ public interface Replica {
    * executor tasks, and again no later than the returned monotonic time.
    */
   long poll();
+
+  /**
+   * Sets the member ids of the read replicas that this voter streams to; it drops the packets of
+   * any other. Voters need not agree on them. Has no effect on a read replica.
+   */
+  void setReadReplicaIds(Set<Integer> memberIds);
 
   /** While set, flushes are further apart, which saves CPU time and delays votes. */
   void setFlushesSparse(boolean sparse);
@@ -57,8 +64,8 @@ public interface Replica {
   boolean isOverloadedByWrites();
 
   /**
-   * Returns this region's entry for a reply's session token. Thread-safe. Call it after the
-   * request's rows were read or its write was acknowledged.
+   * Returns the clock for a reply's session token. Thread-safe. Call it after the request's rows
+   * were read or its write was acknowledged.
    */
   long getSessionClock();
 

@@ -5,10 +5,10 @@ import dev.currant.protocol.Limits;
 /**
  * The settings of one replica.
  *
- * @param replicaIndex the index of this replica's region, from 0 to N-1
- * @param replicaCount N
+ * @param replicaIndex the member id: from 0 to N-1 for a voter, and higher for a read replica
+ * @param replicaCount N, the number of voters
  * @param writeQuorum W
- * @param answeringNodeCount the nodes of the cluster that answer reads, and so share one error
+ * @param answeringNodeCount the nodes of the cluster that estimate reads, and so share one error
  *     budget
  * @param shardFingerprint a hash of the cluster id, slot map, shard, N and W; packets with another
  *     fingerprint are dropped
@@ -52,6 +52,11 @@ public record ReplicaConfig(
           "replica_count is %d; it must be from 1 to %d"
               .formatted(replicaCount, Limits.MAX_REPLICA_COUNT));
     }
+    if (replicaIndex < 0 || replicaIndex >= Limits.MAX_MEMBER_COUNT) {
+      throw new IllegalArgumentException(
+          "member id is %d; it must be from 0 to %d"
+              .formatted(replicaIndex, Limits.MAX_MEMBER_COUNT - 1));
+    }
     if (2 * writeQuorum <= replicaCount || writeQuorum > replicaCount) {
       throw new IllegalArgumentException(
           "write_quorum is %d; with replica_count %d it must be from %d to %d"
@@ -84,8 +89,21 @@ public record ReplicaConfig(
     return Math.max(0, idlePolicy.heartbeatNanos() - heartbeatNanos);
   }
 
-  /** Returns N-W: how many peers, together with this replica, intersect every write quorum. */
+  /** Returns whether this member follows the voters' streams, and never votes. */
+  public boolean isReadReplica() {
+    return replicaIndex >= replicaCount;
+  }
+
+  /**
+   * Returns how many voting peers, together with this replica, intersect every write quorum: N-W
+   * for a voter, and N-W+1 for a read replica.
+   */
   public int getRequiredPeerCount() {
-    return replicaCount - writeQuorum;
+    return replicaCount - writeQuorum + (isReadReplica() ? 1 : 0);
+  }
+
+  /** Returns how many voting peers make a write quorum together with this replica. */
+  public int getWriteQuorumPeerCount() {
+    return isReadReplica() ? writeQuorum : writeQuorum - 1;
   }
 }

@@ -1,6 +1,6 @@
 package dev.currant.core.api;
 
-/** The lifecycle of a replica. It moves forward only. */
+/** The lifecycle of a replica. It moves forward only, and a read replica skips {@link #VOTING}. */
 public enum ReplicaState {
   /** Catches up from its peers and serves as a donor; neither votes nor answers. */
   RECOVERING,

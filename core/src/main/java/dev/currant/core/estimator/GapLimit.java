@@ -37,6 +37,9 @@ final class GapLimit {
   }
 
   long getMaxGapNanos() {
+    if (config.isReadReplica()) {
+      return 0; // It can be added while the voters hold all shares of the error budget.
+    }
     if (lowestRoundTripNanos == Times.DISTANT_FUTURE) {
       return 0;
     }

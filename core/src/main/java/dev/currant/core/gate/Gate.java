@@ -61,7 +61,7 @@ public final class Gate {
    * N-W streams are applied up to a point after their senders heard from this replica. That is a
    * quorum read of every key at once.
    */
-  long getCausalHorizonNanos() {
+  public long getCausalHorizonNanos() {
     return peers.getQuorumValue(Gate::getTrustedEchoNanos, DISTANT_FUTURE);
   }
 
@@ -79,7 +79,11 @@ public final class Gate {
   private void resetHorizon() {
     horizonNanos = DISTANT_PAST;
     table.setUnvotedGateNanos(DISTANT_PAST);
-    table.advanceAllGates();
+    if (local.config.isReadReplica()) {
+      table.readReplicaGates.withdrawGates();
+    } else {
+      table.advanceAllGates();
+    }
   }
 
   /** An earlier snapshot stays right, so the time of this call affects only how many reads wait. */
@@ -87,7 +91,10 @@ public final class Gate {
     if (clockConfirmation.updateConfirmation(nowNanos)) {
       resetHorizon();
     }
-    if (local.isVoting()) {
+    if (local.config.isReadReplica()) {
+      table.readReplicaGates.updateGates(peers, nowNanos);
+    }
+    if (local.isVoting() || local.config.isReadReplica()) {
       horizonNanos =
           Math.max(
               horizonNanos,

@@ -84,7 +84,7 @@ final class GatedReader implements ReplicaReader {
         options,
         batchNanos,
         0,
-        _ -> callback.onSuccess(local.clock.getLastClock()),
+        _ -> callback.onSuccess(local.getSessionClock()),
         callback::onFailure);
   }
 

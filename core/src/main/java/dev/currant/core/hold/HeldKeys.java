@@ -64,7 +64,10 @@ public final class HeldKeys {
     this.local = local;
     this.peers = peers;
     this.states =
-        new byte[local.config.ackHold() == AckHold.ADAPTIVE ? HoldRecord.BUCKET_COUNT : 0];
+        new byte
+            [local.config.ackHold() == AckHold.ADAPTIVE && !local.config.isReadReplica()
+                ? HoldRecord.BUCKET_COUNT
+                : 0];
   }
 
   /** Thread-safe. */

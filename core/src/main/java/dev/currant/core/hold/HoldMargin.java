@@ -14,6 +14,9 @@ public final class HoldMargin {
   private HoldMargin() {}
 
   public static long computeMarginNanos(ReplicaConfig config, double readsPerSecond) {
+    if (config.isReadReplica()) {
+      return config.holdMarginNanos(); // The votes of all N do not end a hold for it.
+    }
     double busyShare =
         (readsPerSecond - MIN_BUSY_READS_PER_SECOND)
             / (FULLY_BUSY_READS_PER_SECOND - MIN_BUSY_READS_PER_SECOND);

@@ -31,6 +31,8 @@ import java.util.Arrays;
 public final class VoteHold {
   public static final long ORDER_HORIZON_NANOS = 500 * MILLISECOND;
 
+  public final ReadReplicaHold readReplicas;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final HoldPromise[] promises;
@@ -53,6 +55,7 @@ public final class VoteHold {
     Arrays.fill(promisedKeys, new RequestedHolds());
     this.inheritedSafeUntil =
         local.getNowNanos() + Math.max(local.config.maxHoldNanos(), ORDER_HORIZON_NANOS);
+    this.readReplicas = new ReadReplicaHold(local, peers, inheritedSafeUntil);
   }
 
   /**
@@ -61,6 +64,10 @@ public final class VoteHold {
    * @param extensionNanos how much later than usual the next heartbeat may be sent
    */
   public HoldPromise announcePromise(Peer peer, long extensionNanos, long nowNanos) {
+    if (peer.isReadReplica()) {
+      return readReplicas.announcePromise(
+          nowNanos + extendHold(peer, computeHoldNanos(peer, nowNanos), extensionNanos));
+    }
     HoldPromise last = promises[peer.index];
     if (!local.isVoting()) {
       return last;
@@ -72,13 +79,14 @@ public final class VoteHold {
         keys.equals(promisedKeys[peer.index]) ? last.safeUntilNanos() : last.heldSafeUntilNanos();
     long safeUntilNanos =
         Math.max(
-            promisedNanos, nowNanos + extendHold(computeHoldNanos(peer, nowNanos), extensionNanos));
+            promisedNanos,
+            nowNanos + extendHold(peer, computeHoldNanos(peer, nowNanos), extensionNanos));
     long heldSafeUntilNanos =
         keys.getSequence() == 0
             ? safeUntilNanos
             : Math.max(
                 last.heldSafeUntilNanos(),
-                nowNanos + extendHold(computeFullHoldNanos(peer, nowNanos), extensionNanos));
+                nowNanos + extendHold(peer, computeFullHoldNanos(peer, nowNanos), extensionNanos));
     promisedKeys[peer.index] = keys;
     promises[peer.index] =
         new HoldPromise(
@@ -92,7 +100,7 @@ public final class VoteHold {
     boolean holdsEveryKey =
         switch (local.config.ackHold()) {
           case OFF -> false;
-          case ADAPTIVE -> isSurging(nowNanos);
+          case ADAPTIVE -> peer.isReadReplica() || isSurging(nowNanos);
           case ALWAYS -> true;
         };
     return holdsEveryKey ? fullHoldNanos : Math.clamp(computeFreeHoldNanos(peer), 0, fullHoldNanos);
@@ -121,27 +129,38 @@ public final class VoteHold {
             Math.max(maturityNanos, held ? promise.heldSafeUntilNanos() : promise.safeUntilNanos());
       }
     }
-    return Math.max(Math.max(maturityNanos, inheritedSafeUntil), getFirmNanos(nowNanos));
+    return Math.max(
+        Math.max(maturityNanos, inheritedSafeUntil), computeFirmNanos(payload, nowNanos));
   }
 
   /**
    * Returns the time before which a vote cast now must not be counted even if all N have voted, or
    * the distant past.
    */
-  public long getFirmNanos(long nowNanos) {
-    long firmNanos = local.leases.getLeaseEndNanos();
+  public long computeFirmNanos(Payload payload, long nowNanos) {
+    boolean coordinatedHere =
+        Versions.getCoordinatorIndex(payload.getVersion()) == local.config.replicaIndex();
+    long firmNanos =
+        Math.max(
+            local.leases.getLeaseEndNanos(),
+            readReplicas.computeFirmNanos(coordinatedHere, nowNanos));
     return firmNanos > nowNanos ? firmNanos : Times.DISTANT_PAST;
   }
 
-  private long extendHold(long holdNanos, long extensionNanos) {
-    return local.config.ackHold() == AckHold.OFF || local.config.getRequiredPeerCount() == 0
+  /** At W = N a voter needs no watermark, since every write has its vote. */
+  private boolean needsWatermarks(Peer peer) {
+    return peer.isReadReplica() || local.config.getRequiredPeerCount() > 0;
+  }
+
+  private long extendHold(Peer peer, long holdNanos, long extensionNanos) {
+    return local.config.ackHold() == AckHold.OFF || !needsWatermarks(peer)
         ? holdNanos
         : Math.min(local.config.maxHoldNanos(), holdNanos + extensionNanos);
   }
 
   private long computeFullHoldNanos(Peer peer, long nowNanos) {
     PeerStatus status = peer.getStatus();
-    if (status == null || !peer.isReachable(nowNanos) || local.config.getRequiredPeerCount() == 0) {
+    if (status == null || !peer.isReachable(nowNanos) || !needsWatermarks(peer)) {
       return 0;
     }
     return Math.clamp(status.requestedHoldNanos(), 0, local.config.maxHoldNanos());

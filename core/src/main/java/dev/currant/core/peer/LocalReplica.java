@@ -7,6 +7,7 @@ import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.TimerQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The state that all parts of a replica share. Owned by the replica thread, except the state. */
 public final class LocalReplica {
@@ -16,8 +17,14 @@ public final class LocalReplica {
   public final LeaseGrantor leases;
   public final TimerQueue timers = new TimerQueue();
 
-  /** The newest known incarnation of each replica, this one included; 0 if none is known. */
+  /** The newest known incarnation of each voter, this one included; 0 if none is known. */
   public final long[] incarnations;
+
+  /** The incarnation of this read replica, or 0 on a voter. */
+  public long readReplicaIncarnation;
+
+  /** On a read replica, the highest clock that a voter has sent. */
+  private final AtomicLong highestVoterClock = new AtomicLong();
 
   private volatile ReplicaState state = ReplicaState.RECOVERING;
   private boolean diskComplete;
@@ -32,9 +39,30 @@ public final class LocalReplica {
     this.diskComplete = recovered.diskComplete();
     this.visibleThrough = recovered.visibleThrough();
     this.incarnations = new long[config.replicaCount()];
-    incarnations[config.replicaIndex()] =
+    long incarnation =
         Math.max(environment.clock().getWallNanos(), clock.getLastClock())
             + environment.random().nextInt(1 << 20);
+    if (config.isReadReplica()) {
+      readReplicaIncarnation = incarnation;
+    } else {
+      incarnations[config.replicaIndex()] = incarnation;
+    }
+  }
+
+  /** Merges a clock that a voter has reached. Thread-safe. */
+  public void observeVoterClock(long voterClock) {
+    clock.observeClock(voterClock);
+    if (config.isReadReplica()) {
+      highestVoterClock.accumulateAndGet(voterClock, Math::max);
+    }
+  }
+
+  /**
+   * Returns a clock by which every visible row was saved. No voter follows a read replica's own
+   * clock, so that one may be arbitrarily far ahead. Thread-safe.
+   */
+  public long getSessionClock() {
+    return config.isReadReplica() ? highestVoterClock.get() : clock.getLastClock();
   }
 
   /** Returns monotonic time. Thread-safe. */

@@ -37,7 +37,12 @@ public final class Peer {
   /** A longer delay is a backlog, as after a freeze, which no hold should make writers wait for. */
   private static final long MAX_QUEUEING_NANOS = 20 * MILLISECOND;
 
+  /** The member id. */
   public final int index;
+
+  /** The peer's incarnation if it is a read replica that was heard, else 0. */
+  public final long readReplicaIncarnation;
+
   public final PeerClock clock;
   public final Pacer pacer = new Pacer();
   public final PacketWriter writer;
@@ -64,8 +69,9 @@ public final class Peer {
   private long receivedPacketCount;
   private long roundTripNanos = UNKNOWN_ROUND_TRIP_NANOS;
 
-  Peer(int index, LocalReplica local) {
+  Peer(int index, long readReplicaIncarnation, LocalReplica local) {
     this.index = index;
+    this.readReplicaIncarnation = readReplicaIncarnation;
     this.local = local;
     this.clock = new PeerClock(local.config.clockErrorNanos(), local.config.heartbeatNanos());
     this.listedIncarnations = new long[local.config.replicaCount()];
@@ -74,11 +80,17 @@ public final class Peer {
     this.outgoing = new OutgoingStream(local, pacer);
   }
 
+  public boolean isReadReplica() {
+    return index >= local.config.replicaCount();
+  }
+
   private void writeHeader(ByteBuffer buffer) {
     PacketHeader header = outgoingHeader;
     header.shardFingerprint = local.config.shardFingerprint();
     header.senderIndex = local.config.replicaIndex();
     System.arraycopy(local.incarnations, 0, header.incarnations, 0, local.incarnations.length);
+    header.readReplicaIncarnation =
+        isReadReplica() ? readReplicaIncarnation : local.readReplicaIncarnation;
     header.packetNumber++;
     header.sendNanos = local.getNowNanos();
     header.clock = local.clock.getLastClock();
@@ -133,12 +145,18 @@ public final class Peer {
             MAX_ROUND_TRIP_NANOS);
     // Following a lower bound keeps the replicas from pushing each other's clocks ahead.
     long lowestOffset = hasOffset ? clock.getLowestOffset(nowNanos) : header.sendNanos - nowNanos;
-    local.clock.raiseShardOffset(newStatus.shardOffsetNanos() + lowestOffset);
+    if (!isReadReplica()) {
+      local.clock.raiseShardOffset(newStatus.shardOffsetNanos() + lowestOffset);
+    }
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
   }
 
   public PeerStatus createStatus(
-      boolean idle, boolean hasReads, long holdMarginNanos, long ackDelayNanos) {
+      boolean idle,
+      boolean hasReads,
+      long holdMarginNanos,
+      long ackDelayNanos,
+      long readReplicaDelayNanos) {
     return new PeerStatus(
         local.isVoting(),
         idle,
@@ -151,7 +169,10 @@ public final class Peer {
         highestPacketNumber,
         receivedPacketCount,
         watermarkAge.getQuantile() + holdMarginNanos,
-        ackDelayNanos);
+        ackDelayNanos,
+        local.config.isReadReplica()
+            ? watermarkAge.getQuantile() + local.config.holdMarginNanos()
+            : readReplicaDelayNanos);
   }
 
   public @Nullable PeerStatus getStatus() {

@@ -5,19 +5,32 @@ import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
+import dev.currant.protocol.Limits;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The N-1 peers of a replica. Owned by the replica thread. */
+/**
+ * The peers of a replica. Iteration and every quorum cover only the voters among them. Owned by the
+ * replica thread.
+ */
 public final class PeerSet implements Iterable<Peer> {
   private final LocalReplica local;
   private final List<Peer> peers = new ArrayList<>();
+  private final List<Peer> readReplicas = new ArrayList<>();
+  private final List<Peer> allPeers = new ArrayList<>();
+
+  /** A removed read replica keeps its element, so that it never sees one stream id twice. */
+  private final @Nullable Peer[] readReplicasById = new Peer[Limits.MAX_MEMBER_COUNT];
+
+  private int readReplicaMask;
   private final long[] sortedValues;
   private long incarnationChangeNanos = Times.DISTANT_PAST;
 
@@ -25,10 +38,11 @@ public final class PeerSet implements Iterable<Peer> {
     this.local = local;
     for (int index = 0; index < local.config.replicaCount(); index++) {
       if (index != local.config.replicaIndex()) {
-        peers.add(new Peer(index, local));
+        peers.add(new Peer(index, 0, local));
       }
     }
     this.sortedValues = new long[peers.size()];
+    rebuildLists();
   }
 
   @Override
@@ -36,8 +50,72 @@ public final class PeerSet implements Iterable<Peer> {
     return peers.iterator();
   }
 
-  public Peer getPeer(int replicaIndex) {
-    return peers.get(getListIndex(replicaIndex));
+  /** Returns the read replicas that follow this voter. The caller must not modify the list. */
+  public List<Peer> getReadReplicas() {
+    return readReplicas;
+  }
+
+  /** Returns the voters and then the read replicas. The caller must not modify the list. */
+  public List<Peer> getAllPeers() {
+    return allPeers;
+  }
+
+  /** Returns one bit per member id in {@link #getReadReplicas}. */
+  public int getReadReplicaMask() {
+    return readReplicaMask;
+  }
+
+  public boolean containsPeer(int memberId) {
+    return memberId < local.config.replicaCount()
+        ? memberId >= 0 && memberId != local.config.replicaIndex()
+        : memberId < Limits.MAX_MEMBER_COUNT && (readReplicaMask & (1 << memberId)) != 0;
+  }
+
+  public Peer getPeer(int memberId) {
+    return memberId < local.config.replicaCount()
+        ? peers.get(getListIndex(memberId))
+        : Objects.requireNonNull(readReplicasById[memberId]);
+  }
+
+  /** See {@code Replica.setReadReplicaIds}. */
+  public void setReadReplicaIds(Set<Integer> memberIds) {
+    int mask = 0;
+    for (int memberId : memberIds) {
+      if (memberId < local.config.replicaCount() || memberId >= Limits.MAX_MEMBER_COUNT) {
+        throw new IllegalArgumentException(
+            "read replica id is %d; it must be from %d to %d"
+                .formatted(memberId, local.config.replicaCount(), Limits.MAX_MEMBER_COUNT - 1));
+      }
+      mask |= 1 << memberId;
+      if (readReplicasById[memberId] == null) {
+        readReplicasById[memberId] = new Peer(memberId, 0, local);
+      }
+    }
+    for (Peer peer : readReplicas) {
+      if (!memberIds.contains(peer.index)) {
+        peer.outgoing.closeStream();
+      }
+    }
+    readReplicaMask = local.config.isReadReplica() ? 0 : mask;
+    rebuildLists();
+  }
+
+  /** Forgets everything about a read replica's previous incarnation. */
+  public void resetReadReplica(int memberId, long incarnation) {
+    readReplicasById[memberId] = new Peer(memberId, incarnation, local);
+    rebuildLists();
+  }
+
+  private void rebuildLists() {
+    readReplicas.clear();
+    for (Peer peer : readReplicasById) {
+      if (peer != null && containsPeer(peer.index)) {
+        readReplicas.add(peer);
+      }
+    }
+    allPeers.clear();
+    allPeers.addAll(peers);
+    allPeers.addAll(readReplicas);
   }
 
   /** Returns a live view of the clocks of the peers' current incarnations. */
@@ -55,13 +133,20 @@ public final class PeerSet implements Iterable<Peer> {
     };
   }
 
-  /** Forgets everything about the peer's previous incarnation. */
+  /** Forgets everything about a voter's previous incarnation. */
   public void resetPeer(int replicaIndex) {
-    peers.set(getListIndex(replicaIndex), new Peer(replicaIndex, local));
+    peers.set(getListIndex(replicaIndex), new Peer(replicaIndex, 0, local));
+    rebuildLists();
   }
 
   public void resetAllPeers() {
-    peers.replaceAll(peer -> new Peer(peer.index, local));
+    peers.replaceAll(peer -> new Peer(peer.index, 0, local));
+    for (Peer peer : readReplicasById) {
+      if (peer != null) {
+        readReplicasById[peer.index] = new Peer(peer.index, 0, local);
+      }
+    }
+    rebuildLists();
   }
 
   /** Records the incarnations that a packet from {@code sender} lists. */
@@ -83,11 +168,11 @@ public final class PeerSet implements Iterable<Peer> {
    * fails if a donor restarts and forgets the successor, or if it learns of the old incarnation
    * only afterwards and that one is the higher. Either way the donor's list of incarnations changes
    * after the old voter has ended. So a peer's votes count only once it has shown that it outlived
-   * the last such change. At W = 2 this replica is always a donor.
+   * the last such change. At W = 2 a voter is always a donor itself, but a read replica never is.
    */
   public int getCountableVoterMask() {
     int mask = (1 << local.config.replicaCount()) - 1;
-    if (local.config.writeQuorum() > 2) {
+    if (local.config.getWriteQuorumPeerCount() > 1) {
       for (Peer peer : peers) {
         PeerStatus status = peer.getStatus();
         if (status == null || status.echoNanos() <= incarnationChangeNanos) {
@@ -121,8 +206,8 @@ public final class PeerSet implements Iterable<Peer> {
   }
 
   /**
-   * Returns the highest value that N-W peers reach. Any W voters include this replica or one of
-   * those peers.
+   * Returns the highest value that N-W peers reach, or N-W+1 on a read replica. Any W voters
+   * include this replica or one of those peers.
    *
    * @param valueWithoutPeers the result at W = N, where every write has this replica's vote
    */
@@ -150,7 +235,7 @@ public final class PeerSet implements Iterable<Peer> {
             local.config.getRequiredPeerCount()),
         getRankedValue(
             peer -> getClock(peer, peer.getIncoming().getWatermark(), countableMask),
-            local.config.writeQuorum() - 1));
+            local.config.getWriteQuorumPeerCount()));
   }
 
   private static long getClock(Peer peer, @Nullable Watermark watermark, int countableMask) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that wait for their stamp. It sends their rows to the peers first, and releases a
- * batch once all of them hold it. Owned by the replica thread. See journal/bulk-writes.md.
+ * batch once all voters hold it. Owned by the replica thread. See journal/bulk-writes.md.
  */
 final class BatchQueue {
   /** Rows are sent this much earlier than the round trip requires. */
@@ -121,7 +121,7 @@ final class BatchQueue {
       return;
     }
     write.stagingEndNanos = Math.min(write.stagingEndNanos, nowNanos + MAX_STAGING_NANOS);
-    for (Peer peer : peers) {
+    for (Peer peer : peers.getAllPeers()) {
       if (peer.isReachable(nowNanos) && write.content instanceof WriteRequest.Batch batch) {
 
         local.environment.batchTransport().sendBatch(peer.index, write.stagingId, batch.rows());

@@ -130,7 +130,7 @@ public final class CatchUp {
         || nowNanos - lastFailureNanos[peer.index] < RETRY_DELAY_NANOS) {
       return false;
     }
-    if (local.getState() == ReplicaState.RECOVERING) {
+    if (local.getState() == ReplicaState.RECOVERING && !local.config.isReadReplica()) {
       return true;
     }
     int trustedCount =
@@ -153,7 +153,7 @@ public final class CatchUp {
 
     @Override
     public void observeDonorClock(long donorClock) {
-      local.clock.observeClock(donorClock);
+      local.observeVoterClock(donorClock);
     }
 
     @Override
@@ -168,7 +168,7 @@ public final class CatchUp {
             activeFetch = null;
             // A snapshot import bypasses the replica thread.
             local.leases.recordUnlistedChanges();
-            local.clock.observeClock(donorVisibleThrough);
+            local.observeVoterClock(donorVisibleThrough);
             local.raiseVisibleThrough(Math.min(donorVisibleThrough, getHighestPacketClock()));
             stream.markRowsFetched(local.getNowNanos());
             publisher.repeatPendingEntries(peers.getPeer(donorIndex));

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ public final class EntryTable {
    */
   private final int awaitedVoterMask;
 
+  /** Empty on a voter. */
+  public final ReadReplicaGates readReplicaGates;
+
   private final ArrayDeque<InFlightEntry> extendedEntries = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<InFlightEntry> entriesByVersion =
       new Long2ObjectOpenHashMap<>();
@@ -56,6 +60,7 @@ public final class EntryTable {
   private long unvotedGateNanos = Times.DISTANT_PAST;
 
   public EntryTable(int replicaCount, int writeQuorum) {
+    this.readReplicaGates = new ReadReplicaGates(replicaCount);
     this.awaitedVoterMask = writeQuorum <= 2 ? 0 : (1 << replicaCount) - 1;
   }
 
@@ -116,7 +121,11 @@ public final class EntryTable {
       return Times.DISTANT_PAST;
     }
     InFlightEntry first = gatingEntries.peekFirst();
-    return first == null ? Times.DISTANT_FUTURE : getGateNanos(first);
+    return first == null
+        ? Times.DISTANT_FUTURE
+        : Math.max(
+            Math.max(first.gateNanos, unvotedGateNanos),
+            readReplicaGates.getEarliestGateNanos(getPendingCount()));
   }
 
   /**
@@ -144,7 +153,9 @@ public final class EntryTable {
   private long getGateNanos(InFlightEntry inFlight) {
     return inFlight.gateAdvanced
         ? inFlight.gateNanos
-        : Math.max(inFlight.gateNanos, unvotedGateNanos);
+        : Math.max(
+            Math.max(inFlight.gateNanos, unvotedGateNanos),
+            readReplicaGates.getGateNanos(inFlight));
   }
 
   /**
@@ -167,6 +178,11 @@ public final class EntryTable {
   /** Returns a copy, in order of version. */
   List<InFlightEntry> listPendingEntries() {
     return pendingByVersion.listEntries();
+  }
+
+  /** Returns the pending entries of other coordinators, in order of arrival. */
+  Stream<InFlightEntry> streamGatingEntries() {
+    return gatingEntries.streamEntries();
   }
 
   /** Makes every gating entry gate every read. */
@@ -247,6 +263,7 @@ public final class EntryTable {
         advancedCount.decrementAndGet();
       }
       gatingByKey.removeEntry(inFlight);
+      readReplicaGates.removeEntry(inFlight);
       addToSlotCounts(gatingCountBySlot, payload, -1);
     } else {
       ownByKey.removeEntry(inFlight);

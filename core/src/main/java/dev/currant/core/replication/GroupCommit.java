@@ -109,9 +109,10 @@ public final class GroupCommit {
     batchRequested = true;
   }
 
-  /** An entry that has this replica's vote is only marked as saved, which can wait for a batch. */
+  /** An entry that gets no new vote is only marked as saved, which can wait for a batch. */
   void enqueueEntry(InFlightEntry inFlight) {
-    batchRequested |= !inFlight.hasVoteOf(local.config.replicaIndex());
+    batchRequested |=
+        !local.config.isReadReplica() && !inFlight.hasVoteOf(local.config.replicaIndex());
     if (!inFlight.queuedForLog) {
       inFlight.queuedForLog = true;
       queuedEntries.add(inFlight);

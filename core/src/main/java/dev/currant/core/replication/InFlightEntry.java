@@ -55,6 +55,12 @@ public final class InFlightEntry {
    */
   long gateNanos = Times.DISTANT_FUTURE;
 
+  /** On a read replica, the vote that bounds the entry's acknowledgement, if one does. */
+  ReadReplicaGates.@Nullable FirstVote firstVote;
+
+  /** On a read replica, when the entry was last relayed as overdue. */
+  long relayNanos = Times.DISTANT_PAST;
+
   /** The client's request, on the coordinator only, until it has an outcome. */
   @Nullable PendingWrite write;
 

@@ -60,6 +60,36 @@ public final class Recovery {
   }
 
   public void advanceState(long nowNanos) {
+    if (local.config.isReadReplica()) {
+      advanceReadReplica(nowNanos);
+    } else {
+      advanceVoter(nowNanos);
+    }
+    if (local.getState() != ReplicaState.SERVING && nowNanos >= nextReportNanos) {
+      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+      LOGGER.info("Not serving yet: {}", describeWait());
+    }
+  }
+
+  /**
+   * No disk proves anything here, so it takes N-W+1 voting streams. Once the entries at their heads
+   * are visible, the voters' clocks also cover the rows that the disk already had.
+   */
+  private void advanceReadReplica(long nowNanos) {
+    if (votingStartClock == 0 && countTrustedStreams() >= local.config.getRequiredPeerCount()) {
+      votingStartClock = Math.max(local.getSessionClock(), local.getVisibleThrough()) + 1;
+      earliestServingNanos = nowNanos + MAX_OFFSET_WAIT_NANOS;
+    }
+    if (votingStartClock != 0 && local.getState() == ReplicaState.RECOVERING) {
+      startServingIfReady(nowNanos);
+    }
+  }
+
+  private int countTrustedStreams() {
+    return peers.countPeers(peer -> peer.getTrustedWatermark() != null);
+  }
+
+  private void advanceVoter(long nowNanos) {
     wallClocks.adjustShardTime(nowNanos);
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
@@ -74,17 +104,17 @@ public final class Recovery {
       startVoting(nowNanos);
     }
     if (local.getState() == ReplicaState.VOTING) {
-      if (peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), 0) > Times.DISTANT_PAST) {
-        earliestServingNanos = Math.min(earliestServingNanos, nowNanos + HOLD_START_NANOS);
-      }
-      // A session may have read, from the last incarnation, an entry that is now pending.
-      if (local.getVisibleThrough() >= votingStartClock && nowNanos >= earliestServingNanos) {
-        local.setState(ReplicaState.SERVING);
-      }
+      startServingIfReady(nowNanos);
     }
-    if (local.getState() != ReplicaState.SERVING && nowNanos >= nextReportNanos) {
-      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      LOGGER.info("Not serving yet: {}", describeWait());
+  }
+
+  private void startServingIfReady(long nowNanos) {
+    if (peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), 0) > Times.DISTANT_PAST) {
+      earliestServingNanos = Math.min(earliestServingNanos, nowNanos + HOLD_START_NANOS);
+    }
+    // A session may have read, from the last incarnation, an entry that is now pending.
+    if (local.getVisibleThrough() >= votingStartClock && nowNanos >= earliestServingNanos) {
+      local.setState(ReplicaState.SERVING);
     }
   }
 
@@ -95,6 +125,13 @@ public final class Recovery {
 
   /** Says what the replica is waiting for. */
   public String describeWait() {
+    if (local.config.isReadReplica() && local.getState() == ReplicaState.RECOVERING) {
+      return "caught up from %d of %d voters; needs %d"
+          .formatted(
+              countTrustedStreams(),
+              local.config.replicaCount(),
+              local.config.getRequiredPeerCount());
+    }
     return switch (local.getState()) {
       case RECOVERING ->
           "caught up from %d of %d peers; %s"

@@ -84,10 +84,7 @@ public final class Replicator {
       if (payload == null) {
         return;
       }
-      inFlight = table.addGatingPending(payload, horizonSupplier.getAsLong(), nowNanos);
-      long ageNanos = local.clock.getLastClock() - record.version();
-      inFlight.needsVote = !record.saved() || ageNanos < EntryTable.RETENTION_NANOS;
-      commit.enqueueEntry(inFlight);
+      inFlight = addEntry(peer, record, payload, nowNanos);
     }
     if (record.voted()) {
       inFlight.voterMask |= 1 << peer.index;
@@ -101,8 +98,8 @@ public final class Replicator {
       }
     }
     int peerBit = 1 << peer.index;
-    inFlight.waitingPeerMask =
-        (inFlight.waitingPeerMask & ~peerBit) | (record.saved() ? 0 : peerBit);
+    boolean peerWaits = !record.saved() && !local.config.isReadReplica();
+    inFlight.waitingPeerMask = (inFlight.waitingPeerMask & ~peerBit) | (peerWaits ? peerBit : 0);
     updateEntry(inFlight, record.saved());
     if (!inFlight.visible && Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum()) {
       table.advanceGate(inFlight, Times.DISTANT_PAST);
@@ -110,6 +107,28 @@ public final class Replicator {
     if (inFlight.payload == null) {
       publisher.notifyWaitingPeers(inFlight);
     }
+  }
+
+  /** Handles an entry that is overdue at a read replica. Nothing else in its record counts. */
+  public void receiveRelay(Peer readReplica, EntryRecord record, long nowNanos) {
+    Payload payload = record.payload();
+    if (payload != null) {
+      receiveRecord(readReplica, EntryRecord.createUntimed(payload, false), nowNanos);
+    }
+  }
+
+  /** A read replica has no vote to make durable, so it logs an entry only once that is saved. */
+  private InFlightEntry addEntry(Peer peer, EntryRecord record, Payload payload, long nowNanos) {
+    if (local.config.isReadReplica()) {
+      InFlightEntry inFlight = table.addGatingPending(payload, Times.DISTANT_PAST, nowNanos);
+      table.readReplicaGates.addEntry(inFlight, peer, record);
+      return inFlight;
+    }
+    InFlightEntry inFlight = table.addGatingPending(payload, horizonSupplier.getAsLong(), nowNanos);
+    long ageNanos = local.clock.getLastClock() - record.version();
+    inFlight.needsVote = !record.saved() || ageNanos < EntryTable.RETENTION_NANOS;
+    commit.enqueueEntry(inFlight);
+    return inFlight;
   }
 
   /** Logs and installs saved rows, and runs {@code onAccepted} once there is room for more. */
@@ -130,7 +149,10 @@ public final class Replicator {
   /** Discards the votes of a peer's superseded incarnation, whose disk may be gone. */
   public void voidVotes(int voterIndex) {
     // Another coordinator may not have heard of the new incarnation, and still count them.
-    table.advanceAllGates();
+    // A read replica's gates allow for that, as for any vote of a voter without a watermark.
+    if (!local.config.isReadReplica()) {
+      table.advanceAllGates();
+    }
     for (InFlightEntry inFlight : table.getAllEntries()) {
       inFlight.voterMask &= ~(1 << voterIndex);
       if (inFlight.write != null) {
@@ -159,7 +181,7 @@ public final class Replicator {
 
   /** Restarts every stream as a voting one, and votes for what arrived during recovery. */
   void startVoting() {
-    peers.forEach(peer -> peer.outgoing.closeStream());
+    peers.getAllPeers().forEach(peer -> peer.outgoing.closeStream());
     table.listPendingEntries().forEach(commit::enqueueEntry);
     commit.requestBatch();
   }

@@ -49,12 +49,11 @@ public final class VotePublisher {
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
     inFlight.maturityNanos = record.maturityNanos();
     inFlight.firmNanos = record.firmNanos();
-    for (Peer peer : peers) {
+    for (Peer peer : peers.getAllPeers()) {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropPayload() : record);
     }
-    if (record.saved()) {
-      inFlight.waitingPeerMask = 0;
-    }
+    inFlight.waitingPeerMask =
+        record.saved() ? 0 : inFlight.waitingPeerMask | peers.getReadReplicaMask();
   }
 
   /**
@@ -65,7 +64,7 @@ public final class VotePublisher {
       return;
     }
     EntryRecord notice = EntryRecord.createSavedNotice(inFlight.version);
-    for (Peer peer : peers) {
+    for (Peer peer : peers.getAllPeers()) {
       if ((inFlight.waitingPeerMask & (1 << peer.index)) != 0) {
         peer.appendRecord(notice);
       }
@@ -78,11 +77,11 @@ public final class VotePublisher {
    * may have been lost with its previous stream, and a snapshot import completes no pending entry.
    */
   void repeatPendingEntries(Peer peer) {
-    peer.outgoing.appendUnlimited(describePendingEntries(local.getNowNanos()));
+    peer.outgoing.appendUnlimited(describePendingEntries(peer, local.getNowNanos()));
   }
 
   void openMissingStreams(long nowNanos) {
-    for (Peer peer : peers) {
+    for (Peer peer : peers.getAllPeers()) {
       if (peer.getOutgoing() == null && peer.isReachable(nowNanos)) {
         openStream(peer, nowNanos);
       }
@@ -90,16 +89,29 @@ public final class VotePublisher {
   }
 
   private void openStream(Peer peer, long nowNanos) {
-    List<StreamRecord> head = new ArrayList<>(heldKeys.describeRequests());
+    List<StreamRecord> head =
+        new ArrayList<>(peer.isReadReplica() ? List.of() : heldKeys.describeRequests());
     head.addAll(table.describeRecentVotes(localIndex, peer.index));
-    head.addAll(describePendingEntries(nowNanos));
+    head.addAll(describePendingEntries(peer, nowNanos));
     peer.outgoing.openStream(head, local.clock.advanceClock(nowNanos, 0));
     commit.requestBatch();
   }
 
-  private List<EntryRecord> describePendingEntries(long nowNanos) {
+  /**
+   * A read replica relies on a vote's firm time, and the coordinator may hold this vote with an
+   * earlier one. Its own pending entries are left to {@link OverdueRelay}.
+   */
+  private List<EntryRecord> describePendingEntries(Peer receiver, long nowNanos) {
+    if (local.config.isReadReplica()) {
+      return List.of();
+    }
     return table.listPendingEntries().stream()
-        .map(inFlight -> createVoteRecord(inFlight, nowNanos))
+        .map(
+            inFlight ->
+                receiver.isReadReplica()
+                    ? EntryRecord.createUntimed(
+                        inFlight.getPayload(), inFlight.hasVoteOf(localIndex))
+                    : createVoteRecord(inFlight, nowNanos))
         .toList();
   }
 
@@ -109,7 +121,7 @@ public final class VotePublisher {
         inFlight.hasVoteOf(localIndex),
         inFlight.visible,
         hold.computeMaturityNanos(inFlight.getPayload(), nowNanos),
-        hold.getFirmNanos(nowNanos),
+        hold.computeFirmNanos(inFlight.getPayload(), nowNanos),
         inFlight.getPayload());
   }
 }

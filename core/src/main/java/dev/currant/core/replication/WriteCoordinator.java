@@ -194,6 +194,9 @@ public final class WriteCoordinator {
   }
 
   private @Nullable String findRefusal(WriteRequest request, long nowNanos) {
+    if (local.config.isReadReplica()) {
+      return "a read replica coordinates no write";
+    }
     if (local.getState() != ReplicaState.SERVING) {
       return "the replica is not serving";
     }

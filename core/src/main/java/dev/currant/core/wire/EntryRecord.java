@@ -56,6 +56,15 @@ public record EntryRecord(
     return new EntryRecord(version, false, true, Times.DISTANT_FUTURE, null);
   }
 
+  /** Describes a pending entry, with a vote, if any, that says nothing about when it counts. */
+  public static EntryRecord createUntimed(Payload payload, boolean voted) {
+    return new EntryRecord(payload.getVersion(), voted, false, Times.DISTANT_FUTURE, payload);
+  }
+
+  public boolean isTimedVote() {
+    return voted && maturityNanos != Times.DISTANT_FUTURE;
+  }
+
   public EntryRecord replacePayload(@Nullable Payload newPayload) {
     return new EntryRecord(version, voted, saved, maturityNanos, firmNanos, newPayload);
   }

@@ -5,13 +5,16 @@ import java.nio.ByteBuffer;
 /** The start of every packet. Mutable for reuse. */
 public final class PacketHeader {
   /** Changes with the peer protocol. Nodes with different values do not form a shard. */
-  private static final byte FORMAT_VERSION = 3;
+  private static final byte FORMAT_VERSION = 4;
 
   public long shardFingerprint;
   public int senderIndex;
 
-  /** The newest incarnation of each replica that the sender knows. */
+  /** The newest incarnation of each voter that the sender knows. */
   public final long[] incarnations;
+
+  /** On a link with a read replica, its newest incarnation that the sender knows; else 0. */
+  public long readReplicaIncarnation;
 
   /** Counts the sender's packets on this link, so that it can learn the loss rate. */
   public long packetNumber;
@@ -34,6 +37,7 @@ public final class PacketHeader {
     for (long incarnation : incarnations) {
       buffer.putLong(incarnation);
     }
+    buffer.putLong(readReplicaIncarnation);
     buffer.putLong(packetNumber).putLong(sendNanos).putLong(clock).putLong(clockReport);
   }
 
@@ -53,6 +57,7 @@ public final class PacketHeader {
     for (int index = 0; index < incarnations.length; index++) {
       incarnations[index] = buffer.getLong();
     }
+    readReplicaIncarnation = buffer.getLong();
     packetNumber = buffer.getLong();
     sendNanos = buffer.getLong();
     clock = buffer.getLong();

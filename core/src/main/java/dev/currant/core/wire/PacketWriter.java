@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 /** Packs sections into the packets for one peer. Owned by the replica thread. */
 public final class PacketWriter {
   /** The largest section that fits behind the header at any replica count. */
-  public static final int MAX_SECTION_BYTES = PeerTransport.MAX_PACKET_BYTES - 84;
+  public static final int MAX_SECTION_BYTES = PeerTransport.MAX_PACKET_BYTES - 92;
 
   /** Writes the header of a new packet. */
   public interface HeaderWriter {

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
  * The part of a heartbeat that is independent of the stream.
  *
  * @param voting whether the sender has caught up; only then is {@code shardOffsetNanos} a promise
- * @param idle whether the sender votes and has had no recent request
+ * @param idle whether the sender serves and has had no recent request
  * @param hasReads whether the sender has answered reads recently
  * @param pausesBulk whether the sender's disk needs a pause in bulk writes
  * @param shardOffsetNanos the sender's shard time minus its monotonic time
@@ -17,6 +17,8 @@ import java.nio.ByteBuffer;
  * @param receivedPacketCount the number of packets that the sender has received
  * @param requestedHoldNanos how far past its send time the sender needs {@code safe_until} to be
  * @param ackDelayNanos the shortest recent delay from stamp to acknowledgement at the sender
+ * @param readReplicaDelayNanos the time within which a record is applied at a read replica: at the
+ *     sender if it is one, else at the sender's slowest; 0 without any
  */
 public record PeerStatus(
     boolean voting,
@@ -30,7 +32,8 @@ public record PeerStatus(
     long highestPacketNumber,
     long receivedPacketCount,
     long requestedHoldNanos,
-    long ackDelayNanos)
+    long ackDelayNanos,
+    long readReplicaDelayNanos)
     implements PacketSection {
   private static final int VOTING = 1;
   private static final int IDLE = 2;
@@ -38,9 +41,9 @@ public record PeerStatus(
   private static final int PAUSES_BULK = 8;
 
   public void writeTo(PacketWriter writer) {
-    int state = voting ? VOTING | (idle ? IDLE : 0) : 0;
+    int state = (voting ? VOTING : 0) | (idle ? IDLE : 0);
     writer
-        .beginSection(Section.STATUS, 1 + 8 * Long.BYTES)
+        .beginSection(Section.STATUS, 1 + 9 * Long.BYTES)
         .put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
         .putLong(shardOffsetNanos)
         .putLong(wallOffsetNanos)
@@ -49,7 +52,8 @@ public record PeerStatus(
         .putLong(highestPacketNumber)
         .putLong(receivedPacketCount)
         .putLong(requestedHoldNanos)
-        .putLong(ackDelayNanos);
+        .putLong(ackDelayNanos)
+        .putLong(readReplicaDelayNanos);
   }
 
   public static PeerStatus decodeFrom(ByteBuffer buffer) {
@@ -60,6 +64,7 @@ public record PeerStatus(
         (flags & IDLE) != 0,
         (flags & HAS_READS) != 0,
         (flags & PAUSES_BULK) != 0,
+        buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

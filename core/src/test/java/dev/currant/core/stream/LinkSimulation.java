@@ -141,6 +141,7 @@ final class LinkSimulation {
             receivedHeader.packetNumber,
             receivedCount,
             0,
+            0,
             0);
     replies.add(
         new Reply(nowNanos, receiverClock.getReport(nowNanos), status, receiver.createAck()));

@@ -22,7 +22,7 @@ class PacerTest {
       pacer.countNewSegment(bytesPerMillisecond);
       long echoNanos = (millis - 300) * MILLISECOND;
       PeerStatus status =
-          new PeerStatus(true, false, false, false, 0, 0, echoNanos, 0, millis, millis, 0, 0);
+          new PeerStatus(true, false, false, false, 0, 0, echoNanos, 0, millis, millis, 0, 0, 0);
       pacer.recordDelivery(status, 30 * MILLISECOND, millis * MILLISECOND);
     }
     assertThat(pacer.getBytesPerSecond()).isEqualTo(expectedRate);

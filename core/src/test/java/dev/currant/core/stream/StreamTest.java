@@ -56,7 +56,7 @@ class StreamTest {
       long nowNanos = round * MILLISECOND;
       pacer.recordDelivery(
           new PeerStatus(
-              true, false, false, false, 0, 0, nowNanos - 2 * MILLISECOND, 0, 0, 0, 0, 0),
+              true, false, false, false, 0, 0, nowNanos - 2 * MILLISECOND, 0, 0, 0, 0, 0, 0),
           MILLISECOND,
           nowNanos);
       sender.sendSegments(writer, nowNanos);

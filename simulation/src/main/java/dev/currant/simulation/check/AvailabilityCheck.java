@@ -5,12 +5,15 @@ import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.scenario.Scenario;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Checks that refusing requests is not how the promises are kept. A request is eligible if its
- * replica belongs to W serving, unimpaired and fully connected nodes from one second before the
- * request until its reply. At least 99% of the eligible requests must succeed.
+ * replica and W voters, itself among them if it votes, are serving, unimpaired and fully connected
+ * from one second before the request until its reply. At least 99% of the eligible requests must
+ * succeed.
  */
 public final class AvailabilityCheck {
   private static final long SETTLE_NANOS = Durations.SECOND;
@@ -18,6 +21,9 @@ public final class AvailabilityCheck {
   private static final long UNHEALTHY = Long.MAX_VALUE;
 
   private final Shard shard;
+
+  /** The bit masks of W voters and at most one read replica. */
+  private final int[] quorumMasks;
 
   /** By the bit mask of a set of nodes: since when it has been healthy. */
   private final long[] quorumHealthySinceNanos;
@@ -31,6 +37,14 @@ public final class AvailabilityCheck {
 
   public AvailabilityCheck(Shard shard) {
     this.shard = shard;
+    Scenario scenario = shard.getScenario();
+    this.quorumMasks =
+        IntStream.range(0, 1 << scenario.getNodeCount())
+            .filter(mask -> Integer.bitCount(mask >> scenario.replicaCount) <= 1)
+            .filter(
+                mask ->
+                    Integer.bitCount(mask % (1 << scenario.replicaCount)) == scenario.writeQuorum)
+            .toArray();
     this.nodeHealthySinceNanos = new long[shard.getNodes().size()];
     this.quorumHealthySinceNanos = new long[1 << shard.getNodes().size()];
     Arrays.fill(nodeHealthySinceNanos, UNHEALTHY);
@@ -43,8 +57,8 @@ public final class AvailabilityCheck {
     int[] neighborMasks = new int[nodeCount];
     Arrays.setAll(neighborMasks, this::findHealthyNeighbors);
     Arrays.fill(nodeHealthySinceNanos, UNHEALTHY);
-    for (int quorumMask = 1; quorumMask < quorumHealthySinceNanos.length; quorumMask++) {
-      boolean isHealthy = Integer.bitCount(quorumMask) == shard.getScenario().writeQuorum;
+    for (int quorumMask : quorumMasks) {
+      boolean isHealthy = true;
       for (int index = 0; index < nodeCount && isHealthy; index++) {
         isHealthy = (quorumMask >> index & 1) == 0 || (quorumMask & ~neighborMasks[index]) == 0;
       }

@@ -6,7 +6,7 @@ import java.util.BitSet;
 
 /**
  * Checks durability directly on the disks. A version that a client was told about must be on W
- * disks, less one for each node that lost its disk and has not caught up yet.
+ * voters' disks, less one for each node that lost its disk and has not caught up yet.
  */
 public final class DiskCopyCheck {
   private final Shard shard;
@@ -49,7 +49,7 @@ public final class DiskCopyCheck {
   private void checkCopyCount(int keyIndex, long version, String exposure) {
     int holderMask = 0;
     int lostMask = 0;
-    for (Node node : shard.getNodes()) {
+    for (Node node : shard.getVoters()) {
       holderMask |= node.getDisk().holdsVersion(keyIndex, version) ? 1 << node.getIndex() : 0;
       lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
     }

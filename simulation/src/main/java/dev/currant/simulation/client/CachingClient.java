@@ -41,6 +41,7 @@ final class CachingClient {
   private final VersionTracker tracker;
   private final Session refreshSession;
   private final long clockOffsetNanos;
+  private final int preferredNodeIndex;
   private final Map<Integer, LeasingConnection> connectionsByNodeIndex = new HashMap<>();
   private final List<Runnable> pausedTasks = new ArrayList<>();
   private boolean paused;
@@ -50,6 +51,7 @@ final class CachingClient {
     this.context = shard.getContext();
     this.clients = clients;
     this.regionIndex = regionIndex;
+    this.preferredNodeIndex = shard.drawNodeInRegion(regionIndex);
     this.clock = new MachineClock(context, 0);
     this.cache = new NearCache(rows);
     this.tracker = new VersionTracker(emptyToken, cache, clock.getMonotonicNanos());
@@ -162,6 +164,15 @@ final class CachingClient {
         : regionIndex;
   }
 
+  /** A client that prefers a read replica stays with it, whatever happens to the voter. */
+  private int drawReadNodeIndex() {
+    return preferredNodeIndex != regionIndex
+            && shard.getNode(preferredNodeIndex).isServing()
+            && !context.drawBoolean(OTHER_NODE_PROBABILITY)
+        ? preferredNodeIndex
+        : shard.drawNodeInRegion(drawNodeIndex());
+  }
+
   private void recordReply(
       Session session,
       SessionToken token,
@@ -196,7 +207,7 @@ final class CachingClient {
   private final class Read extends RecordedCall {
     private final Session session;
     private final Runnable onSuccess;
-    private final int nodeIndex = drawNodeIndex();
+    private final int nodeIndex = drawReadNodeIndex();
     private final long minimumVersion;
     private final SessionToken token;
     private boolean hasCurrentToken;

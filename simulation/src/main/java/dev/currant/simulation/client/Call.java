@@ -22,6 +22,10 @@ final class Call extends RecordedCall {
   // The sender may change these before Clients.sendCall.
   int nodeIndex;
   @Nullable Session session;
+
+  /** Whether a read must go to {@link #nodeIndex}, and not to any node of that region. */
+  boolean pinned;
+
   long timeoutNanos = DEFAULT_TIMEOUT_NANOS;
   int batchId = NO_BATCH;
   Consumer<Call> completionListener = _ -> {};

@@ -44,12 +44,15 @@ public final class Clients {
     this.writtenValues = new WrittenValues(context, shard.getScenario());
     int regionCount = shard.getScenario().replicaCount;
     long clockErrorNanos = shard.getScenario().clockErrorNanos;
-    this.connections = new Connection[regionCount][regionCount];
+    this.connections = new Connection[regionCount][shard.getNodes().size()];
     this.clockSkewNanos = new long[regionCount];
     Arrays.setAll(clockSkewNanos, _ -> context.drawUpTo(clockErrorNanos) - clockErrorNanos / 2);
   }
 
   void sendCall(Call call) {
+    if (!call.isWrite && !call.pinned) {
+      call.nodeIndex = shard.drawNodeInRegion(call.nodeIndex);
+    }
     sendCalls(List.of(call));
   }
 

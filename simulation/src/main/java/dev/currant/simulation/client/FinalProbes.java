@@ -2,6 +2,7 @@ package dev.currant.simulation.client;
 
 import dev.currant.history.ReadRecord;
 import dev.currant.simulation.check.DiskCopyCheck;
+import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import java.util.Optional;
@@ -22,13 +23,21 @@ public final class FinalProbes {
     this.clients = clients;
   }
 
-  /** Sends a write and a read at confidence 1 to every node. */
+  /** Sends a write to every voter, and a read at confidence 1 to every node. */
   public void probeEveryNode() {
-    for (int index = 0; index < shard.getScenario().replicaCount; index++) {
-      int nodeIndex = index;
-      startProbe(0, () -> new Call(clients, true, 0, nodeIndex));
-      startProbe(0, () -> new Call(clients, false, 0, nodeIndex));
+    for (Node node : shard.getNodes()) {
+      if (!shard.getScenario().isReadReplica(node.getIndex())) {
+        startProbe(0, () -> createProbe(true, node.getIndex()));
+      }
+      startProbe(0, () -> createProbe(false, node.getIndex()));
     }
+  }
+
+  private Call createProbe(boolean isWrite, int nodeIndex) {
+    Call call = new Call(clients, isWrite, 0, shard.getScenario().getRegion(nodeIndex));
+    call.nodeIndex = nodeIndex;
+    call.pinned = true;
+    return call;
   }
 
   /** Reads, by quorum, every key of which a client has seen a version. */

@@ -123,6 +123,7 @@ public final class Workload {
     if (context.drawBoolean(SESSION_PROBABILITY)) {
       int sessionId = random.nextInt(SESSION_COUNT);
       call.session = sessions.get(sessionId < scenario.replicaCount ? call.nodeIndex : sessionId);
+      call.pinned = sessionId < scenario.replicaCount;
     }
     if (context.drawBoolean(SHORT_TIMEOUT_PROBABILITY)) {
       call.timeoutNanos = Durations.MILLISECOND * random.nextInt(1, 100);

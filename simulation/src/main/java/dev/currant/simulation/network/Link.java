@@ -1,10 +1,13 @@
 package dev.currant.simulation.network;
 
-/** One direction between two regions. Faults add to these fields and later subtract the same. */
+/** One direction between two nodes. Faults add to these fields and later subtract the same. */
 public final class Link {
   final long delayNanos;
   public long extraDelayNanos;
   public int cutCount;
+
+  /** While above 0, the sending voter does not list the receiver as a read replica. */
+  public int unlistedCount;
 
   /** Loss on top of the scenario's, in packets per thousand. */
   public long extraLossPermille;
@@ -19,6 +22,6 @@ public final class Link {
 
   /** Returns whether no fault drops or delays packets on this link. */
   public boolean isIntact() {
-    return cutCount == 0 && extraLossPermille == 0 && extraDelayNanos == 0;
+    return cutCount == 0 && unlistedCount == 0 && extraLossPermille == 0 && extraDelayNanos == 0;
   }
 }

@@ -6,7 +6,7 @@ import dev.currant.simulation.runtime.SimulationContext;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/** The links between all regions. */
+/** The links between all nodes. A region's clients share the links of its voter. */
 public final class Network {
   private final SimulationContext context;
   private final NetworkProfile profile;

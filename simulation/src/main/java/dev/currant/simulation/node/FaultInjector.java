@@ -6,6 +6,7 @@ import dev.currant.simulation.runtime.EventQueue;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
 
 /** Starts and ends the faults of a scenario. */
@@ -108,7 +109,9 @@ public final class FaultInjector {
   private void replaceDisk(Fault fault, Disk replacement) {
     Node node = shard.getNode(fault.nodeIndex());
     rebootMachine(node, fault);
-    if (node.hasLostDisk() || shard.countLostDisks() < shard.getScenario().writeQuorum - 1) {
+    if (shard.getScenario().isReadReplica(node.getIndex())
+        || node.hasLostDisk()
+        || shard.countLostDisks() < shard.getScenario().writeQuorum - 1) {
       node.replaceDisk(replacement);
     }
   }
@@ -124,6 +127,13 @@ public final class FaultInjector {
       case OVERLOADED_ROW_STORE -> node.getDiskConditions().overloadCount += sign;
       case WALL_CLOCK_STEP -> node.getClock().stepWallClock(change);
       case CLOCK_SLEW -> node.getClock().changeSlew(change);
+      case UNLISTED_READ_REPLICA -> {
+        incoming.unlistedCount += sign;
+        NodeProcess voterProcess = shard.getNode(fault.peerIndex()).getProcess();
+        if (voterProcess != null) {
+          voterProcess.updateReadReplicas();
+        }
+      }
       case ONE_WAY_CUT -> outgoing.cutCount += sign;
       case LINK_CUT -> {
         outgoing.cutCount += sign;
@@ -145,10 +155,11 @@ public final class FaultInjector {
 
   private void changePartition(long sideMask, int sign) {
     Network network = shard.getNetwork();
-    int replicaCount = shard.getScenario().replicaCount;
-    for (int fromIndex = 0; fromIndex < replicaCount; fromIndex++) {
-      for (int toIndex = 0; toIndex < replicaCount; toIndex++) {
-        if ((sideMask >> fromIndex & 1) != (sideMask >> toIndex & 1)) {
+    Scenario scenario = shard.getScenario();
+    for (int fromIndex = 0; fromIndex < scenario.getNodeCount(); fromIndex++) {
+      for (int toIndex = 0; toIndex < scenario.getNodeCount(); toIndex++) {
+        if ((sideMask >> scenario.getRegion(fromIndex) & 1)
+            != (sideMask >> scenario.getRegion(toIndex) & 1)) {
           network.getLink(fromIndex, toIndex).cutCount += sign;
         }
       }

@@ -67,6 +67,7 @@ public final class NodeProcess {
             scenario.createReplicaConfig(node.getIndex()),
             environment,
             node.getDisk().recoverState());
+    replica.setReadReplicaIds(shard.listReadReplicas(node.getIndex()));
     for (int count = 0; count < READER_THREAD_COUNT; count++) {
       requestHandlers.add(new RequestHandler(shard, scheduler, replica, storage.getRowStore()));
     }
@@ -133,6 +134,10 @@ public final class NodeProcess {
       timerNanos = Long.MAX_VALUE;
       replicaThread.scheduleIteration();
     }
+  }
+
+  void updateReadReplicas() {
+    replicaThread.execute(() -> replica.setReadReplicaIds(shard.listReadReplicas(node.getIndex())));
   }
 
   void stopReplica() {

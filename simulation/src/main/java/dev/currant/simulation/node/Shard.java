@@ -6,8 +6,14 @@ import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.KeySpace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** The nodes of the simulated shard, one per region, and the network between them. */
+/**
+ * The voters of the simulated shard, one per region, its read replicas, and the network between
+ * them.
+ */
 public final class Shard {
   private final SimulationContext context;
   private final Scenario scenario;
@@ -20,15 +26,15 @@ public final class Shard {
     this.scenario = scenario;
     this.network = new Network(context, scenario.networkProfile, scenario.delayNanos);
     this.keySpace = new KeySpace(scenario.longKeys, scenario.keySuffix);
-    for (int nodeIndex = 0; nodeIndex < scenario.replicaCount; nodeIndex++) {
+    for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
       nodes.add(new Node(this, nodeIndex));
     }
   }
 
-  /** Returns how many nodes got an empty or old disk and have not caught up since. */
+  /** Returns how many voters got an empty or old disk and have not caught up since. */
   public int countLostDisks() {
     int lostDiskCount = 0;
-    for (Node node : nodes) {
+    for (Node node : getVoters()) {
       lostDiskCount += node.hasLostDisk() ? 1 : 0;
     }
     return lostDiskCount;
@@ -52,6 +58,31 @@ public final class Shard {
 
   public List<Node> getNodes() {
     return nodes;
+  }
+
+  public List<Node> getVoters() {
+    return nodes.subList(0, scenario.replicaCount);
+  }
+
+  /** Returns the index of the voter or of a read replica in a region. */
+  public int drawNodeInRegion(int regionIndex) {
+    int drawnIndex = regionIndex;
+    int candidateCount = 1;
+    for (int index = scenario.replicaCount; index < nodes.size(); index++) {
+      if (scenario.getRegion(index) == regionIndex
+          && context.random().nextInt(++candidateCount) == 0) {
+        drawnIndex = index;
+      }
+    }
+    return drawnIndex;
+  }
+
+  /** Returns the read replicas that a node's topology lists now. */
+  Set<Integer> listReadReplicas(int nodeIndex) {
+    return IntStream.range(scenario.replicaCount, nodes.size())
+        .filter(index -> network.getLink(nodeIndex, index).unlistedCount == 0)
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   public Node getNode(int nodeIndex) {

@@ -102,7 +102,7 @@ final class FaultGenerator {
         createFault(choices.drawElement(RESTART_KINDS), startNanos, MILLISECOND, nodeIndex));
   }
 
-  private List<FaultKind> drawEnabledKinds() {
+  List<FaultKind> drawEnabledKinds() {
     double probability = choices.drawOneOf(0.15, 0.3, 0.6, 1);
     List<FaultKind> kinds = new ArrayList<>();
     for (FaultKind kind : FaultKind.values()) {
@@ -120,6 +120,7 @@ final class FaultGenerator {
       case ONE_WAY_SLOW_LINK -> hasPeers && scenario.timingModel.allowsAsymmetricLinks();
       case EMPTY_DISK, OLD_DISK, ONE_WAY_CUT, LINK_CUT, PARTITION, HEAVY_LOSS, SLOW_LINK ->
           hasPeers;
+      case UNLISTED_READ_REPLICA -> false;
       default -> true;
     };
   }
@@ -144,7 +145,7 @@ final class FaultGenerator {
     return new Fault(kind, startNanos, durationNanos, nodeIndex, peerIndex, drawMagnitude(kind));
   }
 
-  private long drawDurationNanos() {
+  long drawDurationNanos() {
     if (choices.drawBoolean(0.01)) {
       return choices.drawLong(3 * SECOND, 9 * SECOND);
     }
@@ -152,7 +153,7 @@ final class FaultGenerator {
         choices.drawBoolean(0.4) ? MILLISECOND : 100 * MILLISECOND, 2 * SECOND);
   }
 
-  private long drawMagnitude(FaultKind kind) {
+  long drawMagnitude(FaultKind kind) {
     return switch (kind) {
       case OLD_DISK -> choices.drawLogUniform(5 * MILLISECOND, 2 * SECOND);
       case THROTTLED_DISK -> choices.drawLogUniform(10 * MILLISECOND, SECOND);

@@ -41,5 +41,18 @@ public enum FaultKind {
   /** Only the link from the node to the peer takes {@code magnitude} nanoseconds longer. */
   ONE_WAY_SLOW_LINK,
   /** Both clocks run {@code magnitude} ppm faster, as while NTP corrects a skew without a step. */
-  CLOCK_SLEW
+  CLOCK_SLEW,
+  /**
+   * The node is a read replica, and the peer's list lacks it, as before its addition or after its
+   * removal.
+   */
+  UNLISTED_READ_REPLICA;
+
+  /** Returns whether the fault changes the links between its node and its peer. */
+  boolean isLinkFault() {
+    return switch (this) {
+      case ONE_WAY_CUT, LINK_CUT, HEAVY_LOSS, SLOW_LINK, ONE_WAY_SLOW_LINK -> true;
+      default -> false;
+    };
+  }
 }

@@ -12,6 +12,7 @@ import dev.currant.simulation.storage.StorageProfile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Everything that defines one run. The defaults are the product's; a script or {@link
@@ -41,10 +42,10 @@ public final class Scenario {
   public int streamBufferBytes = ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES;
 
   public TimingModel timingModel = TimingModel.SYNCHRONIZED_WALL_CLOCKS;
-  public final long[] wallSkewNanos;
+  public long[] wallSkewNanos;
 
-  /** One-way delays, indexed by the sending region and then the receiving region. */
-  public final long[][] delayNanos;
+  /** One-way delays, indexed by the sending node and then the receiving node. */
+  public long[][] delayNanos;
 
   public NetworkProfile networkProfile = NetworkProfile.createWithLoss(0);
   public int socketBufferPacketCount = 4096;
@@ -86,6 +87,7 @@ public final class Scenario {
 
   public final List<TrafficPhase> trafficPhases = new ArrayList<>();
   public final List<Fault> faults = new ArrayList<>();
+  private final List<Integer> readReplicaRegions = new ArrayList<>();
 
   /** Creates a scenario without traffic or faults, whose regions have no distance yet. */
   public Scenario(long seed, int replicaCount, int writeQuorum) {
@@ -108,6 +110,38 @@ public final class Scenario {
         delayNanos[otherIndex][index] = delayNanos[index][otherIndex];
       }
     }
+  }
+
+  /**
+   * Adds a read replica with the links and the wall clock of a region's voter, and returns its
+   * index.
+   */
+  public int addReadReplica(int regionIndex) {
+    readReplicaRegions.add(regionIndex);
+    wallSkewNanos = expandToNodes(wallSkewNanos);
+    long[][] regionDelayNanos = delayNanos;
+    delayNanos = new long[getNodeCount()][];
+    Arrays.setAll(delayNanos, index -> expandToNodes(regionDelayNanos[getRegion(index)]));
+    return getNodeCount() - 1;
+  }
+
+  private long[] expandToNodes(long[] valuesByRegion) {
+    return IntStream.range(0, getNodeCount())
+        .mapToLong(index -> valuesByRegion[getRegion(index)])
+        .toArray();
+  }
+
+  /** A node's index is its member id: the voters come first, in the order of their regions. */
+  public int getNodeCount() {
+    return replicaCount + readReplicaRegions.size();
+  }
+
+  public boolean isReadReplica(int nodeIndex) {
+    return nodeIndex >= replicaCount;
+  }
+
+  public int getRegion(int nodeIndex) {
+    return isReadReplica(nodeIndex) ? readReplicaRegions.get(nodeIndex - replicaCount) : nodeIndex;
   }
 
   public ReplicaConfig createReplicaConfig(int replicaIndex) {
@@ -151,6 +185,7 @@ public final class Scenario {
     List<String> lines = new ArrayList<>();
     lines.add(createReplicaConfig(0).toString());
     lines.add(timingModel + ", wallSkewNanos=" + Arrays.toString(wallSkewNanos));
+    lines.add("readReplicaRegions=" + readReplicaRegions);
     lines.add("delayNanos=" + Arrays.deepToString(delayNanos));
     lines.add(networkProfile + ", socketBufferPacketCount=" + socketBufferPacketCount);
     lines.add(storageProfile + ", fetchFailureProbability=" + fetchFailureProbability);
