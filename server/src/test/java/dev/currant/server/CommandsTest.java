@@ -401,6 +401,14 @@ final class CommandsTest {
     assertThatThrownBy(client::readReply).isInstanceOf(EOFException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-2", "2147483647", "9999999999", "99999999999999999999"})
+  void arrayLengthOutOfRangeIsRefusedAtOnce(String length) throws IOException {
+    client.sendText("PING\r\n*" + length + "\r\n");
+    assertThat(client.readReply()).isEqualTo("PONG");
+    assertThat((String) client.readReply()).startsWith("-ERR Protocol error");
+  }
+
   @Test
   void halfClosedConnectionGetsItsReplies() throws IOException {
     client.sendText("SET half 'a b'\n\nGET half\n");

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class OverloadTest {
@@ -108,6 +109,29 @@ final class OverloadTest {
       } finally {
         pauseEnd.complete(true);
       }
+    }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void clientThatSendsItsWholePipelineBeforeReadingNeverDeadlocks() throws Exception {
+    try (TestCluster cluster = startNode(Map.of("client_memory_mb", "192"));
+        TestClient client = cluster.connectTo("a0")) {
+      String key = "k".repeat(1000);
+      String value = "v".repeat(10_000);
+      assertThat(client.runCommand("SET", key, value)).isEqualTo("OK");
+      // 24 MiB of replies pause the connection, and as much input is buffered.
+      client.sendText(encodeCommand("GET", key).repeat(18_000));
+      for (int index = 0; index < 18_000; index++) {
+        assertThat(client.readReply()).isEqualTo(value);
+      }
+
+      client.sendText(encodeCommand("GET", key).repeat(80_000));
+      Object reply = value;
+      while (reply.equals(value)) {
+        reply = client.readReply();
+      }
+      assertThat((String) reply).startsWith("-ERR the pipeline").contains("client_memory_mb");
     }
   }
 

@@ -1,12 +1,17 @@
 package dev.currant.server.io;
 
+import java.net.SocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The limits and counters that all client connections of a node share. Thread-safe. */
 public final class ClientResources {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientResources.class);
+  private static final long WARNING_INTERVAL_NANOS = 1_000_000_000;
   private static final int MAX_LARGE_SEND_QUEUE_COUNT = 128;
 
   /** One permit for each connection whose socket may hold several MiB of unsent bytes. */
@@ -24,9 +29,22 @@ public final class ClientResources {
   public final LongAdder evictedConnectionCount = new LongAdder();
   public final LongAdder stallCount = new LongAdder();
 
+  private volatile long nextWarningNanos = System.nanoTime();
+
   public ClientResources(long memoryBytes, int maxConnectionCount) {
     this.bufferBudget = new MemoryBudget(memoryBytes / 2);
     this.requestBudget = new MemoryBudget(memoryBytes / 2);
     this.maxConnectionCount = maxConnectionCount;
+  }
+
+  void recordEviction(SocketAddress clientAddress) {
+    evictedConnectionCount.increment();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextWarningNanos >= 0) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOG.warn(
+          "closing the connection from {}: its input and unread replies exceed their share of client_memory_mb",
+          clientAddress);
+    }
   }
 }

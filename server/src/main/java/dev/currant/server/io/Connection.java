@@ -26,11 +26,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final long EVICTION_TIMEOUT_NANOS = 1_000_000_000;
 
+  /** A client that reads no reply for this long may be blocked in sending its pipeline. */
+  private static final long READ_AHEAD_DELAY_NANOS = 100_000_000;
+
   /** Longer input has enough keys to prefetch by itself, and is not parsed twice. */
   private static final int MAX_PREVIEW_BYTES = 200;
-
-  /** After copying this much, a connection lets the others of its thread run. */
-  private static final long QUANTUM_BYTES = 1 << 20;
 
   private final Channel channel;
   private final IoThread thread;
@@ -40,6 +40,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final SocketOutput output;
   private final FlushScheduler flushes;
   private final ReplyQueue replies;
+  private final WorkQuantum quantum;
   private final StalledInput stalledInput;
   private final CommandHandler handler;
   private final Authentication authentication = new Authentication();
@@ -52,7 +53,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean diskSlow;
   private boolean ignoringInput;
   private boolean closingWhenIdle;
-  private long quantumEndBytes;
   private long lastReadNanos;
   private long lastProgressNanos;
 
@@ -69,6 +69,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             thread.resources.requestBudget,
             flushes::scheduleFlush,
             flushes::scheduleDeferredFlush);
+    this.quantum = new WorkQuantum(writer, replies);
     lastReadNanos = System.nanoTime();
     this.stalledInput = new StalledInput(thread.getStallDetector(), lastReadNanos);
     this.handler = factory.apply(this);
@@ -164,11 +165,38 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       // Other connections may have released the shared budgets.
       flushes.scheduleFlush();
     }
-    if ((!output.isEmpty() || backlog.isLarge())
-        && nowNanos - lastProgressNanos > EVICTION_TIMEOUT_NANOS
-        && thread.resources.bufferBudget.isUnderPressure()) {
-      evictConnection();
+    if (!output.isEmpty() || backlog.isLarge()) {
+      handleSlowClient(nowNanos - lastProgressNanos);
     }
+  }
+
+  /** Buffers a blocked client's input while memory is free; otherwise frees what it holds. */
+  private void handleSlowClient(long idleNanos) {
+    if (!thread.resources.bufferBudget.isUnderPressure()) {
+      if (idleNanos > READ_AHEAD_DELAY_NANOS && output.isFull()) {
+        channel.config().setAutoRead(true);
+      }
+    } else if (idleNanos > EVICTION_TIMEOUT_NANOS) {
+      if (paused && backlog.isLarge() && !output.isEmpty()) {
+        refusePipeline();
+      } else {
+        evictConnection();
+      }
+    }
+  }
+
+  /** Discards the remaining input, so that the client gets to read the replies and the error. */
+  private void refusePipeline() {
+    thread.resources.recordEviction(channel.remoteAddress());
+    backlog.consumeBytes(backlog.getEnd());
+    writer.writeError(
+        ErrorCode.ERR,
+        "the pipeline and its unread replies exceed their share of client_memory_mb; this command and all later ones were not executed");
+    replies.addReply(0, false);
+    output.sendBytes(writer);
+    closeAfterReplies();
+    setPaused(false);
+    lastProgressNanos = System.nanoTime();
   }
 
   @Override
@@ -237,13 +265,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void receiveInput(int length) {
-    beginQuantum();
+    quantum.beginQuantum();
     if (backlog.isEmpty()) {
       int position = executeCommands(thread.inputBuffer, 0, length, lastReadNanos);
       backlog.appendBytes(thread.inputBuffer, position, length - position);
       return;
     }
     backlog.appendBytes(thread.inputBuffer, 0, length);
+    if (paused && thread.resources.bufferBudget.isUnderPressure()) {
+      channel.config().setAutoRead(false);
+    }
     if (backlog.isLarge() && !paused && !thread.resources.bufferBudget.hasRoom(0)) {
       parser.rejectIncompleteCommand();
     }
@@ -284,7 +315,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       refuseLargeInput();
     }
     batch.resetBatch(thread.inputBuffer);
-    boolean yields = position < end && !hasQuantumLeft();
+    boolean yields = position < end && !quantum.hasRemainder();
     if (yields) {
       flushes.scheduleFlush();
     }
@@ -314,16 +345,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     closeAfterReplies();
   }
 
-  private void beginQuantum() {
-    quantumEndBytes = writer.getTotalBulkBytes() + QUANTUM_BYTES;
-  }
-
-  private boolean hasQuantumLeft() {
-    return writer.getTotalBulkBytes() < quantumEndBytes;
-  }
-
   private boolean canExecute() {
-    return !ignoringInput && hasQuantumLeft() && !isFull();
+    return !ignoringInput && quantum.hasRemainder() && !isFull();
   }
 
   private boolean isFull() {
@@ -341,6 +364,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void observeProgress() {
+    channel.config().setAutoRead(!paused);
     lastProgressNanos = System.nanoTime();
     if (paused || closingWhenIdle || replies.hasOmittedValues()) {
       flushes.scheduleFlush();
@@ -350,13 +374,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Also runs after the channel has closed, to release the memory of completed requests. */
   private void flushReplies() {
     try {
-      beginQuantum();
-      while (hasQuantumLeft()
+      quantum.beginQuantum();
+      while (quantum.hasRemainder()
           && (replies.writeNextReply()
               || (!output.isFull() && replies.fetchNextValues(!channel.isActive())))) {
         sendFullChunks();
       }
-      if (!hasQuantumLeft()) {
+      if (!quantum.hasRemainder()) {
         flushes.scheduleFlush();
       } else if (paused && canExecute()) {
         executeBacklog(System.nanoTime());
@@ -378,7 +402,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void evictConnection() {
     if (channel.isActive()) {
-      thread.resources.evictedConnectionCount.increment();
+      thread.resources.recordEviction(channel.remoteAddress());
       closeImmediately();
     }
   }

@@ -39,7 +39,7 @@ final class InputBacklog {
   void appendBytes(byte[] source, int offset, int length) {
     int size = end - start;
     if (end + length > buffer.length) {
-      int slack = Math.min(size, RequestParser.MAX_COMMAND_BYTES / 4);
+      int slack = Math.clamp(RequestParser.MAX_COMMAND_BYTES / 4, size / 4, size);
       replaceBuffer(size + length <= buffer.length ? buffer : new byte[size + length + slack]);
     }
     System.arraycopy(source, offset, buffer, end, length);

@@ -45,6 +45,7 @@ public final class ReplyQueue {
   private final PipelineWindow window = new PipelineWindow();
   private final ValueWindow valueWindow;
   private final SequencedSet<PendingReply> taggedReads = new LinkedHashSet<>();
+  private long totalReadCount;
   private long taggedReadBytes;
   private long untaggedBytes;
   private long taggedBytes;
@@ -74,6 +75,7 @@ public final class ReplyQueue {
 
   /** Starts a request, or refuses it; the writer holds the tag, if any, from {@code start} on. */
   public void addPendingReply(int start, boolean tagged, PendingReply reply) {
+    totalReadCount += reply.isRead() ? 1 : 0;
     reply.tagged = tagged;
     reply.resp3 = writer.isResp3();
     if (!tryChargeBytes(
@@ -107,6 +109,11 @@ public final class ReplyQueue {
   /** Returns the memory of the tagged requests in progress. */
   public long getTaggedBytes() {
     return taggedBytes;
+  }
+
+  /** Returns how many read commands were ever not answered at once. */
+  long getTotalReadCount() {
+    return totalReadCount;
   }
 
   boolean isEmpty() {

@@ -149,6 +149,8 @@ public final class ReadRequest extends KeyRequest {
       writer.writeRaw(encodedItems, offset, operation.replyOffset - offset);
       offset = operation.replyOffset;
       Outcome outcome = operation.getOutcome();
+      // A dead operation in the old generation would keep its value until a major collection.
+      operation.outcome = null;
       if (outcome.errorCode == null) {
         writeItem(writer, outcome);
       } else if (format == ReadFormat.CMGET) {

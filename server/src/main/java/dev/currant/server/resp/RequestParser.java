@@ -91,6 +91,11 @@ public final class RequestParser {
   private boolean parseArray(CommandBatch batch) {
     int start = position;
     long argumentCount = parseHeader('*');
+    if (argumentCount > MAX_COMMAND_BYTES) {
+      // No command is that long, so its arguments are not awaited.
+      position = start;
+      return stopCommand(batch, start, MALFORMED, 0);
+    }
     for (long index = 0; index < argumentCount; index++) {
       int headerStart = position;
       long length = parseHeader('$');
