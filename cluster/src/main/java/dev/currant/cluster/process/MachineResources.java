@@ -1,11 +1,13 @@
 package dev.currant.cluster.process;
 
+
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** The cores and memory of a machine, or of one process's share of it. */
 public record MachineResources(int coreCount, long memoryMb) {
   private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 15;
+private static final int MAX_CACHE_MB = 128 << 10;
 
   /** Returns what this process may use, within its CPU affinity and container limits. */
   public static MachineResources detectResources() {
@@ -37,6 +39,6 @@ public record MachineResources(int coreCount, long memoryMb) {
 
   /** Returns the row cache of a local node that has these resources. */
   public int computeCacheMb() {
-    return Math.clamp(memoryMb / 2, 64, 8192);
+    return Math.clamp(memoryMb / 2, 64, MAX_CACHE_MB);
   }
 }
