@@ -17,6 +17,8 @@ import picocli.CommandLine.Parameters;
       ClusterLinkCommand.class,
       ClusterConfigureCommand.class,
       ClusterReplaceNodeCommand.class,
+      ClusterAddReadReplicaCommand.class,
+      ClusterRemoveReadReplicaCommand.class,
       ClusterSecretsCommand.class
     })
 final class ClusterCommand {

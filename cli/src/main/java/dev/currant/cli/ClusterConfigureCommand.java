@@ -28,8 +28,15 @@ final class ClusterConfigureCommand implements Callable<Integer> {
       names = "--region",
       required = true,
       paramLabel = "NAME=HOST[:PORT],...",
-      description = "A region and its hosts, one per shard. Repeat the option for each region.")
+      description =
+          "A region and its hosts: one per shard for the voters, then as many for each read replica. Repeat the option for each region.")
   private List<String> regions = new ArrayList<>();
+
+  @Option(
+      names = "--read-replicas",
+      paramLabel = "R",
+      description = "Non-voting copies per shard and region. Default: ${DEFAULT-VALUE}.")
+  private int readReplicaCount;
 
   @Option(names = "--output-dir", required = true, paramLabel = "D", description = "For the files.")
   private Path outputDirectory = Path.of("");
@@ -58,9 +65,9 @@ final class ClusterConfigureCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Deployment deployment =
-        new Deployment(parseRegions(), basePort, dataRoot, settings, !withoutTls);
+        new Deployment(parseRegions(), readReplicaCount, basePort, dataRoot, settings, !withoutTls);
     deployment.writeFiles(outputDirectory);
-    for (Topology.Node node : deployment.getTopology().nodes()) {
+    for (Topology.Node node : deployment.getTopology().listAllNodes()) {
       String host = node.getAddress(node.region()).host();
       Path file = outputDirectory.resolve(node.id() + ".conf");
       command.commandLine().getOut().printf("%s %s %s%n", node.id(), host, file);

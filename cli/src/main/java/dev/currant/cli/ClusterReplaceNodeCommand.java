@@ -1,7 +1,7 @@
 package dev.currant.cli;
 
 import dev.currant.cluster.NodeReplacement;
-import dev.currant.server.config.Topology;
+import dev.currant.cluster.TopologyChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -48,28 +48,10 @@ final class ClusterReplaceNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    NodeReplacement.Result result =
+    TopologyChange change =
         new NodeReplacement(topologyFile, credentialOptions.findAdminCredentials(topologyFile))
             .replaceNode(nodeId, host, topologyFile.resolveSibling(nodeId + ".conf"), force);
-    result
-        .failuresByNodeId()
-        .forEach(
-            (failedId, failure) ->
-                command
-                    .commandLine()
-                    .getErr()
-                    .printf(
-                        "warning: %s did not confirm (%s); it will learn from the other nodes%n",
-                        failedId, failure));
-    Topology.Node node = result.node();
-    String newHost = node.getAddress(node.region()).host();
-    command.commandLine().getOut().printf("%s %s %s%n", node.id(), newHost, result.settingsFile());
-    command
-        .commandLine()
-        .getErr()
-        .printf(
-            "%s replaces %s in topology version %d. Copy the topology, the secret files and %s to %s, and run 'currant server --config' with it.%n",
-            node.id(), nodeId, node.joinedVersion(), result.settingsFile(), newHost);
+    TopologyChangeReport.printNewNode(change, "replaces " + nodeId, command.commandLine());
     return ExitCode.OK;
   }
 }

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "start",
     description =
-        "Starts one node per shard and region, and the link emulator, on loopback."
+        "Starts the nodes of each shard and region, and the link emulator, on loopback."
             + " Reuses the data in D, and returns when all nodes serve.")
 final class ClusterStartCommand implements Callable<Integer> {
   @Spec private CommandSpec command = CommandSpec.create();
@@ -31,6 +31,13 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   @Option(names = "--shards", paramLabel = "S", description = "Default: as before in D, or 1.")
   private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--read-replicas",
+      paramLabel = "R",
+      description =
+          "Non-voting copies per shard and region; also changes a running cluster. Default: as before in D, or 0.")
+  private @Nullable Integer readReplicaCount;
 
   @Option(
       names = "--regions",
@@ -67,7 +74,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             : ClusterSpec.DEFAULT;
     LocalCluster cluster = LocalCluster.startDetachedCluster(directory.path, buildSpec(previous));
     PrintWriter output = command.commandLine().getOut();
-    output.printf("%d nodes serve. Clients connect to:%n", cluster.getNodes().size());
+    output.printf("%d nodes serve. Clients connect to:%n", cluster.getAllNodes().size());
     for (String region : cluster.getSpec().listRegions()) {
       output.printf("  region %s: %s%n", region, cluster.getSeedAddresses(region).getFirst());
     }
@@ -83,6 +90,9 @@ final class ClusterStartCommand implements Callable<Integer> {
       spec = spec.withSettings(Map.of(Setting.WRITE_QUORUM.getName(), writeQuorum));
     }
     spec = spec.withSettings(settings);
+    if (readReplicaCount != null) {
+      spec = spec.withReadReplicaCount(readReplicaCount);
+    }
     return spec.withRttMs(selectRttMs(spec.settings(), previous))
         .withLinks(linkOptions::applyOptions)
         .withShardCount(Objects.requireNonNullElse(shardCount, previous.shardCount()))

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -30,14 +29,7 @@ import picocli.CommandLine.Spec;
 final class ClusterStatusCommand implements Callable<Integer> {
   @Spec private CommandSpec command = CommandSpec.create();
 
-  @Option(names = "--dir", paramLabel = "D", description = "The directory of a local cluster.")
-  private @Nullable Path directory;
-
-  @Option(
-      names = "--topology",
-      paramLabel = "FILE",
-      description = "The topology file of a cluster on several hosts.")
-  private @Nullable Path topologyFile;
+  @Mixin private ClusterSelection selection = new ClusterSelection();
 
   @Mixin private CredentialOptions credentialOptions = new CredentialOptions();
 
@@ -67,17 +59,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
   }
 
   private List<NodeStatus> printStatus(PrintWriter output) throws IOException {
-    if (directory != null && topologyFile == null) {
-      return printLocalStatus(LocalCluster.attachCluster(directory), output);
-    } else if (topologyFile != null && directory == null) {
-      try (var _ = new NativeTls()) {
-        return printTopologyStatus(
-            TopologyFile.readTopology(topologyFile),
-            credentialOptions.findCredentials(topologyFile),
-            output);
-      }
+    Path path = selection.getPath();
+    if (selection.isLocal()) {
+      return printLocalStatus(LocalCluster.attachCluster(path), output);
     }
-    throw new IllegalArgumentException("give exactly one of --dir and --topology");
+    try (var _ = new NativeTls()) {
+      return printTopologyStatus(
+          TopologyFile.readTopology(path), credentialOptions.findCredentials(path), output);
+    }
   }
 
   /** Returns the statuses of the last frame. */
@@ -104,7 +93,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   private static List<NodeStatus> printLocalStatus(LocalCluster cluster, PrintWriter output)
       throws IOException {
-    List<LocalNode> nodes = cluster.getNodes();
+    List<LocalNode> nodes = cluster.getAllNodes();
     List<NodeStatus> statuses = cluster.getStatus();
     List<StatusTables.NodeRow> rows = new ArrayList<>();
     for (NodeStatus status : statuses) {
@@ -124,13 +113,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   private static List<NodeStatus> printTopologyStatus(
       Topology topology, ClientCredentials credentials, PrintWriter output) {
+    List<Topology.Node> nodes = topology.listAllNodes();
     List<NodeStatus> statuses =
         NodeProbe.probeConcurrently(
-            topology.nodes(),
+            nodes,
             node -> NodeProbe.probeNode(node.id(), node.getAddress(node.region()), credentials));
     List<StatusTables.NodeRow> rows = new ArrayList<>();
     for (NodeStatus status : statuses) {
-      Topology.Node node = topology.nodes().get(rows.size());
+      Topology.Node node = nodes.get(rows.size());
       String pid = status.info().getOrDefault("process_id", "-");
       rows.add(new StatusTables.NodeRow(status, node.getAddress(node.region()).toString(), pid));
     }

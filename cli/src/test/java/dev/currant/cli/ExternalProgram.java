@@ -45,4 +45,23 @@ final class ExternalProgram {
       Files.delete(outputFile);
     }
   }
+
+  /** Returns a Python with redis-py. Debian's is the system's, which may not be first on PATH. */
+  static String requireRedisPy() throws IOException, InterruptedException {
+    requireProgram("python3");
+    boolean isOnPath = hasRedisPy("python3");
+    String python = isOnPath ? "python3" : "/usr/bin/python3";
+    Assumptions.assumeTrue(
+        isOnPath || System.getenv("CI") != null || hasRedisPy(python),
+        "python3 cannot import redis");
+    return python;
+  }
+
+  private static boolean hasRedisPy(String python) throws IOException, InterruptedException {
+    return createBuilder("env", python, "-c", "import redis")
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
+  }
 }

@@ -43,24 +43,7 @@ class ReplaceNodeEndToEndTest {
   void replacesFrozenNodeUnderLoadAndKeepsItOut() throws Exception {
     try (TestCluster ports = new TestCluster(Files.createDirectory(directory.resolve("ports")))) {
       int port = ports.getBasePort();
-      CommandResult.runCommand(
-              "cluster",
-              "configure",
-              "--output-dir",
-              getTopologyFile().getParent(),
-              "--base-port",
-              port,
-              "--region=a=127.0.0.1",
-              "--region=b=127.0.0.1",
-              "--region=c=127.0.0.1",
-              "--set=io_threads=1",
-              "--set=cache_size_mb=64",
-              "--set=warm_up=false")
-          .assertSuccess();
-      for (String nodeId : List.of("a0", "b0", "c0")) {
-        installNode(nodeId);
-      }
-      waitUntilAllServe();
+      installCluster(port);
       try (RecordedTraffic traffic =
           new RecordedTraffic(
               List.of(connectClient("a0"), connectClient("b0"), connectClient("c0")))) {
@@ -106,6 +89,68 @@ class ReplaceNodeEndToEndTest {
     }
   }
 
+  @Test
+  void addsAndRemovesReadReplicaUnderLoad() throws Exception {
+    try (TestCluster ports = new TestCluster(Files.createDirectory(directory.resolve("ports")))) {
+      installCluster(ports.getBasePort());
+      try (RecordedTraffic traffic =
+          new RecordedTraffic(
+              List.of(connectClient("a0"), connectClient("b0"), connectClient("c0")))) {
+        awaitWrites(traffic);
+        // b0 misses the change, and returns with the old topology file.
+        processes.get("b0").killProcess();
+        assertThat(
+                CommandResult.runCommand(
+                        "cluster",
+                        "add-read-replica",
+                        "c0",
+                        "--host=127.0.0.1",
+                        "--topology",
+                        getTopologyFile())
+                    .assertSuccess())
+            .startsWith("c0-r1 127.0.0.1 ");
+        installNode("c0-r1");
+        startNode("b0");
+        waitUntilAllServe();
+        waitUntil(
+            () -> probeNode("b0").info().getOrDefault("read_replica5", "").contains("reachable=1"));
+
+        CommandResult.runCommand(
+                "cluster", "remove-read-replica", "c0-r1", "--topology", getTopologyFile())
+            .assertSuccess();
+        awaitExit("c0-r1", "read replica c0-r1 was removed");
+        Files.delete(directory.resolve("c0-r1/data/c0-r1/members.json"));
+        startNode("c0-r1");
+        awaitExit("c0-r1", "read replica c0-r1 was removed");
+        waitUntil(() -> !probeNode("b0").info().containsKey("read_replica5"));
+        awaitWrites(traffic);
+        assertThat(traffic.checkHistory().findBrokenVerdicts()).isEmpty();
+        assertThat(traffic.readFailures).isEmpty();
+      }
+    }
+  }
+
+  private void installCluster(int basePort) throws IOException {
+    CommandResult.runCommand(
+            "cluster",
+            "configure",
+            "--output-dir",
+            getTopologyFile().getParent(),
+            "--base-port",
+            basePort,
+            "--region=a=127.0.0.1",
+            "--region=b=127.0.0.1",
+            "--region=c=127.0.0.1",
+            "--set=io_threads=1",
+            "--set=cache_size_mb=64",
+            "--set=warm_up=false")
+        .assertSuccess();
+    for (String nodeId : List.of("a0", "b0", "c0")) {
+      installNode(nodeId);
+    }
+    waitUntilAllServe();
+  }
+
   private Path getTopologyFile() {
     return directory.resolve("conf/topology.json");
   }
@@ -145,10 +190,13 @@ class ReplaceNodeEndToEndTest {
   }
 
   private void awaitRetirement(String nodeId) throws IOException {
+    awaitExit(nodeId, "node c0 was replaced by c0.v2");
+  }
+
+  private void awaitExit(String nodeId, String expectedMessage) throws IOException {
     JvmProcess process = processes.get(nodeId);
     waitUntil(() -> process.readLogTail().contains("exited with code"));
-    assertThat(process.readLogTail())
-        .contains("node c0 was replaced by c0.v2", "exited with code 1");
+    assertThat(process.readLogTail()).contains(expectedMessage, "exited with code 1");
   }
 
   private void waitUntilAllServe() throws IOException {

@@ -6,7 +6,6 @@ import static dev.currant.cli.ExternalProgram.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.currant.server.config.Address;
 import io.lettuce.core.KeyValue;
@@ -18,7 +17,6 @@ import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.output.ArrayOutput;
 import io.lettuce.core.protocol.CommandArgs;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -223,24 +221,10 @@ class StockClientsEndToEndTest {
     return runProgram(node);
   }
 
-  /** Debian's redis-py belongs to the system's Python, which may not be the first on PATH. */
   private static String runPython(Path script, Object firstArgument, Object secondArgument)
       throws IOException, InterruptedException {
-    requireProgram("python3");
-    boolean isOnPath = hasRedisPy("python3");
-    String python = isOnPath ? "python3" : "/usr/bin/python3";
-    assumeTrue(
-        isOnPath || System.getenv("CI") != null || hasRedisPy(python),
-        "python3 cannot import redis");
-    return runProgram(createBuilder(python, script, firstArgument, secondArgument));
-  }
-
-  private static boolean hasRedisPy(String python) throws IOException, InterruptedException {
-    return createBuilder("env", python, "-c", "import redis")
-            .redirectOutput(Redirect.DISCARD)
-            .start()
-            .waitFor()
-        == 0;
+    return runProgram(
+        createBuilder(ExternalProgram.requireRedisPy(), script, firstArgument, secondArgument));
   }
 
   private static List<String> createKeys(String prefix) {

@@ -33,9 +33,20 @@ final class TestCluster implements AutoCloseable {
   private final Thread shutdownHook = new Thread(() -> runCommand("stop"));
 
   TestCluster(Path directory) throws IOException {
+    this(directory, reservePortRange(FIRST_BASE_PORT, BASE_PORT_STEP, BASE_PORT_COUNT));
+  }
+
+  private TestCluster(Path directory, ServerSocket reservation) {
     this.directory = directory;
-    this.reservation = reservePortRange();
+    this.reservation = reservation;
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Creates a cluster with ports for up to 13 nodes in three regions. */
+  static TestCluster createWithReadReplicaPorts(Path directory) throws IOException {
+    return new TestCluster(
+        directory,
+        reservePortRange(/* firstPort= */ 27_000, /* portStep= */ 40, /* rangeCount= */ 11));
   }
 
   int getBasePort() {
@@ -107,13 +118,14 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  private static ServerSocket reservePortRange() throws IOException {
+  private static ServerSocket reservePortRange(int firstPort, int portStep, int rangeCount)
+      throws IOException {
     for (int index = 0; ; index++) {
       try {
-        int port = FIRST_BASE_PORT + index * BASE_PORT_STEP;
+        int port = firstPort + index * portStep;
         return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
       } catch (IOException exception) {
-        if (index == BASE_PORT_COUNT) {
+        if (index == rangeCount) {
           throw exception;
         }
       }

@@ -9,6 +9,8 @@ import dev.currant.cluster.process.Polling;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
 import dev.currant.server.security.SecretFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The files of a local cluster, below the real path {@code root}. */
 record ClusterDirectory(Path root) {
@@ -33,6 +36,10 @@ record ClusterDirectory(Path root) {
 
   Path getTopologyFile() {
     return root.resolve("topology.json");
+  }
+
+  Topology readTopology() {
+    return TopologyFile.readTopology(getTopologyFile());
   }
 
   Path getSecretFile() {
@@ -79,7 +86,11 @@ record ClusterDirectory(Path root) {
   ClusterState readState() throws IOException {
     Path file = root.resolve(STATE_FILE_NAME);
     try {
-      return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterState.class);
+      ObjectNode json = Json.MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class);
+      // The first release wrote neither field.
+      json.putIfAbsent("read_replicas", json.arrayNode());
+      json.withObjectProperty("spec").putIfAbsent("read_replica_count", json.nullNode());
+      return Json.MAPPER.treeToValue(json, ClusterState.class);
     } catch (JacksonException exception) {
       throw new IOException(
           "%s is invalid: %s".formatted(file, exception.getOriginalMessage()), exception);

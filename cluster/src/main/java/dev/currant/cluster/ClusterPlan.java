@@ -21,13 +21,26 @@ final class ClusterPlan {
   private final Topology topology;
   private final List<NodeConfig> nodeConfigs;
 
+  /** Plans a new cluster. */
   ClusterPlan(ClusterDirectory directory, ClusterSpec spec, String clusterId) {
+    this(
+        directory,
+        spec,
+        LocalTopology.deriveTopology(spec, PortLayout.createTopology(spec, clusterId, 1)));
+  }
+
+  ClusterPlan(ClusterDirectory directory, ClusterSpec spec, Topology topology) {
     this.directory = directory;
     this.spec = spec;
-    this.topology = PortLayout.createTopology(spec, clusterId, 1);
+    this.topology = topology;
     MachineResources share =
-        MachineResources.detectResources().computeNodeShare(topology.nodes().size());
-    this.nodeConfigs = topology.nodes().stream().map(node -> createConfig(node, share)).toList();
+        MachineResources.detectResources().computeNodeShare(topology.listAllNodes().size());
+    this.nodeConfigs =
+        topology.listAllNodes().stream().map(node -> createConfig(node, share)).toList();
+  }
+
+  Topology getTopology() {
+    return topology;
   }
 
   /** Returns the parameters that existing data depends on, in the form of their options. */
@@ -51,7 +64,9 @@ final class ClusterPlan {
       config.getSettings().writeSettings(file);
     }
     List<LocalNode> nodes = topology.nodes().stream().map(this::createLocalNode).toList();
-    return new ClusterState(nodes, 0, topology.clusterId(), spec);
+    List<LocalNode> readReplicas =
+        topology.listReadReplicas().stream().map(this::createLocalNode).toList();
+    return new ClusterState(nodes, readReplicas, 0, topology.clusterId(), spec);
   }
 
   private NodeConfig createConfig(Topology.Node node, MachineResources share) {
@@ -60,7 +75,7 @@ final class ClusterPlan {
     values.put(Setting.CACHE_SIZE_MB.getName(), Integer.toString(share.computeCacheMb()));
     values.put(Setting.CLUSTER_SECRET_FILE.getName(), directory.getSecretFile().toString());
     values.putAll(spec.settings());
-    SharedSettings.assignMetricsPort(values, topology, node);
+    SharedSettings.shiftMetricsPort(values, PortLayout.computeNodeIndex(spec, node.getPosition()));
     SharedSettings.putNodeSettings(
         values, node.id(), directory.getTopologyFile(), directory.getDataDirectory(node.id()));
     return new NodeConfig(NodeSettings.parseSettings(values), topology);

@@ -23,8 +23,16 @@ record ClusterProcesses(ClusterDirectory directory, ClusterState state) {
     return new JvmProcess(state.emulatorPid(), directory.getEmulatorLogFile());
   }
 
+  void requireEmulator() {
+    if (!getEmulatorProcess().isRunning()) {
+      throw new IllegalStateException(
+          "the link emulator of %s is not running; run 'cluster start'"
+              .formatted(directory.root()));
+    }
+  }
+
   List<JvmProcess> listNodeProcesses() {
-    return state.nodes().stream().map(node -> getNodeProcess(node.id())).toList();
+    return state.listAllNodes().stream().map(node -> getNodeProcess(node.id())).toList();
   }
 
   List<JvmProcess> listAllProcesses() {
@@ -36,7 +44,7 @@ record ClusterProcesses(ClusterDirectory directory, ClusterState state) {
   /** Spawns a node and records its pid. The caller holds the directory's lock. */
   ClusterProcesses spawnNode(String nodeId) throws IOException {
     MachineResources machine = MachineResources.detectResources();
-    int nodeCount = state.nodes().size();
+    int nodeCount = state.listAllNodes().size();
     JvmProcess process =
         JvmProcess.spawnJvm(
             NodeMain.class,

@@ -4,10 +4,12 @@ import dev.currant.cluster.link.DirectedLink;
 import dev.currant.cluster.link.LinkSettings;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
+import dev.currant.server.config.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -18,9 +20,15 @@ import java.util.stream.IntStream;
  * @param links one entry per pair of regions, in the order ab, ac, ..., bc, ...; its length
  *     determines the number of regions
  * @param settings server settings by name, for every node
+ * @param readReplicaCount per shard and region; if empty, an existing cluster keeps its read
+ *     replicas and a new one has none
  */
 public record ClusterSpec(
-    int shardCount, int basePort, List<LinkSettings> links, Map<String, String> settings) {
+    int shardCount,
+    int basePort,
+    List<LinkSettings> links,
+    Map<String, String> settings,
+    OptionalInt readReplicaCount) {
   /** One shard in three regions with round trips of 12, 70 and 62 ms. */
   public static final ClusterSpec DEFAULT =
       new ClusterSpec(1, 7400, List.of(), Map.of()).withRttMs(List.of(12.0, 70.0, 62.0));
@@ -33,7 +41,20 @@ public record ClusterSpec(
       throw new IllegalArgumentException(
           "shards is %d; it must be from 1 to %d".formatted(shardCount, Slots.SLOT_COUNT));
     }
+    readReplicaCount.ifPresent(ClusterSpec::validateReadReplicaCount);
     settings = SharedSettings.normalizeSettings(settings);
+  }
+
+  public ClusterSpec(
+      int shardCount, int basePort, List<LinkSettings> links, Map<String, String> settings) {
+    this(shardCount, basePort, links, settings, OptionalInt.empty());
+  }
+
+  static void validateReadReplicaCount(int count) {
+    if (count < 0 || count > Topology.MAX_COPY_INDEX) {
+      throw new IllegalArgumentException(
+          "read-replicas is %d; it must be from 0 to %d".formatted(count, Topology.MAX_COPY_INDEX));
+    }
   }
 
   /** Returns the number of region pairs, which is the length of a full list of round trips. */
@@ -42,29 +63,34 @@ public record ClusterSpec(
   }
 
   public ClusterSpec withShardCount(int value) {
-    return new ClusterSpec(value, basePort, links, settings);
+    return new ClusterSpec(value, basePort, links, settings, readReplicaCount);
+  }
+
+  public ClusterSpec withReadReplicaCount(int value) {
+    return new ClusterSpec(shardCount, basePort, links, settings, OptionalInt.of(value));
   }
 
   public ClusterSpec withBasePort(int value) {
-    return new ClusterSpec(shardCount, value, links, settings);
+    return new ClusterSpec(shardCount, value, links, settings, readReplicaCount);
   }
 
   /** Replaces all links by ones with these round trips and no other impairment. */
   public ClusterSpec withRttMs(List<Double> values) {
     List<LinkSettings> newLinks = values.stream().map(LinkSettings::createDelayOnly).toList();
-    return new ClusterSpec(shardCount, basePort, newLinks, settings);
+    return new ClusterSpec(shardCount, basePort, newLinks, settings, readReplicaCount);
   }
 
   /** Changes every link, as in {@code withLinks(link -> link.withLossPercent(1))}. */
   public ClusterSpec withLinks(UnaryOperator<LinkSettings> change) {
-    return new ClusterSpec(shardCount, basePort, links.stream().map(change).toList(), settings);
+    return new ClusterSpec(
+        shardCount, basePort, links.stream().map(change).toList(), settings, readReplicaCount);
   }
 
   /** Adds server settings, replacing those of the same name. */
   public ClusterSpec withSettings(Map<String, String> values) {
     Map<String, String> merged = new HashMap<>(settings);
     merged.putAll(SharedSettings.normalizeSettings(values));
-    return new ClusterSpec(shardCount, basePort, links, merged);
+    return new ClusterSpec(shardCount, basePort, links, merged, readReplicaCount);
   }
 
   /** Returns the region names: a, b, c and so on. */

@@ -29,10 +29,11 @@ public final class Deployment {
   private final List<NodeConfig> nodeConfigs = new ArrayList<>();
 
   /**
-   * Assigns the k-th host of every region to shard k. A node uses its port for clients and the next
-   * one for peers.
+   * Assigns the k-th host of every region to the voter of shard k, and further hosts to the read
+   * replicas in the same order. A node uses its port for clients and the next one for peers.
    *
    * @param hostsByRegion each {@code host} or {@code host:port}
+   * @param readReplicaCount per shard and region
    * @param basePort a host without a port gets the first unused pair of ports from here on
    * @param dataRoot on each host, the parent of its nodes' data directories
    * @param settings server settings by name, for every node
@@ -40,20 +41,24 @@ public final class Deployment {
    */
   public Deployment(
       SequencedMap<String, List<String>> hostsByRegion,
+      int readReplicaCount,
       int basePort,
       Path dataRoot,
       Map<String, String> settings,
       boolean withTls) {
-    topology = createTopology(hostsByRegion, basePort);
+    ClusterSpec.validateReadReplicaCount(readReplicaCount);
+    topology = createTopology(hostsByRegion, 1 + readReplicaCount, basePort);
     Map<String, String> sharedSettings = SharedSettings.normalizeSettings(settings);
     createsAuthority = withTls && !sharedSettings.containsKey(Setting.TLS_KEY_FILE.getName());
-    for (Topology.Node node : topology.nodes()) {
+    Map<String, Integer> nodeCountByHost = new HashMap<>();
+    for (Topology.Node node : topology.listAllNodes()) {
+      String host = node.getAddress(node.region()).host();
       Map<String, String> values = new HashMap<>();
-      values.put(Setting.LISTEN_HOST.getName(), node.getAddress(node.region()).host());
+      values.put(Setting.LISTEN_HOST.getName(), host);
       SecretFiles.getFileNames(createsAuthority)
           .forEach((setting, name) -> values.put(setting.getName(), name));
       values.putAll(sharedSettings);
-      SharedSettings.assignMetricsPort(values, topology, node);
+      SharedSettings.shiftMetricsPort(values, nodeCountByHost.merge(host, 1, Integer::sum) - 1);
       SharedSettings.putNodeSettings(
           values, node.id(), Path.of(TOPOLOGY_FILE_NAME), dataRoot.resolve(node.id()));
       nodeConfigs.add(new NodeConfig(NodeSettings.parseSettings(values), topology));
@@ -80,27 +85,29 @@ public final class Deployment {
   }
 
   private static Topology createTopology(
-      SequencedMap<String, List<String>> hostsByRegion, int basePort) {
+      SequencedMap<String, List<String>> hostsByRegion, int copyCount, int basePort) {
     Map.Entry<String, List<String>> first = hostsByRegion.firstEntry();
-    int shardCount = first.getValue().size();
+    int hostCount = first.getValue().size();
+    if (hostCount % copyCount != 0) {
+      throw new IllegalArgumentException(
+          "region '%s' has %d hosts; with --read-replicas %d it needs %d per shard, those of the voters first"
+              .formatted(first.getKey(), hostCount, copyCount - 1, copyCount));
+    }
+    int shardCount = hostCount / copyCount;
     Set<Address> usedAddresses = new HashSet<>();
     List<Topology.Node> nodes = new ArrayList<>();
     hostsByRegion.forEach(
         (region, hosts) -> {
-          if (hosts.size() != shardCount) {
+          if (hosts.size() != hostCount) {
             throw new IllegalArgumentException(
-                "region '%s' has %d hosts and region '%s' has %d; each needs one per shard"
-                    .formatted(first.getKey(), shardCount, region, hosts.size()));
+                "region '%s' has %d hosts and region '%s' has %d; each needs the same number"
+                    .formatted(first.getKey(), hostCount, region, hosts.size()));
           }
-          for (int shard = 0; shard < shardCount; shard++) {
-            Address address = reserveAddress(hosts.get(shard), basePort, usedAddresses);
-            nodes.add(
-                new Topology.Node(
-                    region + (region.length() == 1 ? "" : "-") + shard,
-                    region,
-                    shard,
-                    Map.of(region, address),
-                    Map.of(region, getNextAddress(address))));
+          for (int index = 0; index < hostCount; index++) {
+            Topology.Position position =
+                new Topology.Position(index % shardCount, region, index / shardCount);
+            Address address = reserveAddress(hosts.get(index), basePort, usedAddresses);
+            nodes.add(createNode(position.formatNodeId(), position, address, 0));
           }
         });
     return new Topology(
@@ -108,11 +115,44 @@ public final class Deployment {
         1,
         List.copyOf(hostsByRegion.keySet()),
         Topology.createEvenShards(shardCount),
-        nodes);
+        nodes.stream().filter(node -> !node.isReadReplica()).toList(),
+        nodes.stream().filter(Topology.Node::isReadReplica).toList());
+  }
+
+  /** Creates a node for the next version of {@code topology}. The default port is the voter's. */
+  static Topology.Node createJoiningNode(
+      Topology topology, String nodeId, Topology.Position position, String hostText) {
+    Set<Address> usedAddresses = new HashSet<>();
+    for (Topology.Node node : topology.listAllNodes()) {
+      if (!node.getPosition().equals(position)) {
+        usedAddresses.addAll(node.addresses().values());
+        usedAddresses.addAll(node.peerAddresses().values());
+      }
+    }
+    int defaultPort =
+        topology
+            .getReplica(position.shard(), position.region())
+            .getAddress(position.region())
+            .port();
+    return createNode(
+        nodeId,
+        position,
+        reserveAddress(hostText, defaultPort, usedAddresses),
+        topology.topologyVersion() + 1);
+  }
+
+  private static Topology.Node createNode(
+      String nodeId, Topology.Position position, Address address, long joinedVersion) {
+    return new Topology.Node(
+        nodeId,
+        position,
+        Map.of(position.region(), address),
+        Map.of(position.region(), getNextAddress(address)),
+        joinedVersion);
   }
 
   /** Adds a node's client address, which it returns, and its peer address to the used ones. */
-  static Address reserveAddress(String hostText, int basePort, Set<Address> usedAddresses) {
+  private static Address reserveAddress(String hostText, int basePort, Set<Address> usedAddresses) {
     String host = hostText.strip().toLowerCase(Locale.ROOT);
     boolean hasPort = host.contains(":") && !host.endsWith("]");
     Address address = Address.parseAddress(hasPort ? host : host + ":" + basePort);
@@ -128,7 +168,7 @@ public final class Deployment {
     return address;
   }
 
-  static Address getNextAddress(Address address) {
+  private static Address getNextAddress(Address address) {
     return new Address(address.host(), address.port() + 1);
   }
 }

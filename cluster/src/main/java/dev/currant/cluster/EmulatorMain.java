@@ -4,10 +4,11 @@ import dev.currant.cluster.emulator.ControlServer;
 import dev.currant.cluster.emulator.LinkEmulator;
 import dev.currant.cluster.process.JvmProcess;
 import dev.currant.server.config.Topology;
-import dev.currant.server.config.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The main class of a local cluster's link emulator. */
 public final class EmulatorMain {
@@ -18,16 +19,23 @@ public final class EmulatorMain {
     ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
     long ownerPid = Long.parseLong(arguments[1]);
     ClusterSpec spec = directory.readState().spec();
-    Topology topology = TopologyFile.readTopology(directory.getTopologyFile());
+    Topology topology = directory.readTopology();
     try (LinkEmulator emulator = new LinkEmulator(spec.listDirectedLinks())) {
-      for (Topology.Node node : topology.nodes()) {
-        addRoutes(emulator, node, topology.regions());
-      }
+      Set<String> routedNodeIds = new HashSet<>();
+      ControlServer.RouteUpdater routeUpdater =
+          () -> {
+            for (Topology.Node node : directory.readTopology().listAllNodes()) {
+              if (routedNodeIds.add(node.id())) {
+                addRoutes(emulator, node, topology.regions());
+              }
+            }
+          };
+      routeUpdater.updateRoutes();
       if (ownerPid != 0) {
         Thread.ofPlatform().daemon().start(() -> stopClusterAfterExit(ownerPid, directory));
       }
       ControlServer.serveRequests(
-          PortLayout.getControlAddress(spec), topology.clusterId(), emulator);
+          PortLayout.getControlAddress(spec), topology.clusterId(), emulator, routeUpdater);
     }
   }
 

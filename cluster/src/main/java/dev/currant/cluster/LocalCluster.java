@@ -53,7 +53,7 @@ public final class LocalCluster {
     try {
       starter.spawnProcesses(ownerPid);
       cluster.waitUntilServing(
-          cluster.getNodes().stream().map(LocalNode::id).toList(), START_TIMEOUT);
+          cluster.getAllNodes().stream().map(LocalNode::id).toList(), START_TIMEOUT);
       return cluster;
     } catch (IOException | RuntimeException exception) {
       starter.killSpawnedProcesses();
@@ -78,9 +78,19 @@ public final class LocalCluster {
     return directory.readState().spec();
   }
 
-  /** Returns the nodes in the order a0, b0, c0, a1, ... */
+  /** Returns the voters in the order a0, b0, c0, a1, ... */
   public List<LocalNode> getNodes() throws IOException {
     return directory.readState().nodes();
+  }
+
+  /** Returns the read replicas in the order a0-r1, b0-r1, c0-r1, a1-r1, ... */
+  public List<LocalNode> getReadReplicas() throws IOException {
+    return directory.readState().readReplicas();
+  }
+
+  /** Returns the voters, then the read replicas. */
+  public List<LocalNode> getAllNodes() throws IOException {
+    return directory.readState().listAllNodes();
   }
 
   public LocalNode getNode(String nodeId) throws IOException {
@@ -90,7 +100,7 @@ public final class LocalCluster {
   /** Returns, as seeds for a client located in {@code region}, that region's {@code host:port}s. */
   public List<String> getSeedAddresses(String region) throws IOException {
     requireRegion(region);
-    return getNodes().stream()
+    return getAllNodes().stream()
         .filter(node -> node.region().equals(region))
         .map(node -> node.getAddress(region))
         .toList();
@@ -109,13 +119,38 @@ public final class LocalCluster {
     try (Closeable _ = directory.acquireLock()) {
       ClusterProcesses processes = readProcesses();
       requireDead(nodeId);
-      if (!isEmulatorRunning()) {
-        throw new IllegalStateException(
-            "the link emulator of %s is not running; run 'cluster start'"
-                .formatted(directory.root()));
-      }
+      processes.requireEmulator();
       processes.spawnNode(nodeId);
     }
+  }
+
+  /** Adds a read replica in the shard and region of a node, and returns its id once it serves. */
+  public String addReadReplica(String nodeId) throws IOException {
+    ClusterSpec spec = getSpec();
+    String addedId =
+        new ClusterStarter(directory, spec)
+            .changeReadReplicas(
+                topology ->
+                    topology.putNode(
+                        PortLayout.createNode(
+                            spec,
+                            topology.getFreePosition(nodeId),
+                            topology.topologyVersion() + 1)))
+            .getFirst()
+            .id();
+    waitUntilServing(List.of(addedId), START_TIMEOUT);
+    return addedId;
+  }
+
+  /** Stops a read replica and removes it from the topology. Its data directory remains. */
+  public void removeReadReplica(String nodeId) throws IOException {
+    new ClusterStarter(directory, getSpec())
+        .changeReadReplicas(topology -> topology.removeReadReplica(nodeId));
+  }
+
+  /** Sends SIGTERM, and returns when the node has drained its connections and exited. */
+  public void stopNode(String nodeId) throws IOException {
+    JvmProcess.stopProcesses(List.of(readProcesses().getNodeProcess(nodeId)));
   }
 
   /** Sends SIGKILL, and returns when the process is gone. Does nothing to a dead node. */
@@ -202,11 +237,11 @@ public final class LocalCluster {
     return readProcesses().updateLinks(List.of());
   }
 
-  /** Probes all nodes at once; takes a few seconds at most. */
+  /** Probes {@link #getAllNodes} at once; takes a few seconds at most. */
   public List<NodeStatus> getStatus() throws IOException {
     ClusterProcesses processes = readProcesses();
     return NodeProbe.probeConcurrently(
-        processes.state().nodes(), node -> probeNode(processes, node.id()));
+        processes.state().listAllNodes(), node -> probeNode(processes, node.id()));
   }
 
   public NodeStatus getNodeStatus(String nodeId) throws IOException {

@@ -1,51 +1,31 @@
 package dev.currant.cluster;
 
+import dev.currant.cluster.TopologyPublisher.Exchange;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
-import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
-import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
-import dev.currant.server.membership.TopologyExchange;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /** Replaces a node of a cluster that {@link Deployment} configured. See docs/replace-node.md. */
 public final class NodeReplacement {
-  private static final int TIMEOUT_MILLIS = 5_000;
-  private static final int MAX_CONCURRENT_EXCHANGES = 256;
+
   private static final Pattern VERSION_SUFFIX = Pattern.compile("\\.v[0-9]+$");
 
-  /**
-   * The outcome of a replacement.
-   *
-   * @param failuresByNodeId the nodes, other than the new one, that did not confirm the topology
-   */
-  public record Result(
-      Topology.Node node, Path settingsFile, Map<String, String> failuresByNodeId) {}
-
-  private record Exchange(Topology.Node node, @Nullable Topology topology, String failure) {}
-
   private final Path topologyFile;
-  private final ClientCredentials credentials;
+  private final TopologyPublisher publisher;
 
   public NodeReplacement(Path topologyFile, ClientCredentials credentials) {
     this.topologyFile = topologyFile;
-    this.credentials = credentials;
+    this.publisher = new TopologyPublisher(credentials);
   }
 
   /**
@@ -54,21 +34,22 @@ public final class NodeReplacement {
    * @param hostText {@code host} or {@code host:port}; the default port is the old node's
    * @param force whether to skip the checks that the replacement is safe
    */
-  public Result replaceNode(String nodeId, String hostText, Path oldSettingsFile, boolean force)
-      throws IOException {
+  public TopologyChange replaceNode(
+      String nodeId, String hostText, Path oldSettingsFile, boolean force) throws IOException {
     Topology topology = TopologyFile.readTopology(topologyFile);
     Topology.Node oldNode = topology.getNode(nodeId);
-    NodeConfig oldConfig = new NodeConfig(NodeSettings.readSettings(oldSettingsFile), topology);
-    if (oldConfig.getSettings().isNone(Setting.CLUSTER_SECRET_FILE)
-        || topology.regions().size() == 1) {
+    if (oldNode.isReadReplica()) {
       throw new IllegalArgumentException(
-          "a replacement needs cluster_secret_file, to shut the old node out, and a second region to copy from");
+          "node %s is a read replica; use 'cluster remove-read-replica' and 'cluster add-read-replica'"
+              .formatted(nodeId));
     }
-    List<Exchange> exchanges = exchangeWithNodes(topology);
-    for (Exchange exchange : exchanges) {
-      topology =
-          exchange.topology() == null ? topology : topology.mergeReplacements(exchange.topology());
+    NodeConfig oldConfig = new NodeConfig(NodeSettings.readSettings(oldSettingsFile), topology);
+    TopologyPublisher.requireClusterSecret(oldConfig.getSettings());
+    if (topology.regions().size() == 1) {
+      throw new IllegalArgumentException("a replacement needs a second region to copy from");
     }
+    List<Exchange> exchanges = publisher.exchangeWithNodes(topology);
+    topology = TopologyPublisher.mergeReplies(topology, exchanges);
     Topology.Node currentNode = topology.getReplica(oldNode.shard(), oldNode.region());
     if (!currentNode.equals(oldNode)) {
       throw new IllegalStateException(
@@ -78,24 +59,20 @@ public final class NodeReplacement {
     if (!force) {
       checkSafety(oldNode, oldConfig.getReplicaConfig().writeQuorum(), exchanges);
     }
-    Topology.Node newNode = createNode(topology, oldNode, hostText);
-    Topology changed = topology.replaceNode(newNode);
-    Path settingsFile = topologyFile.resolveSibling(newNode.id() + ".conf");
-    createSettings(oldConfig.getSettings(), oldNode, newNode).writeSettings(settingsFile);
-    TopologyFile.writeTopology(changed, topologyFile);
-
-    Map<String, String> failures = new TreeMap<>();
-    for (Exchange exchange : exchangeWithNodes(changed)) {
-      if (exchange.topology() == null && !exchange.node().equals(newNode)) {
-        failures.put(exchange.node().id(), exchange.failure());
-      }
-    }
-    return new Result(newNode, settingsFile, failures);
+    String newId =
+        VERSION_SUFFIX.matcher(nodeId).replaceFirst("") + ".v" + (topology.topologyVersion() + 1);
+    Topology.Node newNode =
+        Deployment.createJoiningNode(topology, newId, oldNode.getPosition(), hostText);
+    return new DeploymentFiles(topologyFile)
+        .publishNode(topology, newNode, oldConfig.getSettings(), publisher);
   }
 
   private void checkSafety(Topology.Node oldNode, int writeQuorum, List<Exchange> exchanges) {
     List<Exchange> replicas =
-        exchanges.stream().filter(exchange -> exchange.node().shard() == oldNode.shard()).toList();
+        exchanges.stream()
+            .filter(exchange -> exchange.node().shard() == oldNode.shard())
+            .filter(exchange -> !exchange.node().isReadReplica())
+            .toList();
     if (replicas.stream()
         .anyMatch(exchange -> exchange.node().equals(oldNode) && exchange.topology() != null)) {
       throw new IllegalStateException("node " + oldNode.id() + " still answers; stop it first");
@@ -124,61 +101,10 @@ public final class NodeReplacement {
     if (exchange.topology() == null) {
       return Optional.of(node.id() + ": " + exchange.failure());
     }
-    NodeStatus status = NodeProbe.probeNode(node.id(), node.getAddress(node.region()), credentials);
+    NodeStatus status =
+        NodeProbe.probeNode(node.id(), node.getAddress(node.region()), publisher.credentials());
     return status.state() == NodeState.SERVING
         ? Optional.empty()
         : Optional.of(node.id() + ": " + status.detail());
-  }
-
-  private static Topology.Node createNode(
-      Topology topology, Topology.Node oldNode, String hostText) {
-    String region = oldNode.region();
-    Set<Address> usedAddresses = new HashSet<>();
-    for (Topology.Node node : topology.nodes()) {
-      if (!node.equals(oldNode)) {
-        usedAddresses.addAll(node.addresses().values());
-        usedAddresses.addAll(node.peerAddresses().values());
-      }
-    }
-    Address address =
-        Deployment.reserveAddress(hostText, oldNode.getAddress(region).port(), usedAddresses);
-    long version = topology.topologyVersion() + 1;
-    return new Topology.Node(
-        VERSION_SUFFIX.matcher(oldNode.id()).replaceFirst("") + ".v" + version,
-        region,
-        oldNode.shard(),
-        Map.of(region, address),
-        Map.of(region, Deployment.getNextAddress(address)),
-        version);
-  }
-
-  private static NodeSettings createSettings(
-      NodeSettings oldSettings, Topology.Node oldNode, Topology.Node newNode) {
-    Path dataDirectory =
-        Path.of(oldSettings.getText(Setting.DATA_DIRECTORY)).resolveSibling(newNode.id());
-    NodeSettings settings =
-        oldSettings
-            .withValue(Setting.NODE_ID, newNode.id())
-            .withValue(Setting.DATA_DIRECTORY, dataDirectory.toString());
-    return oldSettings.getText(Setting.LISTEN_HOST).matches("0\\.0\\.0\\.0|\\[?::]?")
-        ? settings
-        : settings.withValue(Setting.LISTEN_HOST, newNode.getAddress(oldNode.region()).host());
-  }
-
-  private List<Exchange> exchangeWithNodes(Topology topology) {
-    return topology.nodes().stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                MAX_CONCURRENT_EXCHANGES, node -> exchangeWithNode(node, topology)))
-        .toList();
-  }
-
-  private Exchange exchangeWithNode(Topology.Node node, Topology topology) {
-    try (Socket socket = credentials.openSocket(node.getAddress(node.region()), TIMEOUT_MILLIS)) {
-      return new Exchange(
-          node, TopologyExchange.exchangeTopology(socket, credentials.password(), topology), "");
-    } catch (IOException exception) {
-      return new Exchange(node, null, String.valueOf(exception.getMessage()));
-    }
   }
 }

@@ -52,18 +52,36 @@ final class PortLayout {
     List<Topology.Node> nodes = new ArrayList<>();
     for (int shard = 0; shard < spec.shardCount(); shard++) {
       for (String region : regions) {
-        int firstPort = spec.basePort() + nodes.size() * regions.size();
-        nodes.add(
-            new Topology.Node(
-                region + shard,
-                region,
-                shard,
-                assignAddresses(regions, firstPort),
-                assignAddresses(regions, firstPort + PEER_PORT_OFFSET)));
+        nodes.add(createNode(spec, new Topology.Position(shard, region, 0), 0));
       }
     }
     return new Topology(
         clusterId, topologyVersion, regions, Topology.createEvenShards(spec.shardCount()), nodes);
+  }
+
+  static Topology.Node createNode(
+      ClusterSpec spec, Topology.Position position, long joinedVersion) {
+    List<String> regions = spec.listRegions();
+    int portOffset = computeNodeIndex(spec, position) * regions.size();
+    if (PEER_PORT_OFFSET + portOffset + regions.size() > CONTROL_PORT_OFFSET) {
+      throw new IllegalArgumentException(
+          "node %s does not fit in 1,000 ports; use fewer shards or read replicas"
+              .formatted(position.formatNodeId()));
+    }
+    int firstPort = spec.basePort() + portOffset;
+    return new Topology.Node(
+        position.formatNodeId(),
+        position,
+        assignAddresses(regions, firstPort),
+        assignAddresses(regions, firstPort + PEER_PORT_OFFSET),
+        joinedVersion);
+  }
+
+  /** Returns a number that is unique in the cluster, and independent of which other nodes exist. */
+  static int computeNodeIndex(ClusterSpec spec, Topology.Position position) {
+    List<String> regions = spec.listRegions();
+    return (position.copyIndex() * spec.shardCount() + position.shard()) * regions.size()
+        + regions.indexOf(position.region());
   }
 
   /** Throws unless the ports of {@code node} that {@code viewerRegion} uses can be bound. */

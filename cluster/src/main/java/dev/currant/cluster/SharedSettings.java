@@ -1,7 +1,6 @@
 package dev.currant.cluster;
 
 import dev.currant.server.config.Setting;
-import dev.currant.server.config.Topology;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,21 +29,11 @@ final class SharedSettings {
     return Map.copyOf(normalized);
   }
 
-  /**
-   * Moves {@code metrics_port} up by one for each earlier node of {@code topology} on the node's
-   * host.
-   */
-  static void assignMetricsPort(Map<String, String> values, Topology topology, Topology.Node node) {
-    String host = node.getAddress(node.region()).host();
-    long earlierNodeCount =
-        topology.nodes().stream()
-            .takeWhile(other -> !other.equals(node))
-            .filter(other -> other.getAddress(other.region()).host().equals(host))
-            .count();
+  /** Adds {@code offset} to {@code metrics_port}, so that the nodes of one host differ in it. */
+  static void shiftMetricsPort(Map<String, String> values, int offset) {
     values.computeIfPresent(
         Setting.METRICS_PORT.getName(),
-        (_, port) ->
-            port.matches("\\d+") ? Long.toString(Long.parseLong(port) + earlierNodeCount) : port);
+        (_, port) -> port.matches("\\d+") ? Long.toString(Long.parseLong(port) + offset) : port);
   }
 
   /** Adds the settings that are assigned to each node. */

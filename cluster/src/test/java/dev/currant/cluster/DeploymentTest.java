@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,19 @@ class DeploymentTest {
   }
 
   @Test
+  void assignsLaterHostsToReadReplicas() {
+    SequencedMap<String, List<String>> hosts =
+        new TreeMap<>(Map.of("east", List.of("v0", "v1", "r0", "r1")));
+    assertThat(
+            new Deployment(hosts, 1, 7400, directory, Map.of(), true).getTopology().listAllNodes())
+        .map(node -> node.id() + " " + node.getAddress("east"))
+        .containsExactly(
+            "east-0 v0:7400", "east-1 v1:7400", "east-0-r1 r0:7400", "east-1-r1 r1:7400");
+    assertThatThrownBy(() -> new Deployment(hosts, 2, 7400, directory, Map.of(), true))
+        .hasMessageContaining("it needs 3 per shard");
+  }
+
+  @Test
   void keepsAnExistingTopology() throws IOException {
     Deployment deployment = createDeployment(List.of("one.example"), List.of("two.example"));
     deployment.writeFiles(directory);
@@ -50,6 +64,7 @@ class DeploymentTest {
   private static Deployment createDeployment(List<String> eastHosts, List<String> westHosts) {
     return new Deployment(
         new TreeMap<>(Map.of("east", eastHosts, "west", westHosts)),
+        0,
         7400,
         Path.of("data"),
         Map.of("ACK_HOLD", "off"),

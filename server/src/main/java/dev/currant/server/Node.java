@@ -1,10 +1,13 @@
 package dev.currant.server;
 
+import dev.currant.server.command.ClientRedirector;
 import dev.currant.server.command.CommandExecutor;
 import dev.currant.server.command.NodeServices;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
+import dev.currant.server.config.Topology;
 import dev.currant.server.forward.Forwarder;
+import dev.currant.server.forward.NodeHealth;
 import dev.currant.server.io.ClientListener;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.IoThread;
@@ -15,6 +18,7 @@ import dev.currant.server.membership.TopologySync;
 import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.monitoring.MonitoringServer;
 import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.request.HandbackFence;
 import dev.currant.server.security.ClusterSecret;
 import dev.currant.server.security.Credentials;
 import dev.currant.server.security.PeerTls;
@@ -27,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_NANOS = 2_000_000_000;
   private static final long DRAIN_CHECK_NANOS = 2_000_000;
+  private static final Duration REDIRECT_DURATION = Duration.ofSeconds(1);
   private static final int WORKER_COUNT = 2;
   private static final int WORKER_QUEUE_LENGTH = 256;
 
@@ -50,6 +56,8 @@ public final class Node implements AutoCloseable {
   private final Membership membership;
   private final @Nullable PeerTls tls;
   private final ReplicaSupervisor supervisor;
+  private final Forwarder forwarder;
+  private final ClientRedirector redirector = new ClientRedirector();
   private final Channel portReservation;
   private final List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
   private volatile boolean draining;
@@ -86,6 +94,9 @@ public final class Node implements AutoCloseable {
       supervisor = new ReplicaSupervisor(config, replicaLoop, ioThreads, secret, tls);
       membership.addListener(supervisor::updateMembers);
       closeSteps.push(supervisor::close);
+      forwarder =
+          new Forwarder(config, ioThreads.stream().map(IoThread::getEventLoop).toList(), tls);
+      membership.addListener(forwarder::updateTargets);
       createServices(config, workers, credentials);
     } catch (IOException | RuntimeException exception) {
       close();
@@ -134,12 +145,36 @@ public final class Node implements AutoCloseable {
     try {
       if (resources.connectionCount.get() > 0) {
         Thread.sleep(delay);
+        if (tryStartRedirects()) {
+          Thread.sleep(REDIRECT_DURATION);
+        }
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     } finally {
       close();
     }
+  }
+
+  /** Returns false unless the region has another healthy copy of this node's shard. */
+  private synchronized boolean tryStartRedirects() {
+    if (closeSteps.isEmpty()) {
+      return false;
+    }
+    NodeConfig config = membership.getConfig();
+    int shardIndex = config.getNode().shard();
+    Map<String, NodeHealth> healthById =
+        forwarder
+            .probeShard(shardIndex)
+            .completeOnTimeout(Map.of(), DRAIN_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+            .join();
+    for (Topology.Node copy : config.getTopology().listMembers(shardIndex)) {
+      if (healthById.get(copy.id()) == NodeHealth.HEALTHY && !copy.equals(config.getNode())) {
+        redirector.startRedirects(copy.getAddress(copy.region()));
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Refuses new writes, gives requests in progress two seconds, and stops everything. */
@@ -186,21 +221,22 @@ public final class Node implements AutoCloseable {
 
   private void createServices(NodeConfig config, ExecutorService workers, Credentials credentials)
       throws IOException {
-    Forwarder forwarder =
-        new Forwarder(config, ioThreads.stream().map(IoThread::getEventLoop).toList(), tls);
-    membership.addListener(forwarder::updateTargets);
+
     NodeServices services =
         new NodeServices(
             membership,
             credentials,
             supervisor,
             forwarder,
+            new HandbackFence(),
+            redirector,
             resources,
             new RequestMetrics(),
             workers,
             () -> draining,
             () -> leaving,
             () -> !listening);
+    closeSteps.push(new HandbackMonitor(services, ioThreads)::close);
     ListenerTls listenerTls =
         tls == null
             ? null

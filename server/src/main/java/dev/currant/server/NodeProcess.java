@@ -46,7 +46,11 @@ public final class NodeProcess {
       }
       node.startListener();
       LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());
-      throw node.getRefusal().get();
+      IOException refusal = node.getRefusal().get();
+      if (config.getNode().isReadReplica()) {
+        stopNode(node, drainDelay);
+      }
+      throw refusal;
     } catch (ExecutionException exception) {
       throw new IOException(exception);
     }

@@ -119,7 +119,7 @@ final class NodeReplacementTest {
     Topology.Node otherNode = cluster.replaceNode("a0", "a0.v9").getNode("a0.v9");
     Membership membership = new Membership(config);
     membership.mergeTopology(firstReplacement);
-    membership.mergeTopology(config.getTopology().replaceNode(otherNode));
+    membership.mergeTopology(config.getTopology().putNode(otherNode));
 
     assertThat(membership.getRetirement()).isDone();
     assertThatThrownBy(() -> Membership.recoverConfig(config))

@@ -119,11 +119,10 @@ public final class TestCluster implements AutoCloseable {
   public Topology replaceNode(String oldNodeId, String newNodeId) throws IOException {
     Topology.Node oldNode = topology.getNode(oldNodeId);
     topology =
-        topology.replaceNode(
+        topology.putNode(
             new Topology.Node(
                 newNodeId,
-                oldNode.region(),
-                oldNode.shard(),
+                oldNode.getPosition(),
                 Map.of(oldNode.region(), findFreeAddress()),
                 Map.of(oldNode.region(), findFreeAddress()),
                 topology.topologyVersion() + 1));
@@ -131,7 +130,26 @@ public final class TestCluster implements AutoCloseable {
     return topology;
   }
 
-  /** Tells one running node of the replacements so far. */
+  /** Adds a read replica beside a voter to the topology of later starts, and returns its id. */
+  public String addReadReplica(String voterId) throws IOException {
+    Topology.Position position = topology.getFreePosition(voterId);
+    Topology.Node entry =
+        new Topology.Node(
+            position.formatNodeId(),
+            position,
+            Map.of(position.region(), findFreeAddress()),
+            Map.of(position.region(), findFreeAddress()),
+            topology.topologyVersion() + 1);
+    topology = topology.putNode(entry);
+    entriesById.put(entry.id(), entry);
+    return entry.id();
+  }
+
+  public void removeReadReplica(String nodeId) {
+    topology = topology.removeReadReplica(nodeId);
+  }
+
+  /** Tells one running node of the changes so far. */
   public void sendTopology(String nodeId) throws IOException {
     try (TestClient client = connectTo(nodeId)) {
       String text = TopologyFile.formatTopology(topology);

@@ -49,17 +49,19 @@ public record StorageOptions(
   }
 
   /**
-* Returns the memory that the Java heap and 1 GiB for RocksDB and the system leave, less a margin for the page cache: 1 GiB, within 10 to 20% of that remainder. A cached row costs far less CPU than one in the page cache; see journal/scale.md.
-*/
+   * Returns the memory that the Java heap and 1 GiB for RocksDB and the system leave, less a margin
+   * for the page cache: 1 GiB, within 10 to 20% of that remainder. A cached row costs far less CPU
+   * than one in the page cache; see journal/scale.md.
+   */
   public static long getDefaultCacheBytes() {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return computeDefaultCacheBytes(memoryBytes, Runtime.getRuntime().maxMemory());
-}
+  }
 
-static long computeDefaultCacheBytes(long memoryBytes, long heapBytes) {
-long freeBytes = Math.max(0, memoryBytes - heapBytes - (1L << 30));
-long marginBytes = Math.clamp(1L << 30, freeBytes / 10, freeBytes / 5);
+  static long computeDefaultCacheBytes(long memoryBytes, long heapBytes) {
+    long freeBytes = Math.max(0, memoryBytes - heapBytes - (1L << 30));
+    long marginBytes = Math.clamp(1L << 30, freeBytes / 10, freeBytes / 5);
     return Math.clamp(freeBytes - marginBytes, 64L << 20, RowCache.MAX_SIZE_BYTES);
   }
 

@@ -1,13 +1,12 @@
 package dev.currant.cluster.process;
 
-
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** The cores and memory of a machine, or of one process's share of it. */
 public record MachineResources(int coreCount, long memoryMb) {
   private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 15;
-private static final int MAX_CACHE_MB = 128 << 10;
+  private static final int MAX_CACHE_MB = 128 << 10;
 
   /** Returns what this process may use, within its CPU affinity and container limits. */
   public static MachineResources detectResources() {

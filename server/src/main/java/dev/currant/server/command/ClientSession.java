@@ -24,6 +24,11 @@ final class ClientSession implements CommandHandler {
   final RefusedModes refusedModes = new RefusedModes();
   @Nullable String name;
 
+  /** Whether the connection sent {@code READONLY}, and so accepts any copy's answers. */
+  boolean readOnly;
+
+  int remainingRedirectCount = ClientRedirector.MAX_REDIRECT_COUNT;
+
   private final CommandExecutor executor;
   private @Nullable ReplicaReader trackedReader;
   private @Nullable ClientClockTracker clockTracker;

@@ -1,70 +1,82 @@
 package dev.currant.server.command;
 
 import dev.currant.protocol.Slots;
-import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.Topology.Node;
 import dev.currant.server.config.Topology.SlotRange;
+import dev.currant.server.io.PendingReply;
+import dev.currant.server.request.BarrierReply;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Slot discovery. {@code CLUSTER} lists only this region's nodes, each as a primary, so that Redis
- * Cluster clients stay in their region. {@code TOPOLOGY} lists all. Owned by one I/O thread.
+ * {@code CLUSTER} for stock clients, and {@code TOPOLOGY}, which lists all regions. Owned by one
+ * I/O thread.
  */
 final class ClusterCommands {
-  private static final int REDIS_NODE_ID_BYTES = 20;
-
   private final Arguments arguments;
   private final RespWriter writer;
-  private final Supplier<NodeConfig> configs;
-  private final Node localNode;
-  private Topology topology;
-  private List<Node> regionNodes;
+  private final NodeServices services;
+  private final Executor ioExecutor;
 
-  ClusterCommands(Arguments arguments, RespWriter writer, Supplier<NodeConfig> configs) {
+  ClusterCommands(
+      Arguments arguments, RespWriter writer, NodeServices services, Executor ioExecutor) {
     this.arguments = arguments;
     this.writer = writer;
-    this.configs = configs;
-    this.localNode = configs.get().getNode();
-    refreshTopology();
+    this.services = services;
+    this.ioExecutor = ioExecutor;
   }
 
-  private void refreshTopology() {
-    topology = configs.get().getTopology();
-    regionNodes = topology.getRegionNodes(localNode.region());
-  }
-
-  void executeCluster() {
-    refreshTopology();
+  /** Returns null if the writer has the whole reply. */
+  @Nullable PendingReply executeCluster(ClientSession session) {
+    NodeConfig config = services.config();
     switch (arguments.getText(1).toUpperCase(Locale.ROOT) + "/" + arguments.getCount()) {
-      case "SLOTS/2" -> writeSlots();
-      case "SHARDS/2" -> writeShards();
-      case "NODES/2" -> writeNodes();
-      case "INFO/2" -> writeInfo();
-      case "MYID/2" -> writer.writeBulk(computeRedisId(localNode));
+      case "SLOTS/2" -> {
+        if (!config.getTopology().listReadReplicas().isEmpty()) {
+          return new DiscoveryReply(session, false, SlotDiscovery::writeSlots);
+        }
+        new SlotDiscovery(config, Map.of()).writeSlots(writer);
+      }
+      case "SHARDS/2" -> {
+        return new DiscoveryReply(session, false, SlotDiscovery::writeShards);
+      }
+      case "NODES/2" -> {
+        return new DiscoveryReply(session, false, SlotDiscovery::writeNodes);
+      }
+      case "INFO/2" -> {
+        return new DiscoveryReply(session, true, SlotDiscovery::writeInfo);
+      }
+      case "MYID/2" ->
+          writer.writeBulk(SlotDiscovery.computeRedisId(config.getTopology(), config.getNode()));
       case "KEYSLOT/3" -> writer.writeInteger(Slots.computeSlot(arguments.copyBytes(2)));
       default ->
           throw UnsupportedCommands.createSubcommandError(
               arguments, "SLOTS, SHARDS, NODES, INFO, MYID and KEYSLOT");
     }
+    return null;
   }
 
   void executeTopology() {
-    refreshTopology();
-    if (arguments.getCount() > 2) {
-      throw CommandType.TOPOLOGY.createArityError();
+    NodeConfig config = services.config();
+    Topology topology = config.getTopology();
+    boolean listsReadReplicas =
+        arguments.getCount() == 3 && arguments.getText(2).equalsIgnoreCase("READREPLICAS");
+    if (arguments.getCount() > 2 && !listsReadReplicas) {
+      throw new CommandException("the syntax is TOPOLOGY [region [READREPLICAS]]");
     }
-    String viewerRegion = arguments.getCount() == 2 ? arguments.getText(1) : localNode.region();
+    String viewerRegion =
+        arguments.getCount() > 1 ? arguments.getText(1) : config.getNode().region();
     if (!topology.regions().contains(viewerRegion)) {
       throw new CommandException(
           "region is %s; the regions are %s".formatted(arguments.quoteText(1), topology.regions()));
@@ -75,115 +87,73 @@ final class ClusterCommands {
     writer.writeBulk(viewerRegion);
     writer.writeArrayHeader(topology.regions().size());
     topology.regions().forEach(writer::writeBulk);
-    List<List<Node>> nodesByRegion =
-        topology.regions().stream().map(topology::getRegionNodes).toList();
-    writer.writeArrayHeader(regionNodes.size());
-    for (Node regionNode : regionNodes) {
-      writer.writeArrayHeader(2);
-      writer.writeArrayHeader(getSlots(regionNode).size());
-      for (SlotRange range : getSlots(regionNode)) {
-        writer.writeArrayHeader(2);
-        writeRange(range);
-      }
-      writer.writeArrayHeader(topology.regions().size());
-      for (List<Node> nodes : nodesByRegion) {
-        Node replica = nodes.get(regionNode.shard());
-        writer.writeArrayHeader(4);
-        writer.writeBulk(replica.id());
-        writer.writeBulk(replica.region());
-        writeAddress(replica.getAddress(viewerRegion));
-      }
+    Map<Integer, List<Node>> membersByShard =
+        topology.listAllNodes().stream()
+            .sorted(Comparator.comparingInt(topology::getMemberId))
+            .collect(Collectors.groupingBy(Node::shard, TreeMap::new, Collectors.toList()));
+    writer.writeArrayHeader(membersByShard.size());
+    membersByShard.forEach(
+        (shardIndex, members) -> {
+          List<SlotRange> slots = topology.shards().get(shardIndex).slots();
+          writer.writeArrayHeader(listsReadReplicas ? 3 : 2);
+          writer.writeArrayHeader(slots.size());
+          for (SlotRange range : slots) {
+            writer.writeArrayHeader(2);
+            SlotDiscovery.writeRange(writer, range);
+          }
+          int voterCount = topology.regions().size();
+          writeMembers(members.subList(0, voterCount), viewerRegion);
+          if (listsReadReplicas) {
+            writeMembers(members.subList(voterCount, members.size()), viewerRegion);
+          }
+        });
+  }
+
+  private void writeMembers(List<Node> members, String viewerRegion) {
+    writer.writeArrayHeader(members.size());
+    for (Node member : members) {
+      writer.writeArrayHeader(4);
+      writer.writeBulk(member.id());
+      writer.writeBulk(member.region());
+      SlotDiscovery.writeAddress(writer, member.getAddress(viewerRegion));
     }
   }
 
-  private void writeSlots() {
-    writer.writeArrayHeader(regionNodes.stream().mapToInt(node -> getSlots(node).size()).sum());
-    for (Node node : regionNodes) {
-      for (SlotRange range : getSlots(node)) {
-        writer.writeArrayHeader(3);
-        writeRange(range);
-        writer.writeArrayHeader(3);
-        writeAddress(node.getAddress(node.region()));
-        writer.writeBulk(computeRedisId(node));
-      }
+  /** A reply that waits for probes of the other nodes. */
+  private final class DiscoveryReply extends BarrierReply {
+    private static final int ESTIMATED_BYTES_PER_SHARD = 1 << 10;
+
+    private final boolean mayLeaveRegion;
+    private final BiConsumer<SlotDiscovery, RespWriter> encoder;
+
+    DiscoveryReply(
+        ClientSession session,
+        boolean mayLeaveRegion,
+        BiConsumer<SlotDiscovery, RespWriter> encoder) {
+      super(session.connection.getReplies());
+      this.mayLeaveRegion = mayLeaveRegion;
+      this.encoder = encoder;
     }
-  }
 
-  private void writeShards() {
-    writer.writeArrayHeader(regionNodes.size());
-    for (Node node : regionNodes) {
-      Address address = node.getAddress(node.region());
-      writer.writeMapHeader(2);
-      writer.writeBulk("slots");
-      writer.writeArrayHeader(2 * getSlots(node).size());
-      getSlots(node).forEach(this::writeRange);
-      writer.writeBulk("nodes");
-      writer.writeArrayHeader(1);
-      writer.writeMapHeader(7);
-      List.of("id", computeRedisId(node), "port").forEach(writer::writeBulk);
-      writer.writeInteger(address.port());
-      List.of("ip", address.host(), "endpoint", address.host()).forEach(writer::writeBulk);
-      List.of("role", "master", "health", "online").forEach(writer::writeBulk);
-      writer.writeBulk("replication-offset");
-      writer.writeInteger(0);
+    @Override
+    protected long getSizeBytes() {
+      return TaskReply.ESTIMATED_BYTES
+          + (long) ESTIMATED_BYTES_PER_SHARD * services.config().getTopology().shards().size();
     }
-  }
 
-  private void writeNodes() {
-    StringBuilder text = new StringBuilder();
-    for (Node node : regionNodes) {
-      Address address = node.getAddress(node.region());
-      text.append(computeRedisId(node)).append(' ').append(address.host()).append(':');
-      text.append(address.port()).append('@').append(node.getPeerAddress(node.region()).port());
-      text.append(node.equals(localNode) ? " myself,master" : " master");
-      text.append(" - 0 0 ").append(topology.topologyVersion()).append(" connected");
-      for (SlotRange range : getSlots(node)) {
-        text.append(' ').append(range.first()).append('-').append(range.last());
-      }
-      text.append('\n');
-    }
-    writer.writeVerbatim(text.toString());
-  }
-
-  /** The state is always ok: a node forwards around any replica that is down. */
-  private void writeInfo() {
-    writer.writeVerbatim(
-        String.join(
-            "\r\n",
-            "cluster_state:ok",
-            "cluster_slots_assigned:" + Slots.SLOT_COUNT,
-            "cluster_slots_ok:" + Slots.SLOT_COUNT,
-            "cluster_slots_pfail:0",
-            "cluster_slots_fail:0",
-            "cluster_known_nodes:" + regionNodes.size(),
-            "cluster_size:" + regionNodes.size(),
-            "cluster_current_epoch:" + topology.topologyVersion(),
-            "cluster_my_epoch:" + topology.topologyVersion(),
-            ""));
-  }
-
-  private List<SlotRange> getSlots(Node node) {
-    return topology.shards().get(node.shard()).slots();
-  }
-
-  private void writeRange(SlotRange range) {
-    writer.writeInteger(range.first());
-    writer.writeInteger(range.last());
-  }
-
-  private void writeAddress(Address address) {
-    writer.writeBulk(address.host());
-    writer.writeInteger(address.port());
-  }
-
-  /** Redis clients expect a node id of 40 hex digits. */
-  private String computeRedisId(Node node) {
-    byte[] name = (topology.clusterId() + "/" + node.id()).getBytes(StandardCharsets.UTF_8);
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(name);
-      return HexFormat.of().formatHex(digest, 0, REDIS_NODE_ID_BYTES);
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException("every Java platform has SHA-256", exception);
+    @Override
+    protected void startRequest() {
+      var _ =
+          services
+              .forwarder()
+              .probeShards(mayLeaveRegion)
+              .thenAcceptAsync(
+                  healthById -> {
+                    healthById.put(services.config().getNode().id(), services.reportHealth());
+                    SlotDiscovery discovery = new SlotDiscovery(services.config(), healthById);
+                    completeWith(output -> encoder.accept(discovery, output));
+                  },
+                  ioExecutor);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.currant.server.command;
 
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Slots;
 import dev.currant.server.config.Topology;
 import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.Connection;
@@ -43,6 +44,7 @@ public final class CommandExecutor {
       new @Nullable CommandType[CommandBatch.MAX_COMMAND_COUNT];
 
   private final boolean[] taggedFlags = new boolean[CommandBatch.MAX_COMMAND_COUNT];
+  private boolean leaving;
   private boolean draining;
 
   public CommandExecutor(NodeServices services, IoThread thread) {
@@ -51,7 +53,12 @@ public final class CommandExecutor {
     arguments = new Arguments(batch);
     writer = thread.getWriter();
     dispatcher =
-        new Dispatcher(services.config(), thread, services.supervisor(), services.forwarder());
+        new Dispatcher(
+            services.config(),
+            thread,
+            services.supervisor(),
+            services.forwarder(),
+            services.handbackFence());
     Topology topology = services.config().getTopology();
     taggedToken = new SessionToken(topology.clusterId(), topology.regions().size());
     settings = new RequestSettings(taggedToken);
@@ -60,7 +67,7 @@ public final class CommandExecutor {
     keyCommands = new KeyCommands(arguments, writer, settings, dispatcher, blockingTasks);
     connectionCommands =
         new ConnectionCommands(arguments, writer, services.credentials().clientPasswords());
-    clusterCommands = new ClusterCommands(arguments, writer, services::config);
+    clusterCommands = new ClusterCommands(arguments, writer, services, thread.getEventLoop());
     nodeCommands = new NodeCommands(arguments, writer, services, blockingTasks);
   }
 
@@ -78,6 +85,7 @@ public final class CommandExecutor {
     settings.arrivalNanos = nowNanos;
     settings.options.clientId = session.id;
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
+    leaving = services.leaving().getAsBoolean();
     draining = services.draining().getAsBoolean();
     dispatcher.beginBatch();
   }
@@ -209,11 +217,26 @@ public final class CommandExecutor {
 
   private @Nullable PendingReply runCommand(ClientSession session, CommandType type) {
     session.refusedModes.checkCommand(type);
+    if (leaving && tryRedirect(session, type)) {
+      return null;
+    }
     return switch (type.access) {
       case READ -> keyCommands.executeRead(session, type);
       case WRITE -> keyCommands.createWrite(session, type);
       case NONE -> runKeylessCommand(session, type);
     };
+  }
+
+  private boolean tryRedirect(ClientSession session, CommandType type) {
+    if (settings.tagged || type.firstKeyIndex == 0) {
+      return false;
+    }
+    int slot = Slots.computeSlot(arguments.copyBytes(type.firstKeyIndex));
+    String redirect = services.redirector().findRedirect(session, slot, dispatcher.ownsSlot(slot));
+    if (redirect != null) {
+      writer.writeError(redirect);
+    }
+    return redirect != null;
   }
 
   private @Nullable PendingReply runKeylessCommand(ClientSession session, CommandType type) {
@@ -222,7 +245,9 @@ public final class CommandExecutor {
       case PING -> nodeCommands.executePing();
       case HEALTH -> nodeCommands.executeHealth(session);
       case CONFIG -> nodeCommands.executeConfig();
-      case CLUSTER -> clusterCommands.executeCluster();
+      case CLUSTER -> {
+        return clusterCommands.executeCluster(session);
+      }
       case TOPOLOGY -> clusterCommands.executeTopology();
       case INFO, DIGEST, FORCERECOVERY, MERGETOPOLOGY -> {
         return nodeCommands.createRequest(session, type);

@@ -64,7 +64,10 @@ final class ConnectionCommands {
       case CLIENT -> executeClient(session);
       case COMMAND -> describeCommands();
       case AUTH -> executeAuth(session);
-      case READONLY, READWRITE -> writer.writeStatus("OK");
+      case READONLY, READWRITE -> {
+        session.readOnly = type == CommandType.READONLY;
+        writer.writeStatus("OK");
+      }
       case SELECT -> {
         if (!arguments.getText(1).equals("0")) {
           throw new CommandException("database is " + arguments.quoteText(1) + "; only 0 exists");
@@ -95,6 +98,7 @@ final class ConnectionCommands {
     if (passwords != null) {
       session.connection.getAuthentication().revokeRole();
     }
+    session.readOnly = false;
     writer.writeStatus("RESET");
   }
 

@@ -5,6 +5,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.HealthReply;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.server.forward.NodeHealth;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.membership.TopologyExchange;
@@ -51,6 +52,8 @@ final class NodeCommands {
     String unreadyReason = services.findUnreadyReason();
     if (unreadyReason != null) {
       writer.writeError(ErrorCode.LOADING, unreadyReason);
+    } else if (services.handbackFence().isStarting()) {
+      writer.writeError(ErrorCode.LOADING, "taking reads back from the region's read replicas");
     } else if (arguments.getCount() == 2) {
       writer.writeBulk(arguments, 1);
     } else {
@@ -77,7 +80,8 @@ final class NodeCommands {
     }
     OptionalLong shardClock =
         namesCluster ? OptionalLong.of(instance.replica().getShardClock()) : OptionalLong.empty();
-    writer.writeStatus(new HealthReply(!services.isPreferred(), shardClock).formatText());
+    writer.writeStatus(
+        new HealthReply(services.reportHealth() != NodeHealth.HEALTHY, shardClock).formatText());
   }
 
   void executeConfig() {

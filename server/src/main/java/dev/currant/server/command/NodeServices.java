@@ -3,11 +3,13 @@ package dev.currant.server.command;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.forward.Forwarder;
+import dev.currant.server.forward.NodeHealth;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.membership.Membership;
 import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.request.HandbackFence;
 import dev.currant.server.security.Credentials;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -26,13 +28,15 @@ public record NodeServices(
     Credentials credentials,
     ReplicaSupervisor supervisor,
     Forwarder forwarder,
+    HandbackFence handbackFence,
+    ClientRedirector redirector,
     ClientResources resources,
     RequestMetrics metrics,
     Executor workers,
     BooleanSupplier draining,
     BooleanSupplier leaving,
     BooleanSupplier warmingUp) {
-  /** Returns the current configuration, whose topology changes when a node is replaced. */
+  /** Returns the current configuration, whose topology changes with the set of nodes. */
   public NodeConfig config() {
     return membership.getConfig();
   }
@@ -41,6 +45,16 @@ public record NodeServices(
   public boolean isPreferred() {
     ReplicaInstance instance = supervisor.getInstance();
     return instance != null && !instance.replica().isIsolated() && findUnreadyReason() == null;
+  }
+
+  /** Returns the health to report to others, which may then take over this node's reads. */
+  NodeHealth reportHealth() {
+    if (isPreferred()) {
+      return NodeHealth.HEALTHY;
+    }
+    handbackFence.recordAbsence(System.nanoTime());
+    ReplicaInstance instance = supervisor.getInstance();
+    return instance != null && instance.isServing() ? NodeHealth.DEGRADED : NodeHealth.DOWN;
   }
 
   /** Says why the node should get no traffic now, or returns null if it is ready. */

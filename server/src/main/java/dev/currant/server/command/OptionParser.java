@@ -25,6 +25,7 @@ final class OptionParser {
     BEFORE,
     MAXVALUE,
     LOCAL,
+    MONOTONIC,
     BULK
   }
 
@@ -87,13 +88,18 @@ final class OptionParser {
           "unknown option %s; the options are %s"
               .formatted(arguments.quoteText(index), Arrays.toString(Option.values())));
     }
-    boolean takesValue = option != Option.QUORUM && option != Option.LOCAL && option != Option.BULK;
+    boolean takesValue =
+        option != Option.QUORUM
+            && option != Option.LOCAL
+            && option != Option.MONOTONIC
+            && option != Option.BULK;
     if (takesValue) {
       requireValue(index);
     }
     switch (option) {
       case QUORUM -> settings.options.quorum = true;
       case LOCAL -> settings.local = true;
+      case MONOTONIC -> settings.monotonic = true;
       case BULK -> settings.options.bulk = true;
       case CONFIDENCE -> parseConfidence(index + 1);
       case SESSION -> parseToken(index + 1);

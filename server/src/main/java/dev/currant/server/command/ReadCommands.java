@@ -42,7 +42,9 @@ final class ReadCommands {
   /** Reads the keys in a range of arguments; returns null if the writer has the whole reply. */
   @Nullable ReadRequest readKeys(
       ClientSession session, ReadFormat format, int firstIndex, int endIndex) {
-    LocalReplicaView replica = dispatcher.getServingView();
+    dispatcher.prepareRead(settings, session.readOnly);
+    LocalReplicaView replica =
+        dispatcher.defersToVoter(settings) ? null : dispatcher.getServingView();
     RequestOptions options = dispatcher.prepareOptions(settings);
     int start = writer.getSize();
     int existingKeyCount = 0;

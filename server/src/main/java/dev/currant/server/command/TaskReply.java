@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 
 /** A reply whose content another thread computes. Owned by the connection's I/O thread. */
 final class TaskReply<T> extends BarrierReply {
-  private static final int ESTIMATED_BYTES = 16 << 10;
+  static final int ESTIMATED_BYTES = 16 << 10;
 
   private final BlockingTasks tasks;
   private final Callable<T> task;

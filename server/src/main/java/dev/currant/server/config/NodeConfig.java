@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -80,13 +81,18 @@ public final class NodeConfig {
     return storageOptions;
   }
 
+  /** A read replica's directory holds no votes, so its hash differs from every voter's. */
   public NodeIdentity getNodeIdentity() {
+    List<Object> identity = new ArrayList<>(List.of(topology.regions(), node.shard()));
+    if (node.isReadReplica()) {
+      identity.add("read replica");
+    }
     return new NodeIdentity(
         topology.clusterId(),
         node.id(),
         replicaConfig.replicaCount(),
         replicaConfig.writeQuorum(),
-        computeHash(List.of(topology.regions(), node.shard())));
+        computeHash(identity));
   }
 
   public InetSocketAddress getClientListenAddress() {
@@ -120,7 +126,7 @@ public final class NodeConfig {
     }
     int writeQuorum = settings.getInteger(Setting.WRITE_QUORUM, replicaCount / 2 + 1);
     return new ReplicaConfig(
-        topology.regions().indexOf(node.region()),
+        topology.getMemberId(node),
         replicaCount,
         writeQuorum,
         topology.countAnsweringNodes(),

@@ -6,19 +6,47 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of a cluster: every shard has exactly one node in every region. Immutable and valid;
- * the constructor throws {@link ConfigException} otherwise. {@link TopologyFile} has the JSON form.
+ * The layout of a cluster: every shard has exactly one voter in every region, and optionally read
+ * replicas. Immutable and valid; the constructor throws {@link ConfigException} otherwise. {@link
+ * TopologyFile} has the JSON form.
  *
- * @param regions region names; a replica's index is its region's index
+ * @param regions region names; a voter's index is its region's index
+ * @param nodes the voters
+ * @param readReplicaEntries the read replicas, and the last removed one of each vacant position
  */
 public record Topology(
     String clusterId,
     long topologyVersion,
     List<String> regions,
     List<Shard> shards,
-    List<Node> nodes) {
+    List<Node> nodes,
+    List<Node> readReplicaEntries) {
+  /** The most read replicas of a shard in one region. */
+  public static final int MAX_COPY_INDEX = 2;
+
+  /** Of two entries for one position, the greater one is the later. */
+  private static final Comparator<Node> CHANGE_ORDER =
+      Comparator.comparingLong(Node::getChangeVersion)
+          .thenComparingLong(Node::removedVersion)
+          .thenComparing(Node::id)
+          .thenComparing(node -> node.getAddress(node.region()).toString());
+
+  /** A role that one node has at a time. {@code copyIndex} is 0 for the voter. */
+  public record Position(int shard, String region, int copyIndex) {
+    /** Returns the default id of the node, such as a0, east-0 or east-0-r1. */
+    public String formatNodeId() {
+      return region
+          + (region.length() == 1 ? "" : "-")
+          + shard
+          + (copyIndex == 0 ? "" : "-r" + copyIndex);
+    }
+  }
 
   /** An inclusive range of slots. */
   public record SlotRange(int first, int last) {}
@@ -36,7 +64,10 @@ public record Topology(
    * default for the other regions.
    *
    * @param peerAddresses for replication; the port number serves both UDP and TCP
-   * @param joinedVersion the topology version in which this node replaced another, or 0
+   * @param joinedVersion the topology version in which this node was added or replaced another, or
+   *     0
+   * @param copyIndex 0 for a voter; from 1 for the read replicas of its shard and region
+   * @param removedVersion the topology version in which this read replica was removed, or 0
    */
   public record Node(
       String id,
@@ -44,20 +75,61 @@ public record Topology(
       int shard,
       Map<String, Address> addresses,
       Map<String, Address> peerAddresses,
-      long joinedVersion) {
-    /** Creates a node that replaced none. */
+      long joinedVersion,
+      int copyIndex,
+      long removedVersion) {
+    public Node(
+        String id,
+        Position position,
+        Map<String, Address> addresses,
+        Map<String, Address> peerAddresses,
+        long joinedVersion) {
+      this(
+          id,
+          position.region(),
+          position.shard(),
+          addresses,
+          peerAddresses,
+          joinedVersion,
+          position.copyIndex(),
+          0);
+    }
+
+    /** Creates a voter that replaced none. */
     public Node(
         String id,
         String region,
         int shard,
         Map<String, Address> addresses,
         Map<String, Address> peerAddresses) {
-      this(id, region, shard, addresses, peerAddresses, 0);
+      this(id, new Position(shard, region, 0), addresses, peerAddresses, 0);
     }
 
     public Node {
       addresses = Map.copyOf(addresses);
       peerAddresses = Map.copyOf(peerAddresses);
+    }
+
+    public boolean isReadReplica() {
+      return copyIndex > 0;
+    }
+
+    public Position getPosition() {
+      return new Position(shard, region, copyIndex);
+    }
+
+    /** Returns a text that differs among all nodes that ever have this position. */
+    public String formatIdentity() {
+      return id + " " + joinedVersion + " " + getAddress(region);
+    }
+
+    public Node withRemovedVersion(long version) {
+      return new Node(
+          id, region, shard, addresses, peerAddresses, joinedVersion, copyIndex, version);
+    }
+
+    private long getChangeVersion() {
+      return Math.max(joinedVersion, removedVersion);
     }
 
     /** Returns where a client or a forwarding node in {@code viewerRegion} connects. */
@@ -84,7 +156,25 @@ public record Topology(
     regions = List.copyOf(regions);
     shards = List.copyOf(shards);
     nodes = List.copyOf(nodes);
-    TopologyValidator.validateTopology(clusterId, topologyVersion, regions, shards, nodes);
+    readReplicaEntries =
+        readReplicaEntries.stream()
+            .sorted(
+                Comparator.comparingInt(Node::copyIndex)
+                    .thenComparingInt(Node::shard)
+                    .thenComparing(Node::region))
+            .toList();
+    TopologyValidator.validateTopology(
+        clusterId, topologyVersion, regions, shards, nodes, readReplicaEntries);
+  }
+
+  /** Creates a topology without read replicas. */
+  public Topology(
+      String clusterId,
+      long topologyVersion,
+      List<String> regions,
+      List<Shard> shards,
+      List<Node> nodes) {
+    this(clusterId, topologyVersion, regions, shards, nodes, List.of());
   }
 
   /** Splits all slots into {@code shardCount} consecutive ranges of nearly equal size. */
@@ -98,16 +188,47 @@ public record Topology(
     return evenShards;
   }
 
+  public List<Node> listReadReplicas() {
+    return readReplicaEntries.stream().filter(node -> node.removedVersion() == 0).toList();
+  }
+
+  /** Returns the voters, then the read replicas. */
+  public List<Node> listAllNodes() {
+    return Stream.concat(nodes.stream(), listReadReplicas().stream()).toList();
+  }
+
+  /** Returns the voters of a shard, then its read replicas. */
+  public List<Node> listMembers(int shardIndex) {
+    return listAllNodes().stream().filter(node -> node.shard() == shardIndex).toList();
+  }
+
+  /** Returns the number of a node within its shard. A voter's is the index of its region. */
+  public int getMemberId(Node node) {
+    return node.copyIndex() * regions.size() + regions.indexOf(node.region());
+  }
+
+  /** Returns the exclusive upper bound of member ids. */
+  public int getMemberIdCount() {
+    return (1 + MAX_COPY_INDEX) * regions.size();
+  }
+
+  /** Returns, by member id, the nodes that {@code node} exchanges streams with. */
+  public Map<Integer, Node> getPeers(Node node) {
+    return listMembers(node.shard()).stream()
+        .filter(peer -> !peer.equals(node) && !(peer.isReadReplica() && node.isReadReplica()))
+        .collect(Collectors.toUnmodifiableMap(this::getMemberId, peer -> peer));
+  }
+
   /** Returns the node with the id {@code nodeId}, or throws {@link ConfigException}. */
   public Node getNode(String nodeId) {
-    return nodes.stream()
+    return listAllNodes().stream()
         .filter(node -> node.id().equals(nodeId))
         .findFirst()
         .orElseThrow(
             () ->
                 new ConfigException(
                     "node_id is '%s'; the topology has the nodes %s"
-                        .formatted(nodeId, nodes.stream().map(Node::id).toList())));
+                        .formatted(nodeId, listAllNodes().stream().map(Node::id).toList())));
   }
 
   /** Returns how many nodes answer reads from their own copy, and so share the error budget. */
@@ -115,7 +236,7 @@ public record Topology(
     return nodes.size();
   }
 
-  /** Returns the nodes of a shard in region order. */
+  /** Returns the voters of a shard in region order. */
   public List<Node> getReplicas(int shardIndex) {
     Node[] replicas = new Node[regions.size()];
     for (Node node : nodes) {
@@ -130,8 +251,36 @@ public record Topology(
     return getReplicas(shardIndex).get(regions.indexOf(region));
   }
 
-  public boolean hasReplacements() {
-    return nodes.stream().anyMatch(node -> node.joinedVersion() > 0);
+  /** Returns the node at {@code position}, which may be a removed one, or null. */
+  public @Nullable Node findEntry(Position position) {
+    return streamEntries()
+        .filter(node -> node.getPosition().equals(position))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the entries that were written after the cluster's creation. */
+  public List<Node> listChangedEntries() {
+    return streamEntries().filter(node -> node.getChangeVersion() > 0).toList();
+  }
+
+  private Stream<Node> streamEntries() {
+    return Stream.concat(nodes.stream(), readReplicaEntries.stream());
+  }
+
+  /** Returns a vacant position for a read replica in the shard and region of a node. */
+  public Position getFreePosition(String nodeId) {
+    Node node = getNode(nodeId);
+    for (int copyIndex = 1; copyIndex <= MAX_COPY_INDEX; copyIndex++) {
+      Position position = new Position(node.shard(), node.region(), copyIndex);
+      Node entry = findEntry(position);
+      if (entry == null || entry.removedVersion() > 0) {
+        return position;
+      }
+    }
+    throw new ConfigException(
+        "shard %d has %d read replicas in region '%s', which is the limit"
+            .formatted(node.shard(), MAX_COPY_INDEX, node.region()));
   }
 
   /** Returns whether {@code other} differs at most in its version and its nodes. */
@@ -141,40 +290,50 @@ public record Topology(
         && shards.equals(other.shards);
   }
 
-  /** Returns this topology with {@code replacement} instead of the node of its shard and region. */
-  public Topology replaceNode(Node replacement) {
-    Node replaced = getReplica(replacement.shard(), replacement.region());
+  /** Returns this topology with {@code entry} instead of any other at its position. */
+  public Topology putNode(Node entry) {
+    Predicate<Node> isReplaced = node -> node.getPosition().equals(entry.getPosition());
     return new Topology(
         clusterId,
-        Math.max(topologyVersion, replacement.joinedVersion()),
+        Math.max(topologyVersion, entry.getChangeVersion()),
         regions,
         shards,
-        nodes.stream().map(node -> node.equals(replaced) ? replacement : node).toList());
+        nodes.stream().map(node -> isReplaced.test(node) ? entry : node).toList(),
+        Stream.concat(
+                readReplicaEntries.stream().filter(isReplaced.negate()),
+                Stream.of(entry).filter(Node::isReadReplica))
+            .toList());
+  }
+
+  /** Returns the next version of this topology, without the read replica {@code nodeId}. */
+  public Topology removeReadReplica(String nodeId) {
+    Node node = getNode(nodeId);
+    if (!node.isReadReplica()) {
+      throw new ConfigException(
+          "node %s is a voter, which can be replaced but not removed".formatted(nodeId));
+    }
+    return putNode(node.withRemovedVersion(topologyVersion + 1));
   }
 
   /**
-   * Takes from {@code other} each node that joined later than its counterpart here. The order of
-   * merges does not matter, so concurrent replacements converge and none is undone.
+   * Takes from {@code other} each entry that changed later than its counterpart here. The order of
+   * merges does not matter, so concurrent changes converge and none is undone.
    */
-  public Topology mergeReplacements(Topology other) {
+  public Topology mergeChanges(Topology other) {
     if (!hasSameLayout(other)) {
       throw new ConfigException("the topologies differ in cluster_id, regions or shards");
     }
-    Comparator<Node> joinOrder =
-        Comparator.comparingLong(Node::joinedVersion)
-            .thenComparing(Node::id)
-            .thenComparing(node -> node.getAddress(node.region()).toString());
     Topology merged = this;
-    for (Node node : other.nodes) {
-      if (node.joinedVersion() > 0
-          && joinOrder.compare(node, getReplica(node.shard(), node.region())) > 0) {
-        merged = merged.replaceNode(node);
+    for (Node node : other.listChangedEntries()) {
+      Node counterpart = findEntry(node.getPosition());
+      if (counterpart == null || CHANGE_ORDER.compare(node, counterpart) > 0) {
+        merged = merged.putNode(node);
       }
     }
     return merged;
   }
 
-  /** Returns the nodes of a region in shard order. */
+  /** Returns the voters of a region in shard order. */
   public List<Node> getRegionNodes(String region) {
     return nodes.stream()
         .filter(node -> node.region().equals(region))

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -64,16 +65,26 @@ public final class TopologyFile {
       shard.slots().forEach(range -> slots.addArray().add(range.first()).add(range.last()));
     }
     ArrayNode nodes = root.putArray("nodes");
-    for (Node node : topology.nodes()) {
-      ObjectNode json = nodes.addObject();
-      json.put("id", node.id()).put("region", node.region()).put("shard", node.shard());
-      putAddresses(json.putObject("addresses"), node.addresses());
-      putAddresses(json.putObject("peer_addresses"), node.peerAddresses());
-      if (node.joinedVersion() > 0) {
-        json.put("joined_version", node.joinedVersion());
-      }
+    topology.nodes().forEach(node -> putNode(nodes.addObject(), node));
+    for (Node node : topology.readReplicaEntries()) {
+      putNode(root.withArrayProperty("read_replicas").addObject(), node);
     }
     return root.toPrettyString() + "\n";
+  }
+
+  private static void putNode(ObjectNode json, Node node) {
+    json.put("id", node.id()).put("region", node.region()).put("shard", node.shard());
+    putOptionalInteger(json, "copy_index", node.copyIndex());
+    putAddresses(json.putObject("addresses"), node.addresses());
+    putAddresses(json.putObject("peer_addresses"), node.peerAddresses());
+    putOptionalInteger(json, "joined_version", node.joinedVersion());
+    putOptionalInteger(json, "removed_version", node.removedVersion());
+  }
+
+  private static void putOptionalInteger(ObjectNode json, String name, long value) {
+    if (value != 0) {
+      json.put(name, value);
+    }
   }
 
   private static void putAddresses(ObjectNode json, Map<String, Address> addresses) {
@@ -81,6 +92,7 @@ public final class TopologyFile {
   }
 
   private static Topology parseTopology(JsonNode json) {
+    JsonNode readReplicas = removeField(json, "read_replicas");
     requireFields(
         json, "the topology", "cluster_id", "topology_version", "regions", "shards", "nodes");
     return new Topology(
@@ -88,7 +100,10 @@ public final class TopologyFile {
         parseInteger(json.get("topology_version"), "topology_version"),
         parseList(json.get("regions"), "regions", region -> parseString(region, "a region")),
         parseList(json.get("shards"), "shards", TopologyFile::parseShard),
-        parseList(json.get("nodes"), "nodes", TopologyFile::parseNode));
+        parseList(json.get("nodes"), "nodes", TopologyFile::parseNode),
+        readReplicas == null
+            ? List.of()
+            : parseList(readReplicas, "read_replicas", TopologyFile::parseNode));
   }
 
   private static Shard parseShard(JsonNode json) {
@@ -102,8 +117,9 @@ public final class TopologyFile {
   }
 
   private static Node parseNode(JsonNode json) {
-    JsonNode joinedVersion =
-        json instanceof ObjectNode object ? object.remove("joined_version") : null;
+    int joinedVersion = removeOptionalInteger(json, "joined_version");
+    int copyIndex = removeOptionalInteger(json, "copy_index");
+    int removedVersion = removeOptionalInteger(json, "removed_version");
     requireFields(json, "a node", "id", "region", "shard", "addresses", "peer_addresses");
     return new Node(
         parseString(json.get("id"), "id"),
@@ -111,7 +127,18 @@ public final class TopologyFile {
         parseInteger(json.get("shard"), "shard"),
         parseAddresses(json.get("addresses"), "addresses"),
         parseAddresses(json.get("peer_addresses"), "peer_addresses"),
-        joinedVersion == null ? 0 : parseInteger(joinedVersion, "joined_version"));
+        joinedVersion,
+        copyIndex,
+        removedVersion);
+  }
+
+  private static @Nullable JsonNode removeField(JsonNode json, String name) {
+    return json instanceof ObjectNode object ? object.remove(name) : null;
+  }
+
+  private static int removeOptionalInteger(JsonNode json, String name) {
+    JsonNode value = removeField(json, name);
+    return value == null ? 0 : parseInteger(value, name);
   }
 
   private static Map<String, Address> parseAddresses(JsonNode json, String name) {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The invariants of a {@link Topology}. */
 final class TopologyValidator {
@@ -18,7 +19,12 @@ final class TopologyValidator {
   private TopologyValidator() {}
 
   static void validateTopology(
-      String clusterId, long version, List<String> regions, List<Shard> shards, List<Node> nodes) {
+      String clusterId,
+      long version,
+      List<String> regions,
+      List<Shard> shards,
+      List<Node> nodes,
+      List<Node> readReplicaEntries) {
     validateName("cluster_id", clusterId);
     if (version < 0) {
       throw new ConfigException("topology_version is %d; it must be at least 0".formatted(version));
@@ -34,7 +40,7 @@ final class TopologyValidator {
     }
     validateSlots(shards);
     Set<String> nodeIds = new HashSet<>();
-    for (Node node : nodes) {
+    for (Node node : Stream.concat(nodes.stream(), readReplicaEntries.stream()).toList()) {
       validateNode(node, regions, shards.size());
       if (node.joinedVersion() < 0 || node.joinedVersion() > version) {
         throw new ConfigException(
@@ -46,6 +52,33 @@ final class TopologyValidator {
       }
     }
     validateReplicaCounts(regions, shards.size(), nodes);
+    for (Node node : nodes) {
+      if (node.copyIndex() != 0 || node.removedVersion() != 0) {
+        throw new ConfigException(
+            "node '%s' has copy_index or removed_version, so it belongs in read_replicas, not in nodes"
+                .formatted(node.id()));
+      }
+    }
+    validateReadReplicas(readReplicaEntries, version);
+  }
+
+  private static void validateReadReplicas(List<Node> entries, long version) {
+    Set<Topology.Position> positions = new HashSet<>();
+    for (Node node : entries) {
+      if (node.copyIndex() < 1
+          || node.copyIndex() > Topology.MAX_COPY_INDEX
+          || !positions.add(node.getPosition())) {
+        throw new ConfigException(
+            "copy_index of read replica '%s' is %d; it must be from 1 to %d, and unique in its shard and region"
+                .formatted(node.id(), node.copyIndex(), Topology.MAX_COPY_INDEX));
+      }
+      if (node.removedVersion() != 0
+          && (node.removedVersion() <= node.joinedVersion() || node.removedVersion() > version)) {
+        throw new ConfigException(
+            "removed_version of read replica '%s' is %d; it must be above joined_version and at most topology_version"
+                .formatted(node.id(), node.removedVersion()));
+      }
+    }
   }
 
   private static void validateName(String fieldName, String name) {

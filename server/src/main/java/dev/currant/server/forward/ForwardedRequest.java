@@ -26,6 +26,9 @@ public final class ForwardedRequest {
   final long deadlineNanos;
   final Consumer<Reply> callback;
 
+  /** Whether a read goes to the region's voter, or else to any node by quorum. */
+  public boolean monotonic;
+
   long id;
 
   /** Bit sets of links: those that it was sent on, and those that may still reply. */

@@ -7,6 +7,10 @@ import dev.currant.server.security.PeerTls;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * at most one connection to any other. Thread-safe.
  */
 public final class Forwarder {
+  /** After this silence of a region's voter, other nodes answer its monotonic reads by quorum. */
+  public static final long TAKEOVER_SILENCE_NANOS = 200_000_000;
+
   private final List<ShardRouter> routers = new ArrayList<>();
 
   /** Without {@code tls}, the connections are plaintext. */
@@ -21,8 +28,7 @@ public final class Forwarder {
     Topology.Node localNode = config.getNode();
     String clusterId = config.getTopology().clusterId();
     for (int shardIndex = 0; shardIndex < config.getTopology().shards().size(); shardIndex++) {
-      List<Topology.Node> targets = new ArrayList<>(config.getTopology().getReplicas(shardIndex));
-      targets.remove(localNode);
+      Map<Integer, Topology.Node> targets = selectTargets(config, shardIndex);
       EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
       routers.add(
           new ShardRouter(eventLoop, clusterId, shardIndex, localNode.region(), targets, tls));
@@ -30,8 +36,24 @@ public final class Forwarder {
   }
 
   public void updateTargets(NodeConfig config) {
-    routers.forEach(
-        router -> router.updateTargets(config.getTopology(), config.getNode().region()));
+    for (int shardIndex = 0; shardIndex < routers.size(); shardIndex++) {
+      routers.get(shardIndex).updateTargets(selectTargets(config, shardIndex));
+    }
+  }
+
+  /** Returns, by node id, the health of this region's other copies of one shard. */
+  public CompletableFuture<Map<String, NodeHealth>> probeShard(int shardIndex) {
+    return routers.get(shardIndex).probeLinks(false);
+  }
+
+  /** Probes all shards, and returns a mutable map. See {@link ShardProbe}. */
+  public CompletableFuture<Map<String, NodeHealth>> probeShards(boolean mayLeaveRegion) {
+    Map<String, NodeHealth> healthById = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            routers.stream()
+                .map(router -> router.probeLinks(mayLeaveRegion).thenAccept(healthById::putAll))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> healthById);
   }
 
   /** Other threads than the shard's router may call only the fence's thread-safe methods. */
@@ -42,5 +64,20 @@ public final class Forwarder {
   /** Requests that one thread submits for a shard are routed in order. */
   public void forwardRequest(int shardIndex, ForwardedRequest request) {
     routers.get(shardIndex).submitRequest(request);
+  }
+
+  /**
+   * Returns the voters and this region's read replicas by member id. A read replica includes
+   * itself, for the monotonic reads that fall back to a quorum.
+   */
+  private static Map<Integer, Topology.Node> selectTargets(NodeConfig config, int shardIndex) {
+    Topology.Node localNode = config.getNode();
+    return config.getTopology().listMembers(shardIndex).stream()
+        .filter(
+            node ->
+                node.isReadReplica()
+                    ? node.region().equals(localNode.region())
+                    : !node.equals(localNode))
+        .collect(Collectors.toMap(config.getTopology()::getMemberId, node -> node));
   }
 }

@@ -38,8 +38,8 @@ final class Link {
   private static final int ADDED_ARGUMENT_COUNT = 7;
   private static final int FENCE_ARGUMENT_COUNT = 4;
 
-  String nodeId;
-  final String region;
+  final Topology.Node target;
+  final String nodeId;
   final boolean sameRegion;
 
   /** This link's bit in a request's link sets. */
@@ -47,10 +47,11 @@ final class Link {
 
   final LinkMonitor monitor = new LinkMonitor();
   LinkMonitor.Health health = LinkMonitor.Health.DOWN;
+  @Nullable NodeHealth nodeHealth;
   int awaitedReplyCount;
 
   private final EventLoop eventLoop;
-  private Address address;
+  private final Address address;
   private final @Nullable PeerTls tls;
   private final String clusterId;
   private final WriteFence writeFence;
@@ -59,6 +60,7 @@ final class Link {
   private final long epochOffsetNanos =
       TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
   private @Nullable Channel channel;
+  private boolean closed;
 
   Link(
       EventLoop eventLoop,
@@ -71,7 +73,7 @@ final class Link {
       Listener listener) {
     this.eventLoop = eventLoop;
     this.nodeId = target.id();
-    this.region = target.region();
+    this.target = target;
     this.address = target.getAddress(localRegion);
     this.sameRegion = target.region().equals(localRegion);
     this.tls = tls;
@@ -81,13 +83,16 @@ final class Link {
     this.listener = listener;
   }
 
-  /** Ends a connection to a replaced node; the next one goes to its successor. */
-  void updateTarget(String targetId, Address targetAddress) {
-    if (channel != null && !(targetId.equals(nodeId) && targetAddress.equals(address))) {
+  boolean isRegionVoter() {
+    return sameRegion && !target.isReadReplica();
+  }
+
+  /** Ends the connection to a node that has left the topology. */
+  void closeLink() {
+    closed = true;
+    if (channel != null) {
       var _ = channel.close();
     }
-    nodeId = targetId;
-    address = targetAddress;
   }
 
   boolean isBacklogged() {
@@ -114,8 +119,11 @@ final class Link {
     // The target's own error says more than a local timeout, so leave it time to arrive.
     long timeoutNanos = remainingNanos - monitor.getKnownRoundTripNanos();
     int addedCount = ADDED_ARGUMENT_COUNT + (request.write ? FENCE_ARGUMENT_COUNT : 0);
-    beginCommand(request.argumentCount + addedCount, request.id);
+    beginCommand(request.argumentCount + addedCount + (request.monotonic ? 1 : 0), request.id);
     writer.writeRaw(request.encodedArguments);
+    if (request.monotonic) {
+      writer.writeBulk(isRegionVoter() ? "MONOTONIC" : "QUORUM");
+    }
     writer.writeBulk("LOCAL");
     writer.writeBulk("DEADLINE");
     writer.writeBulkNumber(Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
@@ -159,17 +167,20 @@ final class Link {
 
   /** A name lookup can block, so it runs on another thread. */
   private void resolveAddress() {
-    Address current = address;
+
     Thread.startVirtualThread(
         () -> {
-          InetSocketAddress target = new InetSocketAddress(current.host(), current.port());
+          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
           if (!eventLoop.isShuttingDown()) {
-            eventLoop.execute(() -> openChannel(target));
+            eventLoop.execute(() -> openChannel(resolved));
           }
         });
   }
 
-  private void openChannel(InetSocketAddress target) {
+  private void openChannel(InetSocketAddress resolved) {
+    if (closed) {
+      return;
+    }
     Channel opened;
     try {
       opened = Transport.createSocketChannel();
@@ -189,13 +200,13 @@ final class Link {
     var _ = eventLoop.register(opened);
     // In a task of its own, so that the router is never reentered.
     var _ = opened.closeFuture().addListener(_ -> eventLoop.execute(this::handleClose));
-    var _ = opened.connect(target).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    var _ = opened.connect(resolved).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   private void handleClose() {
     channel = null;
     writer.clearBytes();
-    monitor.observeDisconnect();
+    monitor.observeDisconnect(System.nanoTime());
     listener.observeDisconnect(this);
   }
 
@@ -238,8 +249,10 @@ final class Link {
         return LinkMonitor.Health.DOWN;
       }
       HealthReply report = HealthReply.parseText(reply.getText());
-      writeFence.recordProbe(
-          monitor.getProbeStartNanos(), nowNanos, report.shardClock().orElseThrow());
+      if (!target.isReadReplica()) {
+        writeFence.recordProbe(
+            monitor.getProbeStartNanos(), nowNanos, report.shardClock().orElseThrow());
+      }
       return report.degraded() ? LinkMonitor.Health.DEGRADED : LinkMonitor.Health.HEALTHY;
     }
 

@@ -1,5 +1,7 @@
 package dev.currant.server.forward;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Judges one forwarding link from its probes. A probe is a connection attempt or {@code HEALTH}.
  * Suspicion follows silence, not slow answers, so a read that waits at a live replica's gate is
@@ -27,6 +29,11 @@ final class LinkMonitor {
   private Health reportedHealth = Health.DOWN;
   private boolean everProbed;
   private boolean probeOutstanding;
+
+  /** Whether {@code reportedHealth} was recent when the outstanding probe started. */
+  private boolean hasRecentReport;
+
+  private long reportNanos;
   private long probeStartNanos;
   private long silenceStartNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
@@ -40,6 +47,25 @@ final class LinkMonitor {
       return Health.SUSPECTED;
     }
     return reportedHealth == Health.DOWN ? Health.PROBING : reportedHealth;
+  }
+
+  /** Unlike {@link #getHealth}, ignores a brief silence. Returns null without a recent result. */
+  @Nullable NodeHealth findNodeHealth(long nowNanos) {
+    if (probeOutstanding && nowNanos - silenceStartNanos > Forwarder.TAKEOVER_SILENCE_NANOS) {
+      return NodeHealth.DOWN;
+    }
+    if (!everProbed || (probeOutstanding && !hasRecentReport)) {
+      return null;
+    }
+    return switch (reportedHealth) {
+      case HEALTHY -> NodeHealth.HEALTHY;
+      case DEGRADED -> NodeHealth.DEGRADED;
+      default -> NodeHealth.DOWN;
+    };
+  }
+
+  boolean isProbeOutstanding() {
+    return probeOutstanding;
   }
 
   /** Returns {@link Long#MAX_VALUE} before the first answer. */
@@ -67,6 +93,7 @@ final class LinkMonitor {
   }
 
   void observeProbeStart(long nowNanos) {
+    hasRecentReport = everProbed && nowNanos - reportNanos < 2 * IDLE_PROBE_INTERVAL_NANOS;
     everProbed = true;
     probeOutstanding = true;
     probeStartNanos = nowNanos;
@@ -85,10 +112,12 @@ final class LinkMonitor {
   void observeProbeReply(long nowNanos, Health health) {
     probeOutstanding = false;
     reportedHealth = health;
+    reportNanos = nowNanos;
     minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - probeStartNanos);
   }
 
-  void observeDisconnect() {
+  void observeDisconnect(long nowNanos) {
+    reportNanos = nowNanos;
     probeOutstanding = false;
     reportedHealth = Health.DOWN;
   }

@@ -13,19 +13,23 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes requests to the other nodes that store one shard: the own region's if it is healthy, else
- * the nearest healthy one, else a degraded one. A read moves on when its link is suspected or
- * degraded, and the first answer wins. A write moves on only after an {@code UNAVAILABLE} reply.
- * Owned by its event loop.
+ * Routes requests to the other nodes that store one shard: the own region's voter or read replica
+ * if it is healthy, else the nearest healthy one, else a degraded one. A read moves on when its
+ * link is suspected or degraded, and the first answer wins. A write moves on only after an {@code
+ * UNAVAILABLE} reply. Owned by its event loop.
  */
 final class ShardRouter implements Link.Listener {
   private static final long TICK_MILLIS = 1;
   private static final Comparator<Link> PREFERENCE =
-      Comparator.comparingLong(link -> link.sameRegion ? -1 : link.monitor.getMinRoundTripNanos());
+      Comparator.<Link>comparingLong(
+              link -> link.sameRegion ? -1 : link.monitor.getMinRoundTripNanos())
+          .thenComparingInt(link -> link.bit);
 
   final WriteFence writeFence = new WriteFence();
 
@@ -38,6 +42,8 @@ final class ShardRouter implements Link.Listener {
   /** Bounded by the memory budget of the client requests that they belong to. */
   private final Map<Long, ForwardedRequest> requests = new LinkedHashMap<>();
 
+  private final BiFunction<Topology.Node, Integer, Link> linkFactory;
+  private boolean hasReadReplicas;
   private long lastRequestId;
   private boolean tickScheduled;
 
@@ -46,15 +52,14 @@ final class ShardRouter implements Link.Listener {
       String clusterId,
       int shardIndex,
       String region,
-      List<Topology.Node> targets,
+      Map<Integer, Topology.Node> targetsByMemberId,
       @Nullable PeerTls tls) {
     this.eventLoop = eventLoop;
     this.shardIndex = shardIndex;
-    for (Topology.Node target : targets) {
-      int bit = 1 << links.size();
-      links.add(new Link(eventLoop, target, region, bit, tls, clusterId, writeFence, this));
-    }
-    links.sort(PREFERENCE);
+    this.linkFactory =
+        (target, memberId) ->
+            new Link(eventLoop, target, region, 1 << memberId, tls, clusterId, writeFence, this);
+    replaceLinks(targetsByMemberId);
   }
 
   /** Thread-safe. */
@@ -63,14 +68,34 @@ final class ShardRouter implements Link.Listener {
   }
 
   /** Thread-safe. */
-  void updateTargets(Topology topology, String localRegion) {
-    eventLoop.execute(
-        () -> {
-          for (Link link : links) {
-            Topology.Node target = topology.getReplica(shardIndex, link.region);
-            link.updateTarget(target.id(), target.getAddress(localRegion));
+  void updateTargets(Map<Integer, Topology.Node> targetsByMemberId) {
+    eventLoop.execute(() -> replaceLinks(targetsByMemberId));
+  }
+
+  /** Thread-safe. */
+  CompletableFuture<Map<String, NodeHealth>> probeLinks(boolean mayLeaveRegion) {
+    ShardProbe probe = new ShardProbe(eventLoop, links, mayLeaveRegion);
+    eventLoop.execute(probe::pollLinks);
+    return probe.result;
+  }
+
+  private void replaceLinks(Map<Integer, Topology.Node> targetsByMemberId) {
+    for (Link link : List.copyOf(links)) {
+      if (!targetsByMemberId.containsValue(link.target)) {
+        link.closeLink();
+        links.remove(link);
+        // Before a successor takes over its bit.
+        releaseRequests(link);
+      }
+    }
+    targetsByMemberId.forEach(
+        (memberId, target) -> {
+          if (links.stream().noneMatch(link -> link.target.equals(target))) {
+            links.add(linkFactory.apply(target, memberId));
           }
         });
+    links.sort(PREFERENCE);
+    hasReadReplicas = links.stream().anyMatch(link -> link.target.isReadReplica());
   }
 
   @Override
@@ -108,6 +133,12 @@ final class ShardRouter implements Link.Listener {
 
   @Override
   public void observeDisconnect(Link link) {
+    if (links.contains(link)) {
+      releaseRequests(link);
+    }
+  }
+
+  private void releaseRequests(Link link) {
     for (ForwardedRequest request : List.copyOf(requests.values())) {
       if (stopAwaiting(request, link) && request.write) {
         failRequest(request, ErrorCode.UNKNOWN, "the connection to " + link.nodeId + " closed");
@@ -133,6 +164,7 @@ final class ShardRouter implements Link.Listener {
       runTick();
     }
     request.id = ++lastRequestId;
+    request.monotonic &= hasReadReplicas;
     requests.put(request.id, request);
     request.deadlineTimer =
         eventLoop.schedule(
@@ -160,7 +192,9 @@ final class ShardRouter implements Link.Listener {
     boolean changed = false;
     for (Link link : links) {
       Health health = link.monitor.getHealth(nowNanos);
-      changed |= health != link.health;
+      NodeHealth nodeHealth = link.monitor.findNodeHealth(nowNanos);
+      changed |= health != link.health || nodeHealth != link.nodeHealth;
+      link.nodeHealth = nodeHealth;
       link.health = health;
     }
     return changed;
@@ -176,13 +210,14 @@ final class ShardRouter implements Link.Listener {
   private void routeRequest(ForwardedRequest request, long nowNanos) {
     if (request.deadlineNanos - nowNanos <= 0
         || (request.write && request.awaitedLinks != 0)
+        || (request.monotonic && tryRouteToRegionVoter(request, nowNanos))
         || isAwaiting(request, Health.HEALTHY)) {
       return;
     }
     boolean mayRecover = request.awaitedLinks != 0;
     Link degradedLink = null;
     for (Link link : links) {
-      if ((request.triedLinks & link.bit) != 0) {
+      if ((request.triedLinks & link.bit) != 0 || (request.write && link.target.isReadReplica())) {
         continue;
       }
       if (link.health == Health.HEALTHY) {
@@ -202,6 +237,22 @@ final class ShardRouter implements Link.Listener {
     } else if (!mayRecover) {
       failRequest(request, ErrorCode.UNAVAILABLE, "no replica is serving");
     }
+  }
+
+  /** Returns false if the voter has refused the read or is absent, so another node may answer. */
+  private boolean tryRouteToRegionVoter(ForwardedRequest request, long nowNanos) {
+    Link voter = links.getFirst();
+    if (!voter.isRegionVoter()
+        || (voter.nodeHealth != null && voter.nodeHealth != NodeHealth.HEALTHY)) {
+      return false;
+    }
+    if ((request.triedLinks & voter.bit) != 0) {
+      return (request.awaitedLinks & voter.bit) != 0;
+    }
+    if (voter.health == Health.HEALTHY) {
+      sendRequest(request, voter, nowNanos);
+    }
+    return true;
   }
 
   private boolean isAwaiting(ForwardedRequest request, Health health) {

@@ -19,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's current configuration. Only node replacements change it, and they are never undone: each
- * is on disk before it takes effect. Thread-safe. See journal/node-replacement.md.
+ * A node's current configuration. Only node replacements and changes of read replicas alter it, and
+ * they are never undone: each is on disk before it takes effect. Thread-safe. See
+ * journal/node-replacement.md.
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -38,9 +39,9 @@ public final class Membership {
   }
 
   /**
-   * Adds the replacements that the data directory records to {@code config}, and the reverse.
+   * Adds the changes that the data directory records to {@code config}, and the reverse.
    *
-   * @throws IOException if this node was replaced
+   * @throws IOException if this node was replaced or removed
    */
   public static NodeConfig recoverConfig(NodeConfig config) throws IOException {
     Topology topology = config.getTopology();
@@ -50,8 +51,8 @@ public final class Membership {
       // The storage refuses this directory, and says why.
       return config;
     }
-    Topology merged = stored == null ? topology : topology.mergeReplacements(stored);
-    if (merged.hasReplacements() && !merged.equals(stored)) {
+    Topology merged = stored == null ? topology : topology.mergeChanges(stored);
+    if (!merged.listChangedEntries().isEmpty() && !merged.equals(stored)) {
       storeTopology(merged, config);
     }
     requireMember(merged, config.getNode());
@@ -67,14 +68,14 @@ public final class Membership {
     listeners.add(listener);
   }
 
-  /** Completes once this node knows that it was replaced. */
+  /** Completes once this node knows that it was replaced or removed. */
   public CompletableFuture<IOException> getRetirement() {
     return retirement;
   }
 
-  /** Adopts the replacements in {@code other}, and returns the result. Waits for the disk. */
+  /** Adopts the changes in {@code other}, and returns the result. Waits for the disk. */
   public synchronized Topology mergeTopology(Topology other) throws IOException {
-    Topology merged = storedTopology.mergeReplacements(other);
+    Topology merged = storedTopology.mergeChanges(other);
     if (merged.equals(storedTopology)) {
       return merged;
     }
@@ -105,7 +106,12 @@ public final class Membership {
   }
 
   private static void requireMember(Topology topology, Topology.Node node) throws IOException {
-    Topology.Node current = topology.getReplica(node.shard(), node.region());
+    Topology.Node current = topology.findEntry(node.getPosition());
+    if (current == null || (node.isReadReplica() && !current.equals(node))) {
+      throw new IOException(
+          "read replica %s was removed from the topology, and cannot rejoin; delete its data_directory"
+              .formatted(node.id()));
+    }
     if (!current.equals(node)) {
       throw new IOException(
           "node %s was replaced by %s at %s in topology version %d, and cannot rejoin; delete its data_directory once that node serves"

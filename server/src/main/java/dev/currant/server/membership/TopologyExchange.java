@@ -16,30 +16,27 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The calling side of {@code MERGETOPOLOGY}, after which both sides know all replacements. */
+/** The calling side of {@code MERGETOPOLOGY}, after which both sides know all changes. */
 public final class TopologyExchange {
   private static final int MAX_LINE_BYTES = 4 << 10;
 
   private TopologyExchange() {}
 
-  /** Returns a text that is equal for topologies with the same replacements. */
+  /** Returns a text that is equal for topologies with the same changes. */
   public static String computeDigest(Topology topology) {
-    String replacements =
-        topology.nodes().stream()
-            .filter(node -> node.joinedVersion() > 0)
-            .map(
-                node ->
-                    node.id() + " " + node.joinedVersion() + " " + node.getAddress(node.region()))
+    String changes =
+        topology.listChangedEntries().stream()
+            .map(node -> node.formatIdentity() + " " + node.removedVersion())
             .sorted()
             .collect(Collectors.joining(" "));
-    return UUID.nameUUIDFromBytes(replacements.getBytes(UTF_8)).toString();
+    return UUID.nameUUIDFromBytes(changes.getBytes(UTF_8)).toString();
   }
 
   /**
-   * Returns whether the node knows the replacements of {@code topology} and no others. Unlike the
+   * Returns whether the node knows the changes of {@code topology} and no others. Unlike the
    * exchange, this costs little at any cluster size. Any other node replies with an error.
    */
-  static boolean hasSameReplacements(Socket socket, Topology topology) throws IOException {
+  static boolean hasSameChanges(Socket socket, Topology topology) throws IOException {
     sendCommand(socket, "MERGETOPOLOGY", computeDigest(topology));
     return readLine(socket.getInputStream()).equals("+OK");
   }

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Exchanges the topology with other nodes, so that one that missed a replacement learns of it. A
- * replacement silences the link of every node that does not know it, so exchanges are frequent only
+ * Exchanges the topology with other nodes, so that one that missed a change learns of it. A new
+ * member silences the link of every node that does not know it, so exchanges are frequent only
  * while a peer is silent. Its own thread owns all state.
  */
 public final class TopologySync implements AutoCloseable {
@@ -51,6 +51,7 @@ public final class TopologySync implements AutoCloseable {
     int checkCount = 0;
     int silentCheckLimit = 1;
     try {
+      selectTargets(true).forEach(this::exchangeTopology);
       while (true) {
         Thread.sleep(CHECK_INTERVAL);
         int mask = silentPeerMasks.getAsInt();
@@ -70,7 +71,7 @@ public final class TopologySync implements AutoCloseable {
   /** Returns one random node, after the shard's peers if {@code includesPeers}. */
   private List<Topology.Node> selectTargets(boolean includesPeers) {
     NodeConfig config = membership.getConfig();
-    List<Topology.Node> others = new ArrayList<>(config.getTopology().nodes());
+    List<Topology.Node> others = new ArrayList<>(config.getTopology().listAllNodes());
     others.remove(config.getNode());
     Collections.shuffle(others);
     Stream<Topology.Node> peers =
@@ -84,7 +85,7 @@ public final class TopologySync implements AutoCloseable {
     try (Socket socket = tls.createForwardingSocket(target.id())) {
       socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      if (!TopologyExchange.hasSameReplacements(socket, config.getTopology())) {
+      if (!TopologyExchange.hasSameChanges(socket, config.getTopology())) {
         membership.mergeTopology(
             TopologyExchange.exchangeTopology(socket, null, config.getTopology()));
       }

@@ -6,11 +6,12 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.security.ClusterSecret;
 import dev.currant.server.security.SecureLink;
 import java.net.InetSocketAddress;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,7 @@ final class PacketProtection {
   /** Time for both handshakes once the peer has shown that it has the new keys. */
   private static final long FINAL_OVERLAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** By replica index; null at the local one. */
+  /** By member id; null for a member that is no peer. */
   private final @Nullable SecureLink[] links;
 
   /** Their established sessions bridge the time in which only one side has the new keys. */
@@ -36,7 +37,9 @@ final class PacketProtection {
   private final long[] overlapEndNanos;
   private final int localIndex;
   private final AtomicInteger heardPeerMask = new AtomicInteger();
-  private List<Topology.Node> members = List.of();
+  private volatile int peerMask;
+  private List<Topology.Node> voters = List.of();
+  private Map<Integer, Topology.Node> peers = Map.of();
 
   private final byte[] sendBuffer = new byte[MAX_DATAGRAM_BYTES];
   private final byte[] packetBuffer = new byte[PeerTransport.MAX_PACKET_BYTES];
@@ -46,52 +49,64 @@ final class PacketProtection {
 
   PacketProtection(ClusterSecret secret, NodeConfig config) {
     this.secret = secret;
-    int replicaCount = config.getReplicaConfig().replicaCount();
-    links = new @Nullable SecureLink[replicaCount];
-    previousLinks = new @Nullable SecureLink[replicaCount];
-    overlapEndNanos = new long[replicaCount];
+    int memberIdCount = config.getTopology().getMemberIdCount();
+    links = new @Nullable SecureLink[memberIdCount];
+    previousLinks = new @Nullable SecureLink[memberIdCount];
+    overlapEndNanos = new long[memberIdCount];
     localIndex = config.getReplicaConfig().replicaIndex();
     updateMembers(config);
   }
 
   /**
-   * The keys depend on the shard's members, so a replaced node is shut out, and so is a peer that
+   * The keys depend on the shard's voters, so a replaced node is shut out, and so is a peer that
    * starts without knowing of the replacement: it could otherwise form a second quorum with the
    * replaced node.
    */
   void updateMembers(NodeConfig config) {
-    List<Topology.Node> changed = config.getTopology().getReplicas(config.getNode().shard());
-    if (changed.equals(members)) {
-      return;
-    }
-    List<String> replacements =
-        changed.stream()
-            .filter(node -> node.joinedVersion() > 0)
-            .map(
-                node ->
-                    node.id() + " " + node.joinedVersion() + " " + node.getAddress(node.region()))
-            .toList();
-    ClusterSecret shardSecret =
-        replacements.isEmpty() ? secret : secret.deriveSecret("members " + replacements);
-    for (int index = 0; index < links.length; index++) {
-      if (index != localIndex) {
-        previousLinks[index] = members.contains(changed.get(index)) ? links[index] : null;
-        links[index] = new SecureLink(shardSecret, config.getNode().shard(), localIndex, index);
+    List<Topology.Node> changedVoters = config.getTopology().getReplicas(config.getNode().shard());
+    Map<Integer, Topology.Node> changedPeers = config.getTopology().getPeers(config.getNode());
+    for (int memberId = 0; memberId < links.length; memberId++) {
+      Topology.Node peer = changedPeers.get(memberId);
+      boolean isSamePeer = Objects.equals(peer, peers.get(memberId));
+      if (!isSamePeer || !changedVoters.equals(voters)) {
+        previousLinks[memberId] = isSamePeer ? links[memberId] : null;
+        overlapEndNanos[memberId] = System.nanoTime() + MAX_OVERLAP_NANOS;
+        links[memberId] =
+            peer == null
+                ? null
+                : new SecureLink(
+                    deriveLinkSecret(changedVoters, config.getNode(), peer),
+                    peer.shard(),
+                    localIndex,
+                    memberId);
       }
     }
-    members = changed;
-    Arrays.fill(overlapEndNanos, System.nanoTime() + MAX_OVERLAP_NANOS);
+    voters = changedVoters;
+    peers = changedPeers;
+    peerMask = peers.keySet().stream().mapToInt(memberId -> 1 << memberId).sum();
+  }
+
+  /** A read replica's identity enters the keys of its own links only. */
+  private ClusterSecret deriveLinkSecret(
+      List<Topology.Node> shardVoters, Topology.Node localNode, Topology.Node peer) {
+    List<String> identities =
+        Stream.concat(
+                shardVoters.stream().filter(node -> node.joinedVersion() > 0),
+                Stream.of(localNode, peer).filter(Topology.Node::isReadReplica))
+            .map(Topology.Node::formatIdentity)
+            .toList();
+    return identities.isEmpty() ? secret : secret.deriveSecret("members " + identities);
   }
 
   /** Returns one bit per peer of which no packet arrived since the last call. Thread-safe. */
   int takeSilentPeerMask() {
-    return ~(heardPeerMask.getAndSet(0) | 1 << localIndex) & ((1 << links.length) - 1);
+    return ~heardPeerMask.getAndSet(0) & peerMask;
   }
 
   void sendPacket(int replicaIndex, byte[] packet, int length, SecureLink.Listener listener) {
     SecureLink link = links[replicaIndex];
     if (link == null) {
-      throw new IllegalArgumentException("replicaIndex " + replicaIndex + " is the local replica");
+      throw new IllegalArgumentException("replicaIndex " + replicaIndex + " is not a peer");
     }
     listener.sendDatagram(replicaIndex, sendBuffer, link.sealPacket(packet, length, sendBuffer));
     SecureLink previous = previousLinks[replicaIndex];

@@ -1,5 +1,6 @@
 package dev.currant.server.replica;
 
+import dev.currant.core.api.Replica;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
@@ -12,8 +13,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,7 @@ final class PeerLinks {
   private final @Nullable PacketProtection protection;
   private final PeerSockets bulkSockets;
 
-  /** Live lists by replica index, which the sockets read. */
+  /** Live lists by member id, which the sockets read. */
   private final List<String> peerIds;
 
   private final List<InetSocketAddress> peerAddresses;
@@ -54,16 +58,17 @@ final class PeerLinks {
     this.replicaLoop = replicaLoop;
     this.peerIds =
         new CopyOnWriteArrayList<>(
-            Collections.nCopies(config.getReplicaConfig().replicaCount(), ""));
+            Collections.nCopies(config.getTopology().getMemberIdCount(), ""));
     this.peerAddresses =
         new CopyOnWriteArrayList<>(
-            Collections.nCopies(peerIds.size(), config.getPeerListenAddress()));
+            Collections.nCopies(peerIds.size(), InetSocketAddress.createUnresolved("", 0)));
+    peerAddresses.set(config.getReplicaConfig().replicaIndex(), config.getPeerListenAddress());
     this.bulkSockets = tls == null ? PeerSockets.PLAIN : tls.createBulkSockets(peerIds);
     this.protection = secret == null ? null : new PacketProtection(secret, config);
     this.socket = new PeerSocket(replicaLoop, config.getPeerListenAddress(), protection);
   }
 
-  /** Takes effect at {@link #adoptLatestMembers}. Thread-safe. */
+  /** Takes effect at {@link #adoptMembers}. Thread-safe. */
   void setLatestConfig(NodeConfig changed) {
     latestConfig = changed;
   }
@@ -76,21 +81,52 @@ final class PeerLinks {
   PeerNetwork createNetwork() {
     return new PeerNetwork(
         config.getReplicaConfig().replicaIndex(),
+        config.getReplicaConfig().replicaCount(),
         peerAddresses,
         config.getReplicaConfig().shardFingerprint(),
         bulkSockets);
   }
 
-  boolean hasNewMembers() {
-    return !getMembers(latestConfig).equals(getMembers(config));
+  NodeConfig getLatestConfig() {
+    return latestConfig;
+  }
+
+  boolean hasOtherMembers(NodeConfig other) {
+    return !getPeers(other).equals(getPeers(config));
+  }
+
+  boolean hasOtherVoters(NodeConfig other) {
+    int shardIndex = config.getNode().shard();
+    return !other
+        .getTopology()
+        .getReplicas(shardIndex)
+        .equals(config.getTopology().getReplicas(shardIndex));
+  }
+
+  Set<Integer> getReadReplicaIds() {
+    return getReadReplicaIds(config);
+  }
+
+  private static Set<Integer> getReadReplicaIds(NodeConfig config) {
+    return getPeers(config).values().stream()
+        .filter(Topology.Node::isReadReplica)
+        .map(config.getTopology()::getMemberId)
+        .collect(Collectors.toSet());
   }
 
   /** The keys change first, so that no transfer from a new node is credited to the old one. */
-  void adoptLatestMembers() {
-    NodeConfig adopted = latestConfig;
-    if (protection != null) {
-      replicaLoop.submit(() -> protection.updateMembers(adopted)).syncUninterruptibly();
-    }
+  void adoptMembers(NodeConfig adopted, @Nullable Replica replica) {
+    replicaLoop
+        .submit(
+            () -> {
+              if (replica != null) {
+                replica.setReadReplicaIds(getReadReplicaIds(adopted));
+              }
+              if (protection != null) {
+                protection.updateMembers(adopted);
+              }
+            })
+        .syncUninterruptibly();
     config = adopted;
     resolveAddresses();
   }
@@ -110,21 +146,19 @@ final class PeerLinks {
   }
 
   private void resolveAddresses() {
-    List<Topology.Node> replicas = getMembers(config);
-    for (int index = 0; index < replicas.size(); index++) {
-      Topology.Node node = replicas.get(index);
-      Address address = node.getPeerAddress(config.getNode().region());
-      peerIds.set(index, node.id());
-      if (!node.equals(config.getNode())) {
-        InetSocketAddress latest = new InetSocketAddress(address.host(), address.port());
-        peerAddresses.set(index, selectAddress(peerAddresses.get(index), latest));
-      }
-    }
+    getPeers(config)
+        .forEach(
+            (memberId, node) -> {
+              Address address = node.getPeerAddress(config.getNode().region());
+              peerIds.set(memberId, node.id());
+              InetSocketAddress latest = new InetSocketAddress(address.host(), address.port());
+              peerAddresses.set(memberId, selectAddress(peerAddresses.get(memberId), latest));
+            });
     socket.setPeerAddresses(List.copyOf(peerAddresses));
     resolvedNanos = System.nanoTime();
   }
 
-  private static List<Topology.Node> getMembers(NodeConfig config) {
-    return config.getTopology().getReplicas(config.getNode().shard());
+  private static Map<Integer, Topology.Node> getPeers(NodeConfig config) {
+    return config.getTopology().getPeers(config.getNode());
   }
 }

@@ -14,6 +14,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -43,7 +44,8 @@ final class ReplicaFactory {
   }
 
   ReplicaInstance startReplica(NodeStorage storage, ReplicaLoop loop) throws IOException {
-    links.adoptLatestMembers();
+    links.adoptMembers(links.getLatestConfig(), null);
+    Set<Integer> readReplicaIds = links.getReadReplicaIds();
     PeerNetwork network = links.createNetwork();
     CatchUpSource catchUpSource = storage.createCatchUpSource(network);
     ReplicaEnvironment environment =
@@ -62,6 +64,7 @@ final class ReplicaFactory {
                   Replica created =
                       new ReplicaNode(
                           config.getReplicaConfig(), environment, storage.getRecoveredState());
+                  created.setReadReplicaIds(readReplicaIds);
                   loop.attachReplica(created);
                   return created;
                 },

@@ -207,12 +207,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
       } else if (state == ReplicaState.STOPPED) {
         throw new IOException("it stopped itself and needs a new incarnation");
       }
-      if (links.hasNewMembers()) {
+      NodeConfig latestConfig = links.getLatestConfig();
+      if (links.hasOtherMembers(latestConfig)) {
         // What it has caught up on from the replaced node says nothing about the successor's votes.
-        if (state == ReplicaState.RECOVERING) {
+        if (state == ReplicaState.RECOVERING && links.hasOtherVoters(latestConfig)) {
           throw new IOException("a peer was replaced, so recovery starts again");
         }
-        links.adoptLatestMembers();
+        links.adoptMembers(latestConfig, replica);
       }
       if (state != ReplicaState.SERVING) {
         String wait =

@@ -38,7 +38,9 @@ public final class Dispatcher {
 
   private final int[] shardBySlot;
   private final BitSet ownedSlots = new BitSet();
-  private final int regionIndex;
+  private final int memberId;
+  private final boolean isReadReplica;
+  private final HandbackFence handbackFence;
 
   /** Any other region if this node replaced one, else -1. */
   private final int fenceRegionIndex;
@@ -50,7 +52,13 @@ public final class Dispatcher {
   private boolean serving;
 
   public Dispatcher(
-      NodeConfig config, IoThread thread, ReplicaSupervisor supervisor, Forwarder forwarder) {
+      NodeConfig config,
+      IoThread thread,
+      ReplicaSupervisor supervisor,
+      Forwarder forwarder,
+      HandbackFence handbackFence) {
+    this.handbackFence = handbackFence;
+    this.isReadReplica = config.getNode().isReadReplica();
     this.thread = thread;
     this.supervisor = supervisor;
     this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder);
@@ -60,10 +68,10 @@ public final class Dispatcher {
     for (int slot = 0; slot < shardBySlot.length; slot++) {
       ownedSlots.set(slot, shardBySlot[slot] == config.getNode().shard());
     }
-    this.regionIndex = config.getReplicaConfig().replicaIndex();
+    this.memberId = config.getReplicaConfig().replicaIndex();
     this.fenceRegionIndex =
-        config.getNode().joinedVersion() > 0
-            ? (regionIndex + 1) % config.getReplicaConfig().replicaCount()
+        config.getNode().joinedVersion() > 0 && !isReadReplica
+            ? (memberId + 1) % config.getReplicaConfig().replicaCount()
             : -1;
     this.nodeId = config.getNode().id();
     this.regionNodeIds =
@@ -102,9 +110,24 @@ public final class Dispatcher {
     return ownedSlots.get(slot);
   }
 
+  /** Decides whether a read is monotonic, and whether the local copy then needs a quorum for it. */
+  public void prepareRead(RequestSettings settings, boolean readOnly) {
+    settings.monotonic =
+        (settings.monotonic || !(settings.tagged || readOnly)) && settings.confidenceBillionths > 0;
+    if (settings.monotonic
+        && (isReadReplica ? settings.local : handbackFence.requiresQuorum(settings.arrivalNanos))) {
+      settings.options.quorum = true;
+    }
+  }
+
+  /** Returns whether a read goes to the region's voter although this node has a copy. */
+  public boolean defersToVoter(RequestSettings settings) {
+    return isReadReplica && settings.monotonic && !settings.local;
+  }
+
   /** Makes {@code token} cover all that was read from or written through {@code replica}. */
   public void mergeSessionClock(SessionToken token, LocalReplicaView replica) {
-    token.mergeClock(regionIndex, replica.instance().replica().getSessionClock());
+    token.mergeClock(memberId, replica.instance().replica().getSessionClock());
     if (fenceRegionIndex >= 0) {
       // A replaced node that still runs takes this region's entry for its own. Its streams ended
       // before this clock, so it fails the session's reads; every member is already past it.
@@ -114,7 +137,7 @@ public final class Dispatcher {
 
   /** Sets the session clock of {@code settings} from its token, and returns its options. */
   public RequestOptions prepareOptions(RequestSettings settings) {
-    settings.options.sessionClock = settings.token.getHighestForeignClock(regionIndex);
+    settings.options.sessionClock = settings.token.getHighestForeignClock(memberId);
     return settings.options;
   }
 
@@ -174,7 +197,10 @@ public final class Dispatcher {
       return;
     }
     LocalReplicaView replica = getServingView();
-    if (replica == null || !ownsSlot(operation.slot) || prefersPeer(operation, replica)) {
+    if (replica == null
+        || !ownsSlot(operation.slot)
+        || prefersPeer(operation, replica)
+        || defersToVoter(settings)) {
       forwardOperation(operation, settings.local ? describeRefusal(operation.slot) : "");
       return;
     }
@@ -192,9 +218,15 @@ public final class Dispatcher {
     }
   }
 
-  /** After a pause, the votes for a local write wait behind all that the replica has missed. */
-  private static boolean prefersPeer(Operation operation, LocalReplicaView replica) {
+  /**
+   * A read replica coordinates no write. After a pause, the votes for a local write wait behind all
+   * that the replica has missed.
+   */
+  private boolean prefersPeer(Operation operation, LocalReplicaView replica) {
     RequestSettings settings = operation.request.settings;
+    if (isReadReplica) {
+      return operation.write && !settings.local;
+    }
     return operation.write
         && !(settings.local || settings.options.bulk || operation.overlapping)
         && replica.instance().replica().isResuming();

@@ -88,7 +88,7 @@ final class RemoteCalls {
     }
     sendCommand(
         shardIndex,
-        settings.token,
+        settings,
         operation.write ? Kind.WRITE : Kind.READ,
         operation.deadlineNanos,
         reply -> callback.accept(parseOutcome(operation, reply)));
@@ -104,7 +104,7 @@ final class RemoteCalls {
     addReadOptions(first);
     sendCommand(
         shardIndex,
-        first.request.settings.token,
+        first.request.settings,
         Kind.PAGE,
         first.deadlineNanos,
         reply -> {
@@ -167,17 +167,22 @@ final class RemoteCalls {
 
   /** Sends the arguments added so far; {@code callback} runs on the I/O thread. */
   void sendCommand(
-      int shardIndex, SessionToken token, Kind kind, long deadlineNanos, Consumer<Reply> callback) {
+      int shardIndex,
+      RequestSettings settings,
+      Kind kind,
+      long deadlineNanos,
+      Consumer<Reply> callback) {
     addArgument("SESSION");
-    writer.writeToken(token);
-    forwarder.forwardRequest(
-        shardIndex,
+    writer.writeToken(settings.token);
+    ForwardedRequest request =
         new ForwardedRequest(
             writer.removeBytes(0),
             argumentCount + 1,
             kind,
             deadlineNanos,
-            reply -> ioExecutor.execute(() -> callback.accept(reply))));
+            reply -> ioExecutor.execute(() -> callback.accept(reply)));
+    request.monotonic = settings.monotonic;
+    forwarder.forwardRequest(shardIndex, request);
     writer.clearBytes();
     argumentCount = 0;
   }

@@ -26,6 +26,9 @@ public final class RequestSettings {
   /** Whether the request must not be forwarded. */
   public boolean local;
 
+  /** Whether a read must not return an older version than earlier such reads in this region. */
+  public boolean monotonic;
+
   /** Without {@code DEADLINE}, waiting for the connection's earlier commands is not counted. */
   public boolean explicitDeadline;
 
@@ -51,6 +54,7 @@ public final class RequestSettings {
     confidenceBillionths = DEFAULT_BILLIONTHS;
     local = false;
     maxReplyValueBytes = Limits.MAX_VALUE_BYTES;
+    monotonic = false;
     explicitDeadline = false;
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
@@ -66,6 +70,7 @@ public final class RequestSettings {
     confidenceBillionths = source.confidenceBillionths;
     local = source.local;
     maxReplyValueBytes = source.maxReplyValueBytes;
+    monotonic = source.monotonic;
     explicitDeadline = source.explicitDeadline;
     options.confidence = source.options.confidence;
     options.quorum = source.options.quorum;
@@ -89,6 +94,7 @@ public final class RequestSettings {
     copy.tagged = tagged;
     copy.local = local;
     copy.maxReplyValueBytes = maxReplyValueBytes;
+    copy.monotonic = monotonic;
     copy.explicitDeadline = explicitDeadline;
     copy.arrivalNanos = arrivalNanos;
     copy.stallCount = stallCount;

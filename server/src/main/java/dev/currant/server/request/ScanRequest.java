@@ -131,7 +131,7 @@ public final class ScanRequest extends BarrierReply {
     }
     calls.sendCommand(
         dispatcher.getShardIndex(slot),
-        settings.token,
+        settings,
         ForwardedRequest.Kind.READ,
         deadlineNanos,
         this::receiveReply);

@@ -26,7 +26,7 @@ class PacketProtectionTest {
           List.of("a", "b", "c"),
           Topology.createEvenShards(1),
           List.of(createNode("a", 0), createNode("b", 0), createNode("c", 0)));
-  private static final Topology REPLACED = ORIGINAL.replaceNode(createNode("c", 2));
+  private static final Topology REPLACED = ORIGINAL.putNode(createNode("c", 2));
 
   private final Endpoint a = new Endpoint("a0", ORIGINAL);
   private final Endpoint b = new Endpoint("b0", ORIGINAL);
@@ -68,14 +68,33 @@ class PacketProtectionTest {
 
   @Test
   void concurrentReplacementsConvergeAndAreNeverUndone() {
-    Topology other = ORIGINAL.replaceNode(createNode("a", 2));
-    Topology merged = REPLACED.mergeReplacements(other);
+    Topology other = ORIGINAL.putNode(createNode("a", 2));
+    Topology merged = REPLACED.mergeChanges(other);
     assertThat(merged)
-        .isEqualTo(other.mergeReplacements(REPLACED))
-        .isEqualTo(merged.mergeReplacements(ORIGINAL));
+        .isEqualTo(other.mergeChanges(REPLACED))
+        .isEqualTo(merged.mergeChanges(ORIGINAL));
     assertThat(merged.nodes()).extracting(Topology.Node::id).containsExactly("a2", "b0", "c2");
     assertThat(TopologyFile.parseTopology(TopologyFile.formatTopology(merged), "text"))
         .isEqualTo(merged);
+  }
+
+  @Test
+  void admitsOnlyTheCurrentReadReplica() {
+    Topology added = ORIGINAL.putNode(createNode("b", 1, 2));
+    Endpoint readReplica = new Endpoint("b2", added);
+    assertThat(countDeliveries(readReplica, a)).isZero();
+    a.protection.updateMembers(createConfig("a0", added));
+    assertThat(countDeliveries(readReplica, a)).isPositive();
+    assertThat(countDeliveries(new Endpoint("b0", ORIGINAL), a)).isPositive();
+
+    Topology removed = added.removeReadReplica("b2");
+    a.protection.updateMembers(createConfig("a0", removed));
+    assertThat(countDeliveries(readReplica, a)).isZero();
+
+    Topology addedAgain = removed.putNode(createNode("b", 1, 4));
+    a.protection.updateMembers(createConfig("a0", addedAgain));
+    assertThat(countDeliveries(new Endpoint("b2", added), a)).isZero();
+    assertThat(countDeliveries(new Endpoint("b4", addedAgain), a)).isPositive();
   }
 
   /** Sends three packets, and returns how many of them arrive. */
@@ -90,10 +109,13 @@ class PacketProtectionTest {
   }
 
   private static Topology.Node createNode(String region, int joinedVersion) {
+    return createNode(region, 0, joinedVersion);
+  }
+
+  private static Topology.Node createNode(String region, int copyIndex, int joinedVersion) {
     return new Topology.Node(
         region + joinedVersion,
-        region,
-        0,
+        new Topology.Position(0, region, copyIndex),
         Map.of(region, new Address("127.0.0.1", 1)),
         Map.of(region, new Address("127.0.0.1", 2)),
         joinedVersion);

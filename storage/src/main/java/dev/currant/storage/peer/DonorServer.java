@@ -29,12 +29,14 @@ final class DonorServer implements AutoCloseable {
   private static final long ERROR_DELIVERY_NANOS = 500_000_000;
 
   private final Donor donor;
+  private final boolean isReadReplica;
   private final StorageThreads threads;
   private final OpenConnections connections;
   private final ServerSocket serverSocket;
 
   DonorServer(PeerNetwork network, Donor donor, StorageThreads threads) throws IOException {
     this.donor = donor;
+    this.isReadReplica = network.isReadReplica();
     this.threads = threads;
     connections = new OpenConnections(network);
     InetSocketAddress address = network.resolveAddress(network.localIndex());
@@ -101,6 +103,10 @@ final class DonorServer implements AutoCloseable {
       Frame request = connection.receiveFrame();
       threads.startThread("donor-heartbeat", () -> sendHeartbeats(connection, finished));
       while (true) {
+        if (isReadReplica && request.type() != FrameType.BATCH) {
+          throw new ProtocolException(
+              "a read replica is not a donor, and refuses " + request.type());
+        }
         donor.answerRequest(request, connection);
         request = connection.receiveFrame();
       }

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the rows with each peer, one range at a time, and pulls those of which the peer has a
- * higher version. Peers do the same, which repairs the other direction. One thread per peer.
+ * Compares the rows with each other voter, one range at a time, and pulls those of which the peer
+ * has a higher version. Peers do the same, which repairs the other direction. One thread per peer.
  */
 final class DriftRepair implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriftRepair.class);
@@ -64,11 +64,11 @@ final class DriftRepair implements AutoCloseable {
   }
 
   void startRepair(int rowsPerSecond) {
-    int replicaCount = network.addresses().size();
-    for (int index = 0; index < replicaCount; index++) {
+    int peerCount = network.voterCount() - (network.isReadReplica() ? 0 : 1);
+    for (int index = 0; index < network.voterCount(); index++) {
       int peerIndex = index;
       if (peerIndex != network.localIndex()) {
-        int peerRate = Math.ceilDiv(rowsPerSecond, replicaCount - 1);
+        int peerRate = Math.ceilDiv(rowsPerSecond, peerCount);
         threads.startThread("drift-repair", () -> runRepairLoop(peerIndex, peerRate));
       }
     }

@@ -6,12 +6,27 @@ import java.util.List;
 /**
  * How a replica reaches the others of its shard over TCP.
  *
- * @param addresses by replica index; the element at {@code localIndex} is the address to listen on.
+ * @param voterCount the members with lower ids are voters, and the others read replicas
+ * @param addresses by member id; the element at {@code localIndex} is the address to listen on.
  *     Each connection reads its element again, and resolves it if it is unresolved.
  * @param fingerprint equal on the replicas of one shard, and different on any other node
  */
 public record PeerNetwork(
-    int localIndex, List<InetSocketAddress> addresses, long fingerprint, PeerSockets sockets) {
+    int localIndex,
+    int voterCount,
+    List<InetSocketAddress> addresses,
+    long fingerprint,
+    PeerSockets sockets) {
+  /** Creates the network of a shard without read replicas. */
+  public PeerNetwork(
+      int localIndex, List<InetSocketAddress> addresses, long fingerprint, PeerSockets sockets) {
+    this(localIndex, addresses.size(), addresses, fingerprint, sockets);
+  }
+
+  boolean isReadReplica() {
+    return localIndex >= voterCount;
+  }
+
   InetSocketAddress resolveAddress(int replicaIndex) {
     InetSocketAddress address = addresses.get(replicaIndex);
     return address.isUnresolved()

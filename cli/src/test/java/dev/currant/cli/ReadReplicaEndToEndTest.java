@@ -1,0 +1,87 @@
+package dev.currant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.cluster.LocalCluster;
+import dev.currant.cluster.LocalNode;
+import dev.currant.cluster.process.Polling;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One shard of real processes with a read replica in each of three regions. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(600)
+class ReadReplicaEndToEndTest {
+  private TestCluster cluster;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.createWithReadReplicaPorts(directory);
+    startWithReadReplicas(0);
+    assertThat(cluster.requestUntilAnswered("a", "SET price 10")).isEqualTo("+OK");
+    List<LocalNode> voters = cluster.attachCluster().getNodes();
+    startWithReadReplicas(1);
+    assertThat(cluster.attachCluster().getNodes()).isEqualTo(voters);
+  }
+
+  @AfterAll
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void stockClientsReadThroughRollingRestart() throws IOException, InterruptedException {
+    for (List<StockReaders.Read> reads :
+        StockClientTraffic.runRollingRestart(cluster.attachCluster()).values()) {
+      assertThat(reads.stream().filter(StockReaders.Read::isFailed).limit(10)).isEmpty();
+      assertThat(StockReaders.findBackwardReads(reads)).isEmpty();
+      assertThat(reads.stream().map(StockReaders.Read::result).distinct()).hasSizeGreaterThan(10);
+    }
+  }
+
+  @Test
+  void detectsBackwardRead() {
+    StockReaders.Read backward = new StockReaders.Read("Jedis", "key", 11, 12, "1");
+    assertThat(
+            StockReaders.findBackwardReads(
+                List.of(
+                    new StockReaders.Read("Lettuce", "key", 0, 10, "2"),
+                    new StockReaders.Read("Jedis", "key", 5, 11, "1"),
+                    backward)))
+        .containsExactly(backward);
+  }
+
+  @Test
+  void removesAndAddsReadReplica() throws IOException {
+    LocalCluster local = cluster.attachCluster();
+    cluster.runCommand("remove-read-replica", "c0").assertFailure("is a voter");
+    cluster.runCommand("remove-read-replica", "c0-r1").assertSuccess();
+    assertThat(local.getReadReplicas()).map(LocalNode::id).containsExactly("a0-r1", "b0-r1");
+    assertThat(cluster.listProcesses()).noneMatch(line -> line.contains("c0-r1"));
+
+    assertThat(cluster.runCommand("add-read-replica", "c0").assertSuccess().strip())
+        .isEqualTo("c0-r1");
+    assertThat(cluster.runCommand("status").assertSuccess()).contains("c0-r1");
+    assertThat(
+            Polling.waitUntil(
+                () ->
+                    cluster
+                        .sendRequest("a", "c0-r1", "DIGEST")
+                        .equals(cluster.requestUntilAnswered("a", "DIGEST")),
+                TestCluster.TIMEOUT))
+        .isTrue();
+  }
+
+  private void startWithReadReplicas(int count) {
+    cluster
+        .startCluster("--read-replicas=" + count, "--set=warm_up=false", "--set=cache_size_mb=64")
+        .assertSuccess();
+  }
+}

@@ -1,0 +1,41 @@
+package dev.currant.cluster;
+
+import dev.currant.server.config.NodeSettings;
+import dev.currant.server.config.Setting;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** The topology file of a cluster on several hosts, and the settings files beside it. */
+record DeploymentFiles(Path topologyFile) {
+  Path getSettingsFile(String nodeId) {
+    return topologyFile.resolveSibling(nodeId + ".conf");
+  }
+
+  /** Writes the settings of {@code node} and the topology that includes it, and tells all nodes. */
+  TopologyChange publishNode(
+      Topology topology, Topology.Node node, NodeSettings template, TopologyPublisher publisher)
+      throws IOException {
+    Topology changed = topology.putNode(node);
+    Path settingsFile = getSettingsFile(node.id());
+    createSettings(template, node).writeSettings(settingsFile);
+    TopologyFile.writeTopology(changed, topologyFile);
+    Map<String, String> failures = publisher.publishTopology(changed);
+    failures.remove(node.id());
+    return new TopologyChange(node, settingsFile, failures);
+  }
+
+  private static NodeSettings createSettings(NodeSettings template, Topology.Node node) {
+    Path dataDirectory =
+        Path.of(template.getText(Setting.DATA_DIRECTORY)).resolveSibling(node.id());
+    NodeSettings settings =
+        template
+            .withValue(Setting.NODE_ID, node.id())
+            .withValue(Setting.DATA_DIRECTORY, dataDirectory.toString());
+    return template.getText(Setting.LISTEN_HOST).matches("0\\.0\\.0\\.0|\\[?::]?")
+        ? settings
+        : settings.withValue(Setting.LISTEN_HOST, node.getAddress(node.region()).host());
+  }
+}

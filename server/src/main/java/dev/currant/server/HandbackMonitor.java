@@ -1,0 +1,62 @@
+package dev.currant.server;
+
+import dev.currant.server.command.NodeServices;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Topology;
+import dev.currant.server.io.IoThread;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/** Feeds a voter's {@link HandbackFence}. Its thread sleeps while the fence is disabled. */
+final class HandbackMonitor implements AutoCloseable {
+  private static final long CHECK_INTERVAL_NANOS = 25_000_000;
+
+  private final NodeServices services;
+  private final List<IoThread> ioThreads;
+  private final Thread thread =
+      Thread.ofPlatform().name("currant-handback").daemon().unstarted(this::runChecks);
+
+  HandbackMonitor(NodeServices services, List<IoThread> ioThreads) {
+    this.services = services;
+    this.ioThreads = ioThreads;
+    updateConfig(services.config());
+    services.membership().addListener(this::updateConfig);
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void updateConfig(NodeConfig config) {
+    Topology.Node node = config.getNode();
+    boolean hasReadReplica =
+        config.getTopology().getPeers(node).values().stream()
+            .anyMatch(peer -> peer.isReadReplica() && peer.region().equals(node.region()));
+    services.handbackFence().setEnabled(hasReadReplica, services.isPreferred(), System.nanoTime());
+    LockSupport.unpark(thread);
+  }
+
+  private void runChecks() {
+    while (!Thread.currentThread().isInterrupted()) {
+      if (services.handbackFence().isEnabled()) {
+        long startNanos = System.nanoTime();
+        ioThreads.stream()
+            .map(ioThread -> CompletableFuture.runAsync(() -> {}, ioThread.getEventLoop()))
+            .toList()
+            .forEach(CompletableFuture::join);
+        services.handbackFence().recordCheck(services.isPreferred(), startNanos, System.nanoTime());
+        LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+      } else {
+        LockSupport.park();
+      }
+    }
+  }
+}

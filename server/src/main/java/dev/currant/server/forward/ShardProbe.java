@@ -1,0 +1,66 @@
+package dev.currant.server.forward;
+
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One survey of a shard's links. It uses those to other regions only if no node in this region is
+ * healthy. Owned by the router's event loop.
+ */
+final class ShardProbe {
+  /** A first connection to a far region is silent for several round trips. */
+  private static final long TIMEOUT_NANOS = 1_500_000_000;
+
+  private final EventLoop eventLoop;
+  private final List<Link> links;
+  private final boolean mayLeaveRegion;
+  private final long startNanos = System.nanoTime();
+
+  /** By node id. */
+  final CompletableFuture<Map<String, NodeHealth>> result = new CompletableFuture<>();
+
+  ShardProbe(EventLoop eventLoop, List<Link> links, boolean mayLeaveRegion) {
+    this.eventLoop = eventLoop;
+    this.links = links;
+    this.mayLeaveRegion = mayLeaveRegion;
+  }
+
+  void pollLinks() {
+    long nowNanos = System.nanoTime();
+    Map<String, NodeHealth> healthById = new HashMap<>();
+    boolean isComplete = probeLinks(true, nowNanos, healthById);
+    if (isComplete && mayLeaveRegion && !healthById.containsValue(NodeHealth.HEALTHY)) {
+      isComplete =
+          (probeLinks(false, nowNanos, healthById)
+                  && links.stream().noneMatch(link -> link.monitor.isProbeOutstanding()))
+              || healthById.containsValue(NodeHealth.HEALTHY);
+    }
+    if (isComplete || nowNanos - startNanos > TIMEOUT_NANOS) {
+      result.complete(healthById);
+    } else {
+      var _ = eventLoop.schedule(this::pollLinks, 1, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Returns whether each of the selected links has a result. */
+  private boolean probeLinks(
+      boolean sameRegion, long nowNanos, Map<String, NodeHealth> healthById) {
+    boolean isComplete = true;
+    for (Link link : links) {
+      if (link.sameRegion == sameRegion) {
+        link.maintainConnection(nowNanos);
+        NodeHealth health = link.monitor.findNodeHealth(nowNanos);
+        if (health == null) {
+          isComplete = false;
+        } else {
+          healthById.put(link.nodeId, health);
+        }
+      }
+    }
+    return isComplete;
+  }
+}
