@@ -69,6 +69,10 @@ class Command:
     step: int = 0
     is_bulk: bool = False
     role: str = WRITER
+    after_clock: int | None = None
+    before_clock: int | None = None
+    # The bytes leave this late, as on a stalled link, and the client gives up at its deadline.
+    delay_s: float = 0
     # Overrides `padding_size` for single keys.
     padding_sizes: dict[str, int] = field(default_factory=dict)
 
@@ -129,7 +133,7 @@ class Recorder:
             del self._outstanding[result]
             result.set_result(self._record_request(request, command.keys, value_ids, reply))
 
-        connection.send_command(arguments).add_done_callback(record_reply)
+        send_arguments(connection, arguments, command).add_done_callback(record_reply)
         return result
 
     async def finish_requests(self, timeout_s: float) -> None:
@@ -174,6 +178,10 @@ class Recorder:
             arguments.append("BULK")
         if command.has_clock:
             arguments += ["CLOCK", time.monotonic_ns() + self._epoch_offset_ns]
+        if command.after_clock is not None:
+            arguments += ["AFTER", command.after_clock]
+        if command.before_clock is not None:
+            arguments += ["BEFORE", command.before_clock]
         for token in command.tokens:
             arguments += ["SESSION", token]
         return arguments
@@ -193,6 +201,20 @@ class Recorder:
         self.history.requests.append(request)
         self.history.reads += [Read(request, *item) for item in answer.items]
         return Result(request.outcome, answer.token)
+
+
+def send_arguments(
+    connection: Connection, arguments: list[Argument], command: Command
+) -> asyncio.Future[TimedReply]:
+    if not command.delay_s:
+        return connection.send_command(arguments)
+
+    async def await_deadline() -> TimedReply:
+        await asyncio.sleep((command.deadline_ms or DEFAULT_DEADLINE_MS) / 1000)
+        return ErrorReply("UNKNOWN the client gave up"), time.monotonic_ns()
+
+    asyncio.get_running_loop().call_later(command.delay_s, connection.send_command, arguments)
+    return asyncio.create_task(await_deadline())
 
 
 class Answer(NamedTuple):

@@ -32,6 +32,9 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "recovery and convergence": iter(recording.cluster_errors),
         "1 durability": safety_checks.check_durability(history, index, recording.final_reads),
         "1 write order": safety_checks.check_write_order(index),
+        "1 abandoned writes": safety_checks.check_abandoned_writes(
+            history, index, recording.final_reads
+        ),
         "2 values, refused writes": safety_checks.check_values(history, index),
         "3 staleness windows": safety_checks.check_windows(groups),
         "4 sessions": safety_checks.check_sessions(session_operations, index),

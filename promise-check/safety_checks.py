@@ -37,6 +37,51 @@ def check_write_order(index: WriteIndex) -> Iterator[str]:
             yield f"version belongs to two writes: {write}"
 
 
+def check_abandoned_writes(
+    history: History, index: WriteIndex, final_reads: list[Read]
+) -> Iterator[str]:
+    """A write that got UNKNOWN never replaces a later acknowledged write of its session."""
+    successors = find_successors(index)
+    unversioned_deletes: dict[str, list[Write]] = defaultdict(list)
+    for write in index.writes:
+        if write.value_id is None and write.version is None:
+            if write.request.outcome not in REFUSED_OUTCOMES:
+                unversioned_deletes[write.key].append(write)
+    final_requests = {read.request for read in final_reads}
+
+    def is_replaced(successor: Write, read: Read) -> bool:
+        if read.version is not None and successor.version is not None:
+            return read.version > successor.version
+        is_certain = read.path in ("quorum", "watermark") or read.request in final_requests
+        return is_certain and successor.request.receive_ns < read.request.send_ns
+
+    for read in history.reads:
+        source = index.find_source(read)
+        if source is not None:
+            candidates = [source]
+        else:
+            candidates = unversioned_deletes[read.key] if read.version else []
+        if candidates and all(
+            any(is_replaced(successor, read) for successor in successors.get(write, []))
+            for write in candidates
+        ):
+            yield f"abandoned write replaced its session's later write: {read} {candidates[0]}"
+
+
+def find_successors(index: WriteIndex) -> dict[Write, list[Write]]:
+    """Maps each UNKNOWN write to the acknowledged writes of its key that its session sent later."""
+    groups: dict[tuple[str, str], list[Write]] = defaultdict(list)
+    for write in index.writes:
+        if write.request.session:
+            groups[write.request.session, write.key].append(write)
+    return {
+        write: [w for w in group if w.request.outcome == OK and w.request.step > write.request.step]
+        for group in groups.values()
+        for write in group
+        if write.request.outcome == "UNKNOWN"
+    }
+
+
 def check_values(history: History, index: WriteIndex) -> Iterator[str]:
     """Promise 2, and that a refused write never appears."""
     unreported_deletes: dict[str, dict[int, Read]] = defaultdict(dict)

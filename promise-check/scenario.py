@@ -17,6 +17,7 @@ from cluster import Cluster, ClusterError, wait_until
 from faults import Faults
 from flapping import FlappingLinks
 from idle import IdlePeriods
+from late_writes import LateWrites
 from recorder import Command, Node, Recorder, Route
 from records import OK, History, Interval, Read, Timeline
 from replacement import ConfiguredCluster
@@ -200,6 +201,7 @@ def list_phases(
         faults.erase_all_copies_but_one,
         faults.kill_all_nodes,
         faults.cut_one_link,
+        LateWrites(cluster, recorder, signals).delay_writes_on_fresh_connections,
         faults.lose_packets,
     ]
     if scenario.phase_set == "operations":

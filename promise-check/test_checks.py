@@ -47,6 +47,10 @@ def check_write_order(history: History, index: WriteIndex) -> Iterator[str]:
     return safety_checks.check_write_order(index)
 
 
+def check_abandoned_writes(history: History, index: WriteIndex) -> Iterator[str]:
+    return safety_checks.check_abandoned_writes(history, index, history.reads[-1:])
+
+
 def check_windows(history: History, index: WriteIndex) -> Iterator[str]:
     return safety_checks.check_windows(safety_checks.group_stale_flags(history.reads, index))
 
@@ -99,6 +103,22 @@ class SafetyCheckTest(unittest.TestCase):
         self.assert_verdict(
             False, check_write_order, build_write("x", 5, 30), build_write("y", 5, 31)
         )
+
+    def test_abandoned_writes(self) -> None:
+        check = check_abandoned_writes
+        cases = [("first", "second", 4), ("first", None, 4), ("first", None, None), (None, "x", 4)]
+        for first_id, second_id, second_version in cases:
+            first = build_write(first_id, None, 30, outcome="UNKNOWN", session="s", step=1)
+            second = build_write(second_id, second_version, 40, session="s", step=2)
+            concurrent = build_write(second_id, second_version, 40, session="s", step=1)
+            foreign = build_write(second_id, second_version, 40, session="t", step=2)
+            early_read, late_read = build_read(first_id, 3, 36), build_read(first_id, 5, 90)
+            self.assert_verdict(False, check, first, second, late_read)
+            self.assert_verdict(True, check, first, concurrent, late_read)
+            self.assert_verdict(True, check, first, foreign, late_read)
+            self.assert_verdict(
+                True, check, first, second, early_read, build_read(second_id, 4, 90)
+            )
 
     def test_values(self) -> None:
         check = safety_checks.check_values
