@@ -18,7 +18,9 @@ needs no handshake and the nearest replica is known. `BUSY` does not cause a fai
 spread an overload to other regions.
 
 The probe is now `HEALTH`, since a node that hears no peer still answers `PING`, and reads waited there until their deadline. A degraded
-node is the last choice, and its reads also go to a ready one. A release without `HEALTH` is probed with `PING`.
+node is the last choice, and its reads also go to a ready one.
+The probe names the cluster. Before, another cluster's node on a dead node's port said `READY`, and then failed every call with `ERR` for its
+token; no test ran two clusters. With `LOCAL`, such a token now gets `UNAVAILABLE`, so the earlier Java client fails over too.
 
 ## Measurements
 
@@ -33,6 +35,25 @@ a shared 32-vCPU machine at a load average near 50. No read failed.
 
 The slowest read of a freeze misses the 22 ms limit in two runs of three. It has not been measured on
 an idle machine.
+
+## Large values
+
+A connection's window counts the bytes of its requests, and a forwarded read's size is unknown until its reply arrives. So a pipeline
+put thousands of large values on the one link that all connections share, and into memory. The promise check's pipelines have 12 small values.
+
+| option | verdict |
+| --- | --- |
+| Stop reading the link | Stops every other connection too. Not built. |
+| A window of reads, from the sizes so far | A thousand small values open it for a thousand large ones. Not built. |
+| **`MAXVALUE`: the target returns only the length of a value over 4 KiB, and the connection's `ValueWindow` admits a second request** | A bound for any mix. A connection's only request skips the first step. |
+
+Pipelined `GET`s through `a0` from a Python client, while another connection reads a small forwarded key. One run each on a busy machine:
+
+| reads | before: `BUSY`, the other's slowest read | after |
+| --- | --- | --- |
+| 20,000 of 8 KB | 0, 594 ms, in 1.25 s | 0, 126 ms, in 1.58 s |
+| 3,000 of 100 KiB | 2,237, `BUSY` | 0, 68 ms |
+| 3,000 of 1 MiB | 2,898, `BUSY` | 0, 58 ms |
 
 ## Pages
 

@@ -8,5 +8,7 @@ public final class ErrorDetails {
   /** Starts the {@code UNAVAILABLE} detail of an expired write. The clock follows in decimal. */
   public static final String EXPIRED_WRITE_PREFIX = "BEFORE has passed; the shard's clock is ";
 
+  public static final String FOREIGN_TOKEN = "session token belongs to another cluster";
+
   private ErrorDetails() {}
 }

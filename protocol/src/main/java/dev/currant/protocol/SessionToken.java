@@ -49,7 +49,7 @@ public final class SessionToken {
       throw new IllegalArgumentException("session token is malformed");
     }
     if (decoded.getInt(1) != clusterTag) {
-      throw new IllegalArgumentException("session token belongs to another cluster");
+      throw new IllegalArgumentException(ErrorDetails.FOREIGN_TOKEN);
     }
     if (decoded.limit() != getBinaryLength()) {
       throw new IllegalArgumentException("session token is malformed");

@@ -61,6 +61,8 @@ final class UntrustedInputTest {
       assertThat(client.getText("CSET", "key", "v", "SESSION", createToken("other", 1)))
           .startsWith("-ERR")
           .contains("another cluster");
+      assertThat(client.getText("CGET", "key", "LOCAL", "SESSION", createToken("other", 1)))
+          .startsWith("-UNAVAILABLE");
     }
   }
 

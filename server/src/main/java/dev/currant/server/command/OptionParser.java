@@ -1,6 +1,7 @@
 package dev.currant.server.command;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.request.Dispatcher;
@@ -183,7 +184,11 @@ final class OptionParser {
       settings.token.mergeText(
           arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
     } catch (IllegalArgumentException exception) {
-      throw new CommandException("SESSION: " + exception.getMessage());
+      // A client that chooses replicas itself must move on: this node stores none of its keys.
+      boolean misrouted =
+          settings.local && ErrorDetails.FOREIGN_TOKEN.equals(exception.getMessage());
+      throw new CommandException(
+          misrouted ? ErrorCode.UNAVAILABLE : ErrorCode.ERR, "SESSION: " + exception.getMessage());
     }
   }
 
