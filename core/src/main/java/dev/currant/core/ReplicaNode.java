@@ -47,13 +47,22 @@ public final class ReplicaNode implements Replica {
 
   @Override
   public long poll() {
+    return poll(() -> {});
+  }
+
+  /**
+   * As {@link #poll()}, and runs {@code stepListener} between its steps, where a test can stall.
+   */
+  public long poll(Runnable stepListener) {
     long nowNanos = local.getNowNanos();
     if (local.getState() == ReplicaState.STOPPED) {
       return nowNanos + Times.SECOND;
     }
     parts.writes.recordActivity(nowNanos);
     local.clock.slewTowardWallClock(nowNanos);
+    stepListener.run();
     receiver.applySegments(nowNanos);
+    stepListener.run();
     parts.stagedBatches.removeExpiredBatches(nowNanos);
     if (parts.heldKeys.isUpdateDue(nowNanos)) {
       parts.heldKeys.updateRequests(
@@ -62,22 +71,31 @@ public final class ReplicaNode implements Replica {
           parts.hold.isSurging(nowNanos),
           nowNanos);
     }
+    stepListener.run();
     parts.gate.publishSnapshot(nowNanos);
+    stepListener.run();
     parts.pauseRecovery.recordPoll(nowNanos);
     isolated = parts.peers.isIsolated(nowNanos);
     parts.waitingReads.releaseCoveredReads();
+    stepListener.run();
     boolean moreReadsWait = parts.waitingReads.admitNewReads();
+    stepListener.run();
     parts.recovery.advanceState(nowNanos);
     parts.catchUp.startFetchIfNeeded(nowNanos);
+    stepListener.run();
     long nextWriteNanos = parts.writes.pollWrites(nowNanos);
-
+    stepListener.run();
     parts.replicator.pollReplication(nowNanos);
     if (local.config.isReadReplica()) {
       parts.overdueRelay.relayOverdueEntries(parts.gate.getCausalHorizonNanos(), nowNanos);
     }
+    stepListener.run();
     local.timers.runDueActions(nowNanos);
+    stepListener.run();
     long nextRequestNanos = parts.quorumReads.sendDueRequests(nowNanos);
+    stepListener.run();
     long nextPacketNanos = sender.sendDuePackets(local.getNowNanos());
+    stepListener.run();
     long nextNanos =
         Math.min(
             Math.min(nextRequestNanos, nextPacketNanos),

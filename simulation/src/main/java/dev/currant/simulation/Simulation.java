@@ -5,9 +5,11 @@ import dev.currant.history.HistoryReport;
 import dev.currant.history.Verdict;
 import dev.currant.protocol.ReadPath;
 import dev.currant.simulation.check.AvailabilityCheck;
+import dev.currant.simulation.check.BudgetShareCheck;
 import dev.currant.simulation.check.ConvergenceCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.client.BurstClients;
 import dev.currant.simulation.client.CachingWorkload;
 import dev.currant.simulation.client.Clients;
 import dev.currant.simulation.client.FinalProbes;
@@ -92,6 +94,7 @@ public final class Simulation {
     if (scenario.cachedCallsPerSecond > 0) {
       new CachingWorkload(shard, clients).scheduleTraffic();
     }
+    scenario.writeBursts.forEach(new BurstClients(shard.getContext(), clients)::scheduleBurst);
     sampleShardPeriodically();
     FinalProbes probes = new FinalProbes(shard, clients);
     List<Stage> stages =
@@ -163,6 +166,9 @@ public final class Simulation {
               .formatted(
                   verdict.promise(), verdict.violationCount(), verdict.examples().getFirst()));
     }
+    BudgetShareCheck shareCheck = new BudgetShareCheck(scenario, report.staleSeries());
+    worstBudgetShare = Math.max(worstBudgetShare, shareCheck.getUsedShare());
+    shareCheck.checkUsedShare();
   }
 
   private void addViolation(@Nullable String description) {

@@ -93,6 +93,7 @@ public final class FaultInjector {
               });
       case REPLICA_THREAD_PAUSE ->
           process.injectPause(endNanos, () -> process.getReplicaThread().pauseUntil(endNanos));
+      case REPLICA_THREAD_STALLS -> process.injectStalls(endNanos, fault.magnitude());
       case READER_THREAD_PAUSE ->
           process.injectPause(
               endNanos, () -> process.drawRequestHandler().getThread().pauseUntil(endNanos));

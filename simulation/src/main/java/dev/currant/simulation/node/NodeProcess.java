@@ -30,7 +30,8 @@ public final class NodeProcess {
   private final SimulatedThread replicaThread;
   private final SimulatedThread catchUpThread;
   private final SimulatedStorage storage;
-  private final Replica replica;
+  private final ReplicaNode replica;
+  private final PollStalls pollStalls;
   private final List<RequestHandler> requestHandlers = new ArrayList<>();
   private final List<Consumer<byte[]>> peerSockets = new ArrayList<>();
   private ReplicaState loggedState = ReplicaState.RECOVERING;
@@ -45,6 +46,7 @@ public final class NodeProcess {
 
     scheduler = new ProcessScheduler(context, scenario.meanPointsPerPreemption);
     replicaThread = scheduler.createThread(scenario.socketBufferPacketCount, this::pollReplica);
+    pollStalls = new PollStalls(context, replicaThread);
     catchUpThread = scheduler.createThread(0, () -> {});
     storage =
         new SimulatedStorage(
@@ -115,7 +117,8 @@ public final class NodeProcess {
   }
 
   private void pollReplica() {
-    long dueNanos = node.getClock().convertToTrueNanos(replica.poll());
+    pollStalls.beginPoll();
+    long dueNanos = node.getClock().convertToTrueNanos(replica.poll(this::finishPollStep));
 
     if (dueNanos < timerNanos) {
       timerNanos = dueNanos;
@@ -127,6 +130,11 @@ public final class NodeProcess {
       node.logEvent(state.toString());
     }
     node.observeState(state);
+  }
+
+  private void finishPollStep() {
+    pollStalls.finishStep();
+    scheduler.passPreemptionPoint();
   }
 
   private void fireTimer() {
@@ -156,6 +164,12 @@ public final class NodeProcess {
   void injectPause(long endNanos, Runnable pauseAction) {
     faultPauseEndNanos = Math.max(faultPauseEndNanos, endNanos);
     scheduler.deferPause(pauseAction);
+  }
+
+  /** Stalls the replica thread repeatedly until {@code endNanos}. */
+  void injectStalls(long endNanos, long maxStallNanos) {
+    faultPauseEndNanos = Math.max(faultPauseEndNanos, endNanos);
+    pollStalls.startStalls(endNanos, maxStallNanos);
   }
 
   /** Returns whether a fault pauses one of the threads, or has failed a flush. */

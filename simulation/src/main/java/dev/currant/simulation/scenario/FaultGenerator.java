@@ -4,7 +4,6 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -54,7 +53,6 @@ final class FaultGenerator {
     for (int count = 0; count < faultCount; count++) {
       scenario.faults.add(drawFault(choices.drawElement(kinds)));
     }
-    scenario.faults.sort(Comparator.comparingLong(Fault::startNanos));
   }
 
   /**
@@ -157,6 +155,7 @@ final class FaultGenerator {
     return switch (kind) {
       case OLD_DISK -> choices.drawLogUniform(5 * MILLISECOND, 2 * SECOND);
       case THROTTLED_DISK -> choices.drawLogUniform(10 * MILLISECOND, SECOND);
+      case REPLICA_THREAD_STALLS -> choices.drawLogUniform(10 * MILLISECOND, 200 * MILLISECOND);
       case WALL_CLOCK_STEP -> choices.drawSigned(MILLISECOND, 100 * SECOND);
       case CLOCK_SLEW -> choices.drawSigned(100, MAX_SLEW_PPM);
       case PARTITION -> choices.drawInt(1, (1 << scenario.replicaCount) - 2);

@@ -25,6 +25,11 @@ public enum FaultKind {
   /** As {@link #FREEZE}, and the machine's clocks stop meanwhile. */
   FREEZE_WITH_STOPPED_CLOCK,
   REPLICA_THREAD_PAUSE,
+  /**
+   * The replica thread stalls between two steps of its polls, each time for up to {@code magnitude}
+   * nanoseconds.
+   */
+  REPLICA_THREAD_STALLS,
   READER_THREAD_PAUSE,
   /** The wall clock steps by {@code magnitude} nanoseconds, and back at the end. */
   WALL_CLOCK_STEP,

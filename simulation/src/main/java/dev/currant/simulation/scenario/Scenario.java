@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Everything that defines one run. The defaults are the product's; a script or {@link
@@ -86,6 +87,7 @@ public final class Scenario {
   public double cachedCallsPerSecond;
 
   public final List<TrafficPhase> trafficPhases = new ArrayList<>();
+  public final List<WriteBurst> writeBursts = new ArrayList<>();
   public final List<Fault> faults = new ArrayList<>();
   private final List<Integer> readReplicaRegions = new ArrayList<>();
 
@@ -168,7 +170,11 @@ public final class Scenario {
   }
 
   public long getTrafficEndNanos() {
-    return trafficPhases.stream().mapToLong(TrafficPhase::endNanos).max().orElse(0);
+    return LongStream.concat(
+            trafficPhases.stream().mapToLong(TrafficPhase::endNanos),
+            writeBursts.stream().mapToLong(WriteBurst::getEndNanos))
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether the promises about staleness and real-time version order apply. */
@@ -195,6 +201,7 @@ public final class Scenario {
                 keyCount, maxValueBytes, confidences, clientsSendClock, meanPointsPerPreemption));
     lines.add("cachedCallsPerSecond=" + cachedCallsPerSecond);
     trafficPhases.forEach(phase -> lines.add(phase.toString()));
+    writeBursts.forEach(burst -> lines.add(burst.toString()));
     faults.forEach(fault -> lines.add(fault.toString()));
     return lines;
   }

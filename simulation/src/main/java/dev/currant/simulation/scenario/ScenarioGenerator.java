@@ -9,11 +9,21 @@ import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.storage.StorageProfile;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** Draws a whole scenario from a seed. */
 public final class ScenarioGenerator {
+  /** What a seed's faults and traffic are built around. */
+  private enum Focus {
+    INDEPENDENT_FAULTS,
+    FLAPPING_LINKS,
+    LARGE_FLUSHES
+  }
+
+  private static final int MAX_SHARD_COUNT = 300;
+
   /** The share of seeds with enough reads to fill a window of the stale bound. */
   private static final double HIGH_LOAD_PROBABILITY = 0.03;
 
@@ -28,6 +38,7 @@ public final class ScenarioGenerator {
 
   private final RandomChoices choices;
   private final Scenario scenario;
+  private final Focus focus;
 
   private ScenarioGenerator(long seed) {
     SplittableRandom random = new SplittableRandom(seed).split();
@@ -35,6 +46,15 @@ public final class ScenarioGenerator {
     int replicaCount = choices.drawElement(REPLICA_COUNTS);
     int majority = replicaCount / 2 + 1;
     int writeQuorum = choices.drawBoolean(0.7) ? majority : choices.drawInt(majority, replicaCount);
+    if (writeQuorum < replicaCount && choices.drawBoolean(0.12)) {
+      focus = Focus.FLAPPING_LINKS;
+    } else if (replicaCount > 2 && choices.drawBoolean(0.15)) {
+      focus = Focus.LARGE_FLUSHES;
+      // At W = N only pending entries gate a read, so no watermark masks an error in them.
+      writeQuorum = choices.drawBoolean(0.7) ? replicaCount : writeQuorum;
+    } else {
+      focus = Focus.INDEPENDENT_FAULTS;
+    }
     scenario = new Scenario(seed, replicaCount, writeQuorum);
   }
 
@@ -46,8 +66,7 @@ public final class ScenarioGenerator {
     generator.drawNetwork();
     generator.drawMachines();
     generator.drawClients();
-    new FaultGenerator(generator.choices, generator.scenario).addFaults();
-    generator.drawTraffic();
+    generator.drawFaultsAndTraffic();
     generator.drawIdlePolicy();
 
     generator.scenario.cachedCallsPerSecond = generator.choices.drawOneOf(0, 0, 0, 150, 400);
@@ -58,6 +77,11 @@ public final class ScenarioGenerator {
   }
 
   private void drawReplicaSettings() {
+    scenario.shardCount =
+        choices.drawBoolean(0.2) ? 1 : (int) choices.drawLogUniform(1, MAX_SHARD_COUNT + 1);
+    if (focus != Focus.INDEPENDENT_FAULTS && choices.drawBoolean(0.6)) {
+      return; // Independent draws would almost never give the product's defaults.
+    }
     scenario.ackHold = choices.drawElement(List.of(AckHold.values()));
     scenario.readFanOut = choices.drawBoolean(0.2) ? ReadFanOut.EAGER : ReadFanOut.LAZY;
     scenario.clockErrorNanos = (long) (choices.drawOneOf(0.5, 2, 2, 2, 5) * MILLISECOND);
@@ -159,8 +183,58 @@ public final class ScenarioGenerator {
     scenario.clientsSendClock = choices.drawBoolean(0.8);
   }
 
+  private void drawFaultsAndTraffic() {
+    FaultGenerator faultGenerator = new FaultGenerator(choices, scenario);
+    if (focus == Focus.INDEPENDENT_FAULTS || choices.drawBoolean(0.25)) {
+      faultGenerator.addFaults();
+    }
+    BurstPatterns burstPatterns = new BurstPatterns(choices, scenario, faultGenerator);
+    switch (focus) {
+      case INDEPENDENT_FAULTS -> drawTraffic();
+      case FLAPPING_LINKS -> drawCalibrationAndBursts(burstPatterns);
+      case LARGE_FLUSHES -> drawLargeFlushes(burstPatterns);
+    }
+    scenario.faults.sort(Comparator.comparingLong(Fault::startNanos));
+  }
+
+  private long computeTrafficEndNanos() {
+    return Math.max(SECOND, scenario.getFaultsEndNanos()) + TRAFFIC_TAIL_NANOS;
+  }
+
+  /**
+   * Draws reads of cold keys until the estimator is calibrated for one p, which takes a multiple of
+   * 1 / (1-p) reads per node, and then bursts that this history does not predict.
+   */
+  private void drawCalibrationAndBursts(BurstPatterns burstPatterns) {
+    double confidence = choices.drawBoolean(0.1) ? 0.999 : choices.drawOneOf(0.9, 0.99, 0.99);
+    configureCatalog(BurstPatterns.MAX_BURST_KEY_COUNT + (int) (10 / (1 - confidence)));
+    scenario.confidences = List.of(confidence);
+    long endNanos = choices.drawLong(2 * SECOND, 3 * SECOND);
+    double readCount = scenario.replicaCount * choices.drawInt(100, 200) / (1 - confidence);
+    scenario.trafficPhases.add(
+        new TrafficPhase(endNanos - SECOND, endNanos, readCount, 0, 0, scenario.keyCount, 0, 0, 0));
+    // The other policies bound staleness only for traffic that resembles its history.
+    burstPatterns.addBurstsBehindFlappingLinks(
+        endNanos, scenario.ackHold == AckHold.ALWAYS ? confidence : 1);
+    addTrafficBesideBursts();
+  }
+
+  private void drawLargeFlushes(BurstPatterns burstPatterns) {
+    configureCatalog(BurstPatterns.MAX_BURST_KEY_COUNT);
+    scenario.maxValueBytes = (int) choices.drawOneOf(300, 1000, 3000);
+    burstPatterns.addLargeFlushes(choices.drawLong(SECOND, 2 * SECOND));
+    addTrafficBesideBursts();
+  }
+
+  private void addTrafficBesideBursts() {
+    addUniformPhase(
+        computeTrafficEndNanos(),
+        (int) choices.drawLogUniform(300, 1500),
+        (int) choices.drawLogUniform(1, 100));
+  }
+
   private void drawTraffic() {
-    long endNanos = Math.max(SECOND, scenario.getFaultsEndNanos()) + TRAFFIC_TAIL_NANOS;
+    long endNanos = computeTrafficEndNanos();
     if (choices.drawBoolean(HIGH_LOAD_PROBABILITY)) {
       drawHighLoadTraffic(endNanos);
       return;
@@ -172,9 +246,9 @@ public final class ScenarioGenerator {
     }
   }
 
-  /** Draws the traffic of a catalog, under which the estimator has enough evidence to answer. */
-  private void drawHighLoadTraffic(long endNanos) {
-    scenario.keyCount = (int) choices.drawLogUniform(10_000, 30_000);
+  /** Sets up many small rows that fit in the cache, and clients that mostly read them locally. */
+  private void configureCatalog(int keyCount) {
+    scenario.keyCount = keyCount;
     scenario.longKeys = false;
     scenario.maxValueBytes = 300;
     scenario.streamBufferBytes = Math.max(scenario.streamBufferBytes, 1 << 20);
@@ -183,12 +257,19 @@ public final class ScenarioGenerator {
             scenario.storageProfile.flushNanos(),
             Integer.MAX_VALUE,
             scenario.storageProfile.truncateProbability());
-    scenario.confidences =
-        choices.drawBoolean(0.5) ? CONFIDENCES : List.of(choices.drawOneOf(0.9, 0.99, 0.999));
     scenario.meanPointsPerPreemption *= 100;
     scenario.quorumReadProbability = 0.002;
     scenario.remoteRequestProbability = choices.drawOneOf(0, 0.002);
     scenario.sessionHopProbability = 0.001;
+    // At these read rates, the usual probability would replace a connection every few round trips.
+    scenario.reconnectProbability /= 100;
+  }
+
+  /** Draws the traffic of a catalog, under which the estimator has enough evidence to answer. */
+  private void drawHighLoadTraffic(long endNanos) {
+    configureCatalog((int) choices.drawLogUniform(10_000, 30_000));
+    scenario.confidences =
+        choices.drawBoolean(0.5) ? CONFIDENCES : List.of(choices.drawOneOf(0.9, 0.99, 0.999));
     double readsPerSecond = choices.drawInt(170_000, 260_000) * (double) SECOND / endNanos;
     addUniformPhase(
         endNanos, readsPerSecond, readsPerSecond * choices.drawOneOf(0.001, 0.01, 0.03));
