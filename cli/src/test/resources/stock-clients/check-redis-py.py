@@ -6,7 +6,8 @@ import redis
 
 mode, port = sys.argv[1], int(sys.argv[2])
 client_class = redis.RedisCluster if mode == "cluster" else redis.Redis
-client = client_class(host="127.0.0.1", port=port, decode_responses=True)
+client_name = "check@shard" if mode == "cluster" else "check"
+client = client_class(host="127.0.0.1", port=port, decode_responses=True, client_name=client_name)
 checks = unittest.TestCase()
 
 keys = [f"redis-py:{mode}:{index}" for index in range(20)]
@@ -18,7 +19,9 @@ checks.assertEqual([client.get(key) for key in keys], keys)
 read_keys = client.mget_nonatomic if mode == "cluster" else client.mget
 checks.assertEqual(read_keys(keys), keys)
 checks.assertEqual(client.execute_command("CGET", keys[0], "CONFIDENCE", "1")[0], keys[0])
-checks.assertEqual(set(client.scan_iter(match=f"redis-py:{mode}:*")), set(keys))
+checks.assertCountEqual(client.scan_iter(match=f"redis-py:{mode}:*"), keys)
+checks.assertEqual(list(client.scan_iter(_type="list")), [])
+checks.assertEqual([(client.type(key), client.strlen(key)) for key in keys], [("string", len(key)) for key in keys])
 if mode == "standalone":
     # The default pipeline is a transaction.
     checks.assertRaisesRegex(redis.ResponseError, "atomic", client.pipeline().set(keys[0], "new").execute)

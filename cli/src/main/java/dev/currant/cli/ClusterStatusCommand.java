@@ -38,7 +38,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--watch",
-      description = "Shows rates, latency, peers and the most refused keys until interrupted.")
+      description =
+          "Shows rates, latency, peers and the most read, written and refused keys until interrupted.")
   private boolean shouldWatch;
 
   @Option(
@@ -79,15 +80,19 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
     Console console = System.console();
     StatusWatch watch = new StatusWatch(output, console != null && console.isTerminal());
+    PrintWriter nullOutput = new PrintWriter(Writer.nullWriter());
+    // The first probe loads classes, so only its end is close to the time of the counters.
+    watch.beginInterval(printStatus(nullOutput), System.nanoTime());
+    long startNanos = System.nanoTime();
     for (long frameNumber = 1; ; frameNumber++) {
-      long startNanos = System.nanoTime();
-      List<NodeStatus> statuses = printStatus(new PrintWriter(Writer.nullWriter()));
+      TimeUnit.NANOSECONDS.sleep(startNanos + (long) (intervalSeconds * 1e9) - System.nanoTime());
+      startNanos = System.nanoTime();
+      List<NodeStatus> statuses = printStatus(nullOutput);
       watch.printFrame(statuses, startNanos);
       // A PrintStream, not the writer above it, notices that the reader of a pipe has gone.
       if (frameNumber == frameCount || System.out.checkError()) {
         return statuses;
       }
-      TimeUnit.NANOSECONDS.sleep(startNanos + (long) (intervalSeconds * 1e9) - System.nanoTime());
     }
   }
 

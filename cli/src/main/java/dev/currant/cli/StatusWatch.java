@@ -25,7 +25,7 @@ final class StatusWatch {
   private static final List<String> PEER_FIELDS =
       List.of("reachable", "trusted", "gap_ms", "hold_ms", "round_trip_ms", "loss");
 
-  private record RefusedKey(String nodeId, double perSecond, String text) {}
+  private record KeyRate(String nodeId, double perSecond, String text) {}
 
   private final PrintWriter output;
   private final boolean isTerminal;
@@ -45,7 +45,9 @@ final class StatusWatch {
         List.of(
             createNodeRows(statuses, (nowNanos - previousNanos) / 1e9),
             createPeerRows(statuses),
-            createKeyRows(statuses))) {
+            createKeyRows(statuses, "read_key", "READS/S"),
+            createKeyRows(statuses, "written_key", "WRITES/S"),
+            createKeyRows(statuses, "refused_key", "REFUSED/S"))) {
       if (rows.size() > 1) {
         StatusTables.printTable(rows, frame);
         frame.println();
@@ -53,6 +55,11 @@ final class StatusWatch {
     }
     output.print((isTerminal ? CLEAR_SCREEN : "") + text);
     output.flush();
+    beginInterval(statuses, nowNanos);
+  }
+
+  /** Takes the counters that the next frame's rates start from. */
+  void beginInterval(List<NodeStatus> statuses, long nowNanos) {
     statuses.forEach(status -> previousInfos.put(status.nodeId(), status.info()));
     previousNanos = nowNanos;
   }
@@ -117,17 +124,18 @@ final class StatusWatch {
     return rows;
   }
 
-  private static List<List<String>> createKeyRows(List<NodeStatus> statuses) {
-    List<RefusedKey> keys = new ArrayList<>();
+  private static List<List<String>> createKeyRows(
+      List<NodeStatus> statuses, String fieldPrefix, String rateHeading) {
+    List<KeyRate> keys = new ArrayList<>();
     for (NodeStatus status : statuses) {
       status
           .info()
           .forEach(
               (field, value) -> {
-                if (field.startsWith("refused_key")) {
+                if (field.startsWith(fieldPrefix)) {
                   Map<String, String> pairs = InfoValues.parsePairs(value);
                   keys.add(
-                      new RefusedKey(
+                      new KeyRate(
                           status.nodeId(),
                           InfoValues.parseNumber(pairs.getOrDefault("per_second", "0")),
                           pairs.getOrDefault("key", "")));
@@ -135,9 +143,9 @@ final class StatusWatch {
               });
     }
     return Stream.concat(
-            Stream.of(List.of("NODE", "REFUSED/S", "KEY")),
+            Stream.of(List.of("NODE", rateHeading, "KEY")),
             keys.stream()
-                .sorted(Comparator.comparingDouble(RefusedKey::perSecond).reversed())
+                .sorted(Comparator.comparingDouble(KeyRate::perSecond).reversed())
                 .limit(MAX_KEY_COUNT)
                 .map(
                     key ->

@@ -15,6 +15,12 @@ import dev.currant.cluster.LocalNode;
 import dev.currant.cluster.process.Polling;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.protocol.Limits;
+import io.lettuce.core.ClientOptions;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.SslOptions;
+import io.lettuce.core.api.sync.RedisCommands;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -23,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -252,6 +259,94 @@ class OperationsEndToEndTest {
     assertThat(TestPrometheus.sendGet(METRICS_PORT + 2, "/metrics").body())
         .contains("currant_key_refusals_per_second{rank=")
         .doesNotContain("sale");
+  }
+
+  @Test
+  void singleFrameShowsRatesAndTheMostReadAndWrittenKeys() throws IOException {
+    try (CurrantClient client = cluster.connectClient("a", "client")) {
+      Pattern tables =
+          Pattern.compile(
+              "(?s)READS/S +KEY.*a0 +[\\d.]+ +read\\\\x0akey.*WRITES/S +KEY.*a0 +[\\d.]+ +written\\\\x20key");
+      String[] frame = {""};
+      Polling.waitUntil(
+          () -> {
+            client.getBatch(Collections.nCopies(1000, "read\nkey"), OPTIONS);
+            Stream.generate(() -> client.setAsync("written key", "v", OPTIONS))
+                .limit(200)
+                .toList()
+                .forEach(CompletableFuture::join);
+            frame[0] =
+                cluster.runStatus("--watch", "--count=1", "--interval-s=0.1").assertSuccess();
+            return tables.matcher(frame[0]).find();
+          },
+          TestCluster.TIMEOUT);
+      assertThat(frame[0])
+          .containsPattern(tables)
+          .containsPattern("a0 +serving +\\d+ ")
+          .containsOnlyOnce("STATE");
+    }
+  }
+
+  @Test
+  void adminFindsTheClientWithLargeRepliesAndSlowCommands() throws Exception {
+    String key = "blob=\033[2J";
+    try (CurrantClient writer = cluster.connectClient("c", "client");
+        RedisClient redis = RedisClient.create()) {
+      redis.setOptions(
+          ClientOptions.builder()
+              .sslOptions(
+                  SslOptions.builder()
+                      .trustManager(cluster.directory.resolve("ca.crt").toFile())
+                      .build())
+              .build());
+      RedisCommands<String, String> reader = connectRedis(redis, "client");
+      RedisCommands<String, String> admin = connectRedis(redis, "admin");
+      writer.set(key, "v".repeat(900_000), OPTIONS);
+      reader.clientSetname("report\njob");
+      assertThat(reader.get(key)).hasSize(900_000);
+      assertThat(admin.clientList().lines().filter(line -> line.contains(" name=report\\x0ajob ")))
+          .singleElement()
+          .asString()
+          .containsPattern(" addr=127.0.0.1:\\d+ .* cmd=get .* tot-net-out=900\\d{3} ")
+          .endsWith(" large-replies=1 large-reply-bytes=900011 large-reply-key=blob\\x3d\\x1b[2J");
+      assertThatThrownBy(reader::clientList).hasMessageStartingWith("NOPERM");
+      assertThatThrownBy(reader::slowlogGet).hasMessageStartingWith("NOPERM");
+
+      assertThat(admin.slowlogReset()).isEqualTo("OK");
+      LocalCluster local = cluster.processes.attachCluster();
+      try {
+        cluster.processes.runCommand("link", "a", "c", "--cut").assertSuccess();
+        cluster.processes.runCommand("link", "b", "c", "--cut").assertSuccess();
+        assertThatThrownBy(() -> reader.set(key, "secret"))
+            .isInstanceOf(RedisCommandExecutionException.class);
+      } finally {
+        local.restoreLink("a", "c");
+        local.restoreLink("b", "c");
+      }
+      assertThat(admin.slowlogGet())
+          .map(Object::toString)
+          .anyMatch(
+              entry ->
+                  entry.matches(
+                      "\\[\\d+, \\d{10}, \\d{6,}, "
+                          + Pattern.quote("[SET, blob=\\x1b[2J], 127.0.0.1:")
+                          + "\\d+, report\\\\x0ajob]"));
+      assertThat(admin.slowlogLen()).isPositive();
+    }
+    waitUntilReadiness(METRICS_PORT + 2, 200);
+  }
+
+  private RedisCommands<String, String> connectRedis(RedisClient redis, String passwordName)
+      throws IOException {
+    RedisURI uri =
+        RedisURI.create(
+            "rediss://" + cluster.processes.attachCluster().getNode("c0").getAddress("c"));
+    return redis
+        .connect(
+            RedisURI.builder(uri)
+                .withPassword(cluster.readPassword(passwordName).toCharArray())
+                .build())
+        .sync();
   }
 
   @Test

@@ -11,6 +11,8 @@ import dev.currant.server.config.Address;
 import io.lettuce.core.KeyValue;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.ScanIterator;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
 import io.lettuce.core.codec.StringCodec;
@@ -152,6 +154,30 @@ class StockClientsEndToEndTest {
       checkLettuce(client.connect().sync(), createKeys("lettuce:cluster"));
       assertThat(client.getPartitions()).hasSize(2);
     }
+  }
+
+  @Test
+  void lettuceScansAndCountsEachKeyOnceInClusterMode() {
+    RedisURI uri = RedisURI.Builder.redis(HOST, port).withClientName("indexer@shard").build();
+    try (RedisClusterClient client = RedisClusterClient.create(uri);
+        RedisClient standalone = RedisClient.create("redis://" + HOST + ":" + port)) {
+      RedisClusterCommands<String, String> commands = client.connect().sync();
+      List<String> keys = createKeys("scanned");
+      keys.forEach(key -> commands.set(key, key));
+      commands.del(keys.getFirst());
+      List<String> allKeys = ScanIterator.scan(standalone.connect().sync()).stream().toList();
+      assertThat(allKeys).containsAll(keys.subList(1, keys.size())).doesNotContain(keys.getFirst());
+      assertThat(ScanIterator.scan(commands).stream()).containsExactlyInAnyOrderElementsOf(allKeys);
+      assertThat(commands.dbsize()).isEqualTo(allKeys.size());
+    }
+  }
+
+  @Test
+  void redisCliFindsTheLargestValue() throws IOException, InterruptedException {
+    requireProgram("redis-cli");
+    cluster.requestUntilAnswered("a", "SET largest " + "v".repeat(50_000));
+    assertThat(runProgram(createBuilder("redis-cli", "-p", port, "--bigkeys")))
+        .containsPattern("Biggest string found \\W+largest\\W+ has 50000 bytes");
   }
 
   @ParameterizedTest

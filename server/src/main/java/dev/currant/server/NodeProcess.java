@@ -5,6 +5,7 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.membership.Membership;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ public final class NodeProcess {
         var _ = config.getClientListenAddress();
         var _ = config.findMetricsAddress();
         return;
-      } catch (ConfigException exception) {
+      } catch (UncheckedIOException exception) {
         LOG.warn("{}; trying again", exception.getMessage());
         Thread.sleep(LOOKUP_RETRY_DELAY);
       }

@@ -329,6 +329,10 @@ final class CommandsTest {
           CSET k v FAST           | unknown option 'FAST'
           CMGET 3 k               | count is 3
           CMSET 2 k v k           | count is 2
+          CSCAN 0 FOO             | MATCH, COUNT, TYPE, WITHVALUES, CONFIDENCE
+          COMMAND LIST FILTERBY x | MODULE
+          CLIENT LIST TYPE x      | TYPE normal
+          SLOWLOG GET -2          | count is '-2'
           SCAN x                  | cursor is 'x'
           SELECT 1                | only 0 exists
           TOPOLOGY mars           | region is 'mars'
@@ -443,6 +447,40 @@ final class CommandsTest {
         .containsEntry("ack_hold", "always")
         .containsKeys("reads_watermark", "reads_estimate", "reads_quorum", "reads_failed");
     assertThat(client.getText("INFO", "CPU")).startsWith("# CPU").doesNotContain("# Server");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void typeAndLengthFollowTheValue(int shard) throws IOException {
+    String queries = "TYPE %1$s\nSTRLEN %1$s\n";
+    client.sendText(
+        String.join(queries, "", "SET %1$s ''\n", "SET %1$s %2$s\n", "DEL %1$s\n", "")
+            .formatted(cluster.findKey("typed", shard), "v".repeat(5000)));
+    assertThat(client.readReplies(11))
+        .containsExactly("none", 0L, "OK", "string", 0L, "OK", "string", 5000L, 1L, "none", 0L);
+  }
+
+  @Test
+  void filtersAndInfoFieldsOfRedisToolsWork() throws IOException {
+    client.runCommand("SET", "string", "v");
+    assertThat(client.getList("SCAN", "0", "TYPE", "list")).containsExactly("0", List.of());
+    assertThat(client.getList("COMMAND", "LIST", "FILTERBY", "PATTERN", "?gET"))
+        .containsExactly("mget", "cget");
+    assertThat(client.getList("COMMAND", "LIST", "FILTERBY", "ACLCAT", "write"))
+        .contains("set", "del")
+        .doesNotContain("get");
+    assertThat(client.getList("COMMAND", "LIST", "FILTERBY", "MODULE", "json")).isEmpty();
+    Map<String, String> info = client.getInfo();
+    assertThat(
+            List.of(
+                "used_cpu_user",
+                "used_cpu_sys",
+                "used_memory",
+                "total_commands_processed",
+                "total_connections_received"))
+        .allSatisfy(field -> assertThat(new BigDecimal(info.get(field))).isPositive());
+    assertThat(client.getText("INFO", "keyspace"))
+        .matches("# Keyspace\r\ndb0:keys=\\d+,expires=0,avg_ttl=0\r\n");
   }
 
   @Test

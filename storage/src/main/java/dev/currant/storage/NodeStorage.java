@@ -17,6 +17,7 @@ import dev.currant.storage.peer.ReplicaAccess;
 import dev.currant.storage.rows.CachedRowStore;
 import dev.currant.storage.rows.CorruptDatabaseException;
 import dev.currant.storage.rows.RowDatabase;
+import dev.currant.storage.rows.RowScanner;
 import dev.currant.storage.rows.ScanPage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -152,6 +153,10 @@ public final class NodeStorage implements AutoCloseable {
    */
   public ScanPage scanRows(long cursor, int endSlot, int rowLimit) throws IOException {
     return rowStore.getScanner().scanRows(cursor, endSlot, rowLimit);
+  }
+
+  public RowScanner getScanner() {
+    return rowStore.getScanner();
   }
 
   /** Reads every row. Replicas with the same keys, versions and values return the same text. */

@@ -6,6 +6,7 @@ import dev.currant.core.api.ReplicaReader;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.Connection;
+import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.StalledInput;
 import dev.currant.server.request.KeyOrder;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class ClientSession implements CommandHandler {
   final SessionToken token;
 
   final KeyOrder keyOrder;
+  final ClientActivity activity;
   final LeaseCursor leaseCursor = new LeaseCursor();
   final ClientClockBaseline clockBaseline = new ClientClockBaseline();
   final RefusedModes refusedModes = new RefusedModes();
@@ -38,17 +40,25 @@ final class ClientSession implements CommandHandler {
       Connection connection,
       SessionToken token,
       KeyOrder keyOrder,
+      ClientActivity activity,
       CommandExecutor executor) {
     this.id = id;
     this.connection = connection;
     this.token = token;
     this.keyOrder = keyOrder;
+    this.activity = activity;
     this.executor = executor;
   }
 
   @Override
   public void beginInput(long nowNanos) {
     executor.beginInput(this, nowNanos);
+  }
+
+  @Override
+  public void observeReply(PendingReply reply, int replyBytes) {
+    activity.observeReply(
+        this, reply.getCommandName(), reply.getKeys(), reply.getQueuedNanos(), replyBytes);
   }
 
   @Override

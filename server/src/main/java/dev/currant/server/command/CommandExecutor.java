@@ -8,8 +8,6 @@ import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.Connection;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.io.PendingReply;
-import dev.currant.server.metrics.RequestSample;
-import dev.currant.server.metrics.RequestSampler;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.Dispatcher;
@@ -21,7 +19,6 @@ import dev.currant.server.resp.CommandBatch;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
 import dev.currant.server.security.Role;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the commands of all connections of one I/O thread, which owns it. */
@@ -33,11 +30,12 @@ public final class CommandExecutor {
   private final Dispatcher dispatcher;
   private final SessionToken taggedToken;
   private final RequestSettings settings;
-  private final RequestSampler sampler;
+  private final CommandRecorder recorder;
   private final KeyCommands keyCommands;
   private final ConnectionCommands connectionCommands;
   private final ClusterCommands clusterCommands;
   private final NodeCommands nodeCommands;
+  private final DiagnosticCommands diagnosticCommands;
 
   /** By command index: the command, which for a tagged one is the command after the tag. */
   private final @Nullable CommandType[] types =
@@ -62,12 +60,13 @@ public final class CommandExecutor {
     Topology topology = services.config().getTopology();
     taggedToken = new SessionToken(topology.clusterId(), topology.regions().size());
     settings = new RequestSettings(taggedToken);
-    sampler = new RequestSampler(new SplittableRandom(), System.nanoTime());
+    recorder = new CommandRecorder(services.metrics(), arguments, dispatcher);
     BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
     keyCommands = new KeyCommands(arguments, writer, settings, dispatcher, blockingTasks);
     connectionCommands =
         new ConnectionCommands(arguments, writer, services.credentials().clientPasswords());
     clusterCommands = new ClusterCommands(arguments, writer, services, thread.getEventLoop());
+    diagnosticCommands = new DiagnosticCommands(arguments, services, blockingTasks);
     nodeCommands = new NodeCommands(arguments, writer, services, blockingTasks);
   }
 
@@ -78,11 +77,18 @@ public final class CommandExecutor {
     SessionToken token = taggedToken.copyToken();
     token.clearClocks();
     long id = services.resources().lastConnectionId.incrementAndGet();
-    return new ClientSession(id, connection, token, new KeyOrder(dispatcher), this);
+    return new ClientSession(
+        id,
+        connection,
+        token,
+        new KeyOrder(dispatcher),
+        new ClientActivity(services.metrics().slowLog),
+        this);
   }
 
   void beginInput(ClientSession session, long nowNanos) {
     settings.arrivalNanos = nowNanos;
+    session.activity.lastInputNanos = nowNanos;
     settings.options.clientId = session.id;
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     leaving = services.leaving().getAsBoolean();
@@ -151,6 +157,7 @@ public final class CommandExecutor {
     settings.tagged = tagged;
     settings.token = tagged ? taggedToken : session.token;
     settings.resetOptions();
+    session.activity.countCommand(types[commandIndex]);
     int bodyStart = writer.getSize();
     PendingReply pendingReply = null;
     ErrorCode errorCode = null;
@@ -163,32 +170,12 @@ public final class CommandExecutor {
       writer.writeError(errorCode, exception.getDetail());
       connectionCommands.observeRefusal(session, types[commandIndex]);
     }
-    if (sampler.isSampleDue()) {
-      sampleRequest(types[commandIndex], pendingReply, errorCode);
-    }
+    recorder.recordCommand(
+        session, types[commandIndex], pendingReply, errorCode, writer.getSize() - start);
     if (pendingReply == null) {
       session.connection.getReplies().addReply(start, tagged);
     } else {
       session.connection.getReplies().addPendingReply(start, tagged, pendingReply);
-    }
-  }
-
-  private void sampleRequest(
-      @Nullable CommandType type,
-      @Nullable PendingReply pendingReply,
-      @Nullable ErrorCode errorCode) {
-    int weight = sampler.takeSample(settings.arrivalNanos);
-    if (type == null || type.firstKeyIndex == 0 || type == CommandType.CEXPLAIN) {
-      return;
-    }
-    RequestSample sample =
-        services
-            .metrics()
-            .createSample(type.access == CommandType.Access.WRITE, settings.arrivalNanos, weight);
-    if (pendingReply == null) {
-      sample.recordCompletion(errorCode);
-    } else {
-      pendingReply.setSample(sample);
     }
   }
 
@@ -252,6 +239,16 @@ public final class CommandExecutor {
       case INFO, DIGEST, FORCERECOVERY, MERGETOPOLOGY -> {
         return nodeCommands.createRequest(session, type);
       }
+      case SLOWLOG -> {
+        return diagnosticCommands.createSlowLogRequest(session);
+      }
+      case CLIENT -> {
+        if (arguments.matchesName(1, "LIST")) {
+          return diagnosticCommands.createClientListRequest(session);
+        }
+        connectionCommands.executeCommand(session, type);
+      }
+      case COMMAND -> new CommandCatalog(arguments, writer).describeCommands();
       default -> connectionCommands.executeCommand(session, type);
     }
     return null;

@@ -10,6 +10,9 @@ enum CommandType {
   GET(2, Access.READ, 1, 1, 1),
   MGET(-2, Access.READ, 1, -1, 1),
   EXISTS(-2, Access.READ, 1, -1, 1),
+  STRLEN(2, Access.READ, 1, 1, 1),
+  TYPE(2, Access.READ, 1, 1, 1),
+  DBSIZE(1, Access.READ, 0, 0, 0),
   CGET(-2, Access.READ, 1, 1, 1),
   /** Reports its first key only: the others follow a count, and any node serves any key. */
   CMGET(-3, Access.READ, 2, 2, 1),
@@ -44,6 +47,7 @@ enum CommandType {
   TOPOLOGY(-1),
   INFO(-1),
   DIGEST(1, Role.READ_WRITE),
+  SLOWLOG(-2, Role.ADMIN),
   MERGETOPOLOGY(2, Role.ADMIN),
   FORCERECOVERY(1, Role.ADMIN);
 

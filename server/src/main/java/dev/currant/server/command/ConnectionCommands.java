@@ -1,6 +1,7 @@
 package dev.currant.server.command;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.server.metrics.PrintableText;
 import dev.currant.server.resp.Arguments;
 import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.RespWriter;
@@ -30,8 +31,11 @@ final class ConnectionCommands {
 
   /** Throws unless the connection's role permits the command; null is an unknown command. */
   static void requirePermission(ClientSession session, @Nullable CommandType type) {
+    requireRole(session, type == null ? Role.READ_ONLY : type.requiredRole);
+  }
+
+  static void requireRole(ClientSession session, Role requiredRole) {
     Role role = session.connection.getAuthentication().getRole();
-    Role requiredRole = type == null ? Role.READ_ONLY : type.requiredRole;
     if (!role.includesRole(requiredRole)) {
       throw createPermissionError(role, requiredRole);
     }
@@ -62,7 +66,6 @@ final class ConnectionCommands {
       case ECHO -> writer.writeBulk(arguments, 1);
       case HELLO -> executeHello(session);
       case CLIENT -> executeClient(session);
-      case COMMAND -> describeCommands();
       case AUTH -> executeAuth(session);
       case READONLY, READWRITE -> {
         session.readOnly = type == CommandType.READONLY;
@@ -169,7 +172,15 @@ final class ConnectionCommands {
   private void executeClient(ClientSession session) {
     switch (arguments.getText(1).toUpperCase(Locale.ROOT) + "/" + arguments.getCount()) {
       case "ID/2" -> writer.writeInteger(session.id);
-      case "SETINFO/4" -> writer.writeStatus("OK");
+      case "INFO/2" -> writer.writeVerbatim(session.activity.formatLine(session));
+      case "SETINFO/4" -> {
+        if (arguments.matchesName(2, "LIB-NAME")) {
+          session.activity.libraryName = PrintableText.formatBytes(arguments.copyBytes(3));
+        } else if (arguments.matchesName(2, "LIB-VER")) {
+          session.activity.libraryVersion = PrintableText.formatBytes(arguments.copyBytes(3));
+        }
+        writer.writeStatus("OK");
+      }
       case "REPLY/3" -> {
         if (!arguments.matchesName(2, "ON")) {
           throw new CommandException(
@@ -192,7 +203,7 @@ final class ConnectionCommands {
       }
       default ->
           throw UnsupportedCommands.createSubcommandError(
-              arguments, "ID, SETNAME, GETNAME and SETINFO");
+              arguments, "ID, INFO, LIST, SETNAME, GETNAME and SETINFO");
     }
   }
 
@@ -201,54 +212,5 @@ final class ConnectionCommands {
       throw new CommandException("client name exceeds the limit of " + MAX_NAME_BYTES + " bytes");
     }
     return arguments.getLength(index) == 0 ? null : arguments.getText(index);
-  }
-
-  private void describeCommands() {
-    List<CommandType> allTypes = List.of(CommandType.values());
-    switch (arguments.getCount() == 1 ? "INFO" : arguments.getText(1).toUpperCase(Locale.ROOT)) {
-      case "COUNT" -> writer.writeInteger(allTypes.size());
-      case "DOCS" -> writer.writeMapHeader(0);
-      case "LIST" -> {
-        writer.writeArrayHeader(allTypes.size());
-        allTypes.forEach(type -> writer.writeBulk(type.getWireName()));
-      }
-      case "INFO" -> {
-        if (arguments.getCount() <= 2) {
-          writer.writeArrayHeader(allTypes.size());
-          allTypes.forEach(this::describeCommand);
-          return;
-        }
-        writer.writeArrayHeader(arguments.getCount() - 2);
-        for (int index = 2; index < arguments.getCount(); index++) {
-          describeCommand(CommandType.NAMES.findConstant(arguments, index));
-        }
-      }
-      default ->
-          throw UnsupportedCommands.createSubcommandError(arguments, "COUNT, DOCS, INFO and LIST");
-    }
-  }
-
-  private void describeCommand(@Nullable CommandType type) {
-    if (type == null) {
-      writer.writeNull();
-      return;
-    }
-    writer.writeArrayHeader(10);
-    writer.writeBulk(type.getWireName());
-    writer.writeInteger(type.arity);
-    writer.writeSetHeader(1);
-    writer.writeStatus(
-        switch (type.access) {
-          case READ -> "readonly";
-          case WRITE -> "write";
-          case NONE -> "loading";
-        });
-    writer.writeInteger(type.firstKeyIndex);
-    writer.writeInteger(type.lastKeyIndex);
-    writer.writeInteger(type.keyStep);
-    // ACL categories, tips, key specifications and subcommands.
-    for (int index = 0; index < 4; index++) {
-      writer.writeArrayHeader(0);
-    }
   }
 }

@@ -1,13 +1,13 @@
 package dev.currant.server.command;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.server.config.BuildVersion;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.Transport;
+import dev.currant.server.metrics.CpuUsage;
 import java.lang.management.ManagementFactory;
-import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -24,6 +24,7 @@ public final class InfoReport {
   public InfoReport(NodeServices services, Map<String, String> replicaStatus) {
     addServerSection(services.config());
     addClientsSection(services.resources());
+    addMemorySection(Long.parseLong(replicaStatus.getOrDefault("cache_used_bytes", "0")));
     // A node forwards while it catches up, and clients would wait while this is nonzero.
     getSection("Persistence").put("loading", 0);
     addReplicationSection(services.config().getReplicaConfig());
@@ -31,10 +32,13 @@ public final class InfoReport {
         (name, value) ->
             getSection(name.startsWith("reads_") ? "Stats" : "Replication").put(name, value));
     services.metrics().describeStatus(getSection("Stats"));
-    long cpuNanos =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
-    getSection("CPU").put("process_cpu_seconds", BigDecimal.valueOf(cpuNanos / 1_000_000, 3));
+    addRedisCounters(services.resources());
+    addCpuSection();
     getSection("Cluster").put("cluster_enabled", 1);
+    getSection("Keyspace")
+        .put(
+            "db0",
+            "keys=" + replicaStatus.getOrDefault("store_rows", "0") + ",expires=0,avg_ttl=0");
   }
 
   /** Returns the fields of all sections. */
@@ -72,7 +76,9 @@ public final class InfoReport {
     fields.put("redis_mode", "cluster");
     fields.put("process_id", ProcessHandle.current().pid());
     fields.put("tcp_port", config.getNode().getAddress(config.getNode().region()).port());
-    fields.put("uptime_in_seconds", ManagementFactory.getRuntimeMXBean().getUptime() / 1000);
+    Duration uptime = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+    fields.put("uptime_in_seconds", uptime.toSeconds());
+    fields.put("uptime_in_days", uptime.toDays());
     fields.put("multiplexing_api", Transport.isEpoll() ? "epoll" : "nio");
     fields.put("io_threads", config.getIoThreadCount());
     fields.put("cluster_id", config.getTopology().clusterId());
@@ -86,6 +92,7 @@ public final class InfoReport {
   private void addClientsSection(ClientResources resources) {
     Map<String, Object> fields = getSection("Clients");
     fields.put("connected_clients", resources.connectionCount.get());
+    fields.put("blocked_clients", 0);
     fields.put("maxclients", resources.maxConnectionCount);
     fields.put("client_buffer_bytes", resources.bufferBudget.getUsedBytes());
     fields.put("client_request_bytes", resources.requestBudget.getUsedBytes());
@@ -93,9 +100,37 @@ public final class InfoReport {
     fields.put("io_thread_stalls", resources.stallCount.sum());
   }
 
+  private void addMemorySection(long cacheBytes) {
+    Runtime runtime = Runtime.getRuntime();
+    long usedBytes = runtime.totalMemory() - runtime.freeMemory() + cacheBytes;
+    Map<String, Object> fields = getSection("Memory");
+    fields.put("used_memory", usedBytes);
+    fields.put("used_memory_human", String.format(Locale.ROOT, "%.2fM", usedBytes / 0x1p20));
+    fields.put("maxmemory", 0);
+    fields.put("maxmemory_policy", "noeviction");
+  }
+
+  private void addRedisCounters(ClientResources resources) {
+    Map<String, Object> fields = getSection("Stats");
+    fields.put("total_connections_received", resources.lastConnectionId.get());
+    fields.put("rejected_connections", resources.rejectedConnectionCount.sum());
+    // Keys neither expire nor are evicted.
+    fields.put("expired_keys", 0);
+    fields.put("evicted_keys", 0);
+  }
+
+  private void addCpuSection() {
+    CpuUsage usage = CpuUsage.readUsage();
+    Map<String, Object> fields = getSection("CPU");
+    fields.put("used_cpu_sys", usage.systemSeconds());
+    fields.put("used_cpu_user", usage.userSeconds());
+    fields.put("process_cpu_seconds", usage.userSeconds().add(usage.systemSeconds()));
+  }
+
   private void addReplicationSection(ReplicaConfig config) {
     Map<String, Object> fields = getSection("Replication");
     fields.put("role", "master");
+    fields.put("connected_slaves", 0);
     fields.put("replica_count", config.replicaCount());
     fields.put("write_quorum", config.writeQuorum());
     fields.put("ack_hold", config.ackHold().name().toLowerCase(Locale.ROOT));

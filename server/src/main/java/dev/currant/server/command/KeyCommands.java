@@ -7,6 +7,7 @@ import dev.currant.server.request.BatchWriteRequest;
 import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.ExplainRequest;
+import dev.currant.server.request.KeyCountRequest;
 import dev.currant.server.request.LocalReplicaView;
 import dev.currant.server.request.ReadFormat;
 import dev.currant.server.request.RequestSettings;
@@ -25,6 +26,9 @@ final class KeyCommands {
 
   /** Under write overload, a connection may have this much of tagged requests in progress. */
   private static final long MAX_TAGGED_BYTES_UNDER_OVERLOAD = 64 << 10;
+
+  /** Marks a client that scans every node itself. See journal/stock-clients.md. */
+  private static final String SHARD_SCAN_NAME_SUFFIX = "@shard";
 
   private final Arguments arguments;
   private final RespWriter writer;
@@ -63,6 +67,11 @@ final class KeyCommands {
       case GET -> format = ReadFormat.GET;
       case MGET -> format = ReadFormat.MGET;
       case EXISTS -> format = ReadFormat.EXISTS;
+      case STRLEN -> format = ReadFormat.STRLEN;
+      case TYPE -> format = ReadFormat.TYPE;
+      case DBSIZE -> {
+        return new KeyCountRequest(session.connection, dispatcher, blockingTasks, settings);
+      }
       case CGET -> {
         format = ReadFormat.CGET;
         endIndex = firstIndex + 1;
@@ -177,7 +186,11 @@ final class KeyCommands {
         continue;
       }
       if (!option.equals("COUNT") && !option.equals("MATCH") && !option.equals("TYPE")) {
-        index = optionParser.parseOption(session, index);
+        index =
+            optionParser.parseOption(
+                session,
+                index,
+                withToken ? "MATCH, COUNT, TYPE, WITHVALUES, " : "MATCH, COUNT, TYPE, ");
         continue;
       }
       optionParser.requireValue(index);
@@ -187,15 +200,19 @@ final class KeyCommands {
         KeyLimits.getKeyLength(arguments, index + 1);
         pattern = arguments.copyBytes(index + 1);
       } else if (!arguments.getText(index + 1).equalsIgnoreCase("string")) {
-        throw new CommandException(
-            "TYPE is " + arguments.quoteText(index + 1) + "; values are strings only");
+        cursor = ScanRequest.END_CURSOR;
       }
       index += 2;
     }
     optionParser.chargeQueuedTime(false);
     ScanRequest.Query query =
         new ScanRequest.Query(
-            cursor, (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT), pattern, withToken, withValues);
+            cursor,
+            (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT),
+            pattern,
+            withToken,
+            withValues,
+            !withToken && session.name != null && session.name.endsWith(SHARD_SCAN_NAME_SUFFIX));
     return new ScanRequest(
         session.connection.getReplies(), dispatcher, blockingTasks, settings, query);
   }

@@ -5,12 +5,14 @@ import dev.currant.server.config.Setting;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.forward.NodeHealth;
 import dev.currant.server.io.ClientResources;
+import dev.currant.server.io.IoThread;
 import dev.currant.server.membership.Membership;
 import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
 import dev.currant.server.request.HandbackFence;
 import dev.currant.server.security.Credentials;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public record NodeServices(
     ClientRedirector redirector,
     ClientResources resources,
     RequestMetrics metrics,
+    List<IoThread> ioThreads,
     Executor workers,
     BooleanSupplier draining,
     BooleanSupplier leaving,

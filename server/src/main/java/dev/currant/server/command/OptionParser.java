@@ -13,6 +13,7 @@ import dev.currant.server.resp.Confidence;
 import dev.currant.server.resp.NameTable;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Parses the options of Currant's own commands into the settings. Owned by one I/O thread. */
 final class OptionParser {
@@ -58,7 +59,7 @@ final class OptionParser {
       return;
     }
     for (int index = firstIndex; index < arguments.getCount(); ) {
-      index = parseOption(session, index);
+      index = parseOption(session, index, "");
     }
     if (write
         && clientClockNanos != NO_CLOCK
@@ -81,13 +82,21 @@ final class OptionParser {
     clientClockNanos = NO_CLOCK;
   }
 
-  /** Parses one option and returns the index after it. */
-  int parseOption(ClientSession session, int index) {
+  /**
+   * Parses one option and returns the index after it. An error lists {@code callerOptionNames}
+   * first.
+   */
+  int parseOption(ClientSession session, int index, String callerOptionNames) {
     Option option = OPTION_NAMES.findConstant(arguments, index);
     if (option == null) {
       throw new CommandException(
-          "unknown option %s; the options are %s"
-              .formatted(arguments.quoteText(index), Arrays.toString(Option.values())));
+          "unknown option %s; the options are %s%s"
+              .formatted(
+                  arguments.quoteText(index),
+                  callerOptionNames,
+                  Arrays.stream(Option.values())
+                      .map(Option::name)
+                      .collect(Collectors.joining(", "))));
     }
     boolean takesValue =
         option != Option.QUORUM

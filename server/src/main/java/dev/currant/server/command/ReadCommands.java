@@ -2,7 +2,6 @@ package dev.currant.server.command;
 
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
-import dev.currant.core.spi.Row;
 import dev.currant.protocol.Slots;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.LocalReplicaView;
@@ -47,7 +46,7 @@ final class ReadCommands {
         dispatcher.defersToVoter(settings) ? null : dispatcher.getServingView();
     RequestOptions options = dispatcher.prepareOptions(settings);
     int start = writer.getSize();
-    int existingKeyCount = 0;
+    int itemTotal = 0;
     boolean readLocally = false;
     ReadRequest request = null;
     format.writeHeader(writer, endIndex - firstIndex);
@@ -66,7 +65,7 @@ final class ReadCommands {
           && (settings.tagged || !session.keyOrder.containsKey(buffer, offset, length))
           && replica.reader().tryRead(buffer, offset, length, slot, options, result)) {
         readLocally = true;
-        existingKeyCount += row.valueLength == Row.NO_VALUE ? 0 : 1;
+        itemTotal += format.measureItem(row.valueLength);
         writeItem(format, start);
       } else {
         row.discardItem();
@@ -82,9 +81,9 @@ final class ReadCommands {
       dispatcher.mergeSessionClock(settings.token, replica);
     }
     if (request == null) {
-      format.writeTrailer(writer, existingKeyCount, settings.token);
+      format.writeTrailer(writer, itemTotal, settings.token);
     } else {
-      request.setEncodedItems(writer.removeBytes(start), existingKeyCount, settings);
+      request.setEncodedItems(writer.removeBytes(start), itemTotal, settings);
     }
     return request;
   }

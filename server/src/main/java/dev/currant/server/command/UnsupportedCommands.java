@@ -52,7 +52,7 @@ final class UnsupportedCommands {
           "values are strings only";
       case "SADD", "SREM", "SPOP", "SMEMBERS", "ZADD", "ZRANGE", "ZPOPMIN", "XADD" ->
           "values are strings only";
-      case "KEYS", "DBSIZE", "RANDOMKEY", "FLUSHALL", "FLUSHDB" ->
+      case "KEYS", "RANDOMKEY", "FLUSHALL", "FLUSHDB" ->
           "it would touch every shard at once; use SCAN";
       case "SUBSCRIBE", "PSUBSCRIBE", "PUBLISH", "MONITOR" -> "the server never pushes messages";
       case "WAIT", "WAITAOF", "SAVE", "BGSAVE" ->

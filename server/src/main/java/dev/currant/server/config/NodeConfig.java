@@ -6,7 +6,9 @@ import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.storage.NodeIdentity;
 import dev.currant.storage.StorageOptions;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -170,8 +172,8 @@ public final class NodeConfig {
     String host = settings.getText(hostSetting);
     InetSocketAddress address = new InetSocketAddress(host, port);
     if (address.isUnresolved()) {
-      throw new ConfigException(
-          "%s is '%s', which does not resolve".formatted(hostSetting.getName(), host));
+      String message = "%s is '%s', which does not resolve".formatted(hostSetting.getName(), host);
+      throw new UncheckedIOException(message, new UnknownHostException(message));
     }
     return address;
   }

@@ -153,8 +153,14 @@ public enum Setting {
       createText("a path").allowAuto(),
       "Holds the proof that the data directory is not an old copy; never copy or restore it."
           + " `auto` is `currant-USER` in `/dev/shm`, or else in `/tmp`."),
+  SLOW_LOG_THRESHOLD_MS(
+      "100",
+      createInteger(0, 60_000),
+      "`SLOWLOG` records the commands that take at least this long."),
   MAX_CONNECTIONS(
-      "10000", createInteger(1, 1_000_000), "Further client connections get a `BUSY` error."),
+      "10000",
+      createInteger(1, 1_000_000),
+      "Further client connections get a `BUSY` error. It is reduced to fit the limit on open files."),
   CLIENT_MEMORY_MB(
       AUTO,
       createInteger(64, 1 << 20).allowAuto(),

@@ -81,6 +81,7 @@ public final class ClientListener implements AutoCloseable {
       Worker worker = workers.get(nextWorkerIndex);
       ClientResources resources = worker.thread().resources;
       if (resources.connectionCount.get() >= resources.maxConnectionCount) {
+        resources.rejectedConnectionCount.increment();
         // On this thread, so that refused sockets hold no descriptors in another one's queue.
         var _ = context.channel().eventLoop().register(channel);
         refuseConnection(

@@ -27,6 +27,7 @@ public final class ClientResources {
   public final AtomicInteger connectionCount = new AtomicInteger();
   public final AtomicLong lastConnectionId = new AtomicLong();
   public final LongAdder evictedConnectionCount = new LongAdder();
+  public final LongAdder rejectedConnectionCount = new LongAdder();
   public final LongAdder stallCount = new LongAdder();
 
   private volatile long nextWarningNanos = System.nanoTime();

@@ -22,4 +22,7 @@ public interface CommandHandler {
 
   /** Executes one command of the batch, and hands its reply to the {@link ReplyQueue}. */
   void executeCommand(int commandIndex);
+
+  /** Called once a reply that was pending has been encoded. */
+  void observeReply(PendingReply reply, int replyBytes);
 }

@@ -12,7 +12,10 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +56,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean diskSlow;
   private boolean ignoringInput;
   private boolean closingWhenIdle;
+  private long receivedBytes;
   private long lastReadNanos;
   private long lastProgressNanos;
 
@@ -68,7 +72,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             writer,
             thread.resources.requestBudget,
             flushes::scheduleFlush,
-            flushes::scheduleDeferredFlush);
+            flushes::scheduleDeferredFlush,
+            (reply, replyBytes) -> getHandler().observeReply(reply, replyBytes));
     this.quantum = new WorkQuantum(writer, replies);
     lastReadNanos = System.nanoTime();
     this.stalledInput = new StalledInput(thread.getStallDetector(), lastReadNanos);
@@ -91,6 +96,30 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   public StalledInput getStalledInput() {
     return stalledInput;
+  }
+
+  public boolean isOpen() {
+    return channel.isActive();
+  }
+
+  public String formatRemoteAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toSocketAddressString(address)
+        : "";
+  }
+
+  /** Adds fields of {@code CLIENT LIST}. */
+  public void describeStatus(Map<String, Object> fields) {
+    fields.put("resp", resp3 ? 3 : 2);
+    fields.put("role", authentication.getRole().getDisplayName());
+    fields.put("qbuf", backlog.getEnd() - backlog.getStart());
+    fields.put("omem", output.getUnsentBytes());
+    fields.put("tot-net-in", receivedBytes);
+    fields.put("tot-net-out", output.getTotalBytes());
+  }
+
+  CommandHandler getHandler() {
+    return handler;
   }
 
   /** Executes no further command, and closes once all replies are sent. */
@@ -265,6 +294,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void receiveInput(int length) {
+    receivedBytes += length;
     quantum.beginQuantum();
     if (backlog.isEmpty()) {
       int position = executeCommands(thread.inputBuffer, 0, length, lastReadNanos);

@@ -49,6 +49,10 @@ public final class IoThread {
     return eventLoop;
   }
 
+  public List<CommandHandler> listHandlers() {
+    return connections.stream().map(Connection::getHandler).toList();
+  }
+
   public CommandBatch getBatch() {
     return batch;
   }

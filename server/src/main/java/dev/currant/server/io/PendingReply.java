@@ -2,6 +2,7 @@ package dev.currant.server.io;
 
 import dev.currant.server.metrics.RequestSample;
 import dev.currant.server.resp.RespWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The reply to a command that is still in progress. Owned by the connection's I/O thread. */
@@ -19,9 +20,27 @@ public abstract class PendingReply {
   boolean started;
   boolean complete;
   private @Nullable RequestSample sample;
+  private String commandName = "";
 
   protected PendingReply(ReplyQueue queue) {
     this.queue = queue;
+  }
+
+  public final void setCommandName(String commandName) {
+    this.commandName = commandName;
+  }
+
+  public final String getCommandName() {
+    return commandName;
+  }
+
+  public final long getQueuedNanos() {
+    return queuedNanos;
+  }
+
+  /** Returns a view of the keys that the request waited for. */
+  public List<byte[]> getKeys() {
+    return List.of();
   }
 
   /** Selects this request for the metrics. */

@@ -6,6 +6,7 @@ import dev.currant.server.resp.RespWriter;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The pending replies of one connection. Untagged replies leave in command order, tagged ones as
@@ -39,6 +40,7 @@ public final class ReplyQueue {
   private final MemoryBudget budget;
   private final Runnable flushRequester;
   private final Runnable deferredFlushRequester;
+  private final ObjIntConsumer<PendingReply> replyListener;
   private final ArrayDeque<PendingReply> untaggedReplies = new ArrayDeque<>(1);
   private final ArrayDeque<PendingReply> completedTaggedReplies = new ArrayDeque<>(1);
   private final ReplyCadence cadence = new ReplyCadence();
@@ -54,7 +56,9 @@ public final class ReplyQueue {
       RespWriter writer,
       MemoryBudget budget,
       Runnable flushRequester,
-      Runnable deferredFlushRequester) {
+      Runnable deferredFlushRequester,
+      ObjIntConsumer<PendingReply> replyListener) {
+    this.replyListener = replyListener;
     this.writer = writer;
     this.budget = budget;
     this.valueWindow = new ValueWindow(budget);
@@ -153,8 +157,12 @@ public final class ReplyQueue {
       }
     }
     writer.setResp3(reply.resp3);
+    int start = writer.getSize();
     writer.writeRaw(reply.prefix);
     reply.writeReply(writer);
+    if (reply.started) {
+      replyListener.accept(reply, writer.getSize() - start);
+    }
     chargeBytes(reply, -reply.chargedBytes);
     taggedReads.remove(reply);
     valueWindow.releaseReply(reply);

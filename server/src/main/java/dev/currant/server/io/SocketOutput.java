@@ -27,6 +27,7 @@ final class SocketOutput {
   private boolean sendQueued;
   private boolean hasLargeSendQueue;
   private long unsentBytes;
+  private long totalBytes;
 
   SocketOutput(
       Channel channel, IoThread thread, Runnable progressListener, Runnable overflowListener) {
@@ -36,6 +37,14 @@ final class SocketOutput {
     this.largeSendQueues = thread.resources.largeSendQueues;
     this.overflowListener = overflowListener;
     this.progressListener = progressListener;
+  }
+
+  long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  long getTotalBytes() {
+    return totalBytes;
   }
 
   boolean isEmpty() {
@@ -59,6 +68,7 @@ final class SocketOutput {
   /** Sends and clears the bytes of {@code writer}. */
   void sendBytes(RespWriter writer) {
     int size = writer.getSize();
+    totalBytes += size;
     if (size > 0 && sendQueued) {
       directIo.flushSends();
     }

@@ -2,13 +2,22 @@ package dev.currant.server.metrics;
 
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** What a node's sampled requests show. Thread-safe. */
 public final class RequestMetrics {
   public final RequestHistogram reads = new RequestHistogram();
   public final RequestHistogram writes = new RequestHistogram();
-  public final RefusedKeys refusedKeys = new RefusedKeys(System.nanoTime());
+  public final LongAdder commandCount = new LongAdder();
+  public final FrequentKeys readKeys = new FrequentKeys(System.nanoTime());
+  public final FrequentKeys writtenKeys = new FrequentKeys(System.nanoTime());
+  public final FrequentKeys refusedKeys = new FrequentKeys(System.nanoTime());
+  public final SlowLog slowLog;
+
+  public RequestMetrics(long slowLogThresholdNanos) {
+    slowLog = new SlowLog(slowLogThresholdNanos, System.nanoTime());
+  }
 
   public RequestSample createSample(boolean isWrite, long arrivalNanos, int weight) {
     return new RequestSample(isWrite ? writes : reads, refusedKeys, arrivalNanos, weight);
@@ -25,12 +34,18 @@ public final class RequestMetrics {
             .flatMap(histogram -> histogram.getErrorCounts().values().stream())
             .mapToLong(Long::longValue)
             .sum());
+    fields.put("total_commands_processed", commandCount.sum());
+    describeKeys(fields, "read_key", readKeys);
+    describeKeys(fields, "written_key", writtenKeys);
+    describeKeys(fields, "refused_key", refusedKeys);
+  }
+
+  private static void describeKeys(Map<String, Object> fields, String prefix, FrequentKeys keys) {
     int rank = 0;
-    for (RefusedKeys.KeyRate rate : refusedKeys.listKeys(System.nanoTime())) {
+    for (FrequentKeys.KeyRate rate : keys.listKeys(System.nanoTime())) {
       fields.put(
-          "refused_key" + rank++,
-          String.format(
-              Locale.ROOT, "per_second=%.1f,key=%s", rate.refusalsPerSecond(), rate.keyText()));
+          prefix + rank++,
+          String.format(Locale.ROOT, "per_second=%.1f,key=%s", rate.perSecond(), rate.keyText()));
     }
   }
 }

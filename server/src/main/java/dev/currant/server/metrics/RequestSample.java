@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param weight how many requests it stands for
  */
 public record RequestSample(
-    RequestHistogram histogram, RefusedKeys refusedKeys, long arrivalNanos, int weight) {
+    RequestHistogram histogram, FrequentKeys refusedKeys, long arrivalNanos, int weight) {
   public void recordRefusedKey(byte[] key) {
-    refusedKeys.recordRefusal(key, weight, arrivalNanos);
+    refusedKeys.recordKey(key, weight, arrivalNanos);
   }
 
   /** {@code errorCode} is null for a success. */

@@ -5,8 +5,8 @@ import dev.currant.server.command.NodeServices;
 import dev.currant.server.config.BuildVersion;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
+import dev.currant.server.metrics.FrequentKeys;
 import dev.currant.server.metrics.InfoValues;
-import dev.currant.server.metrics.RefusedKeys;
 import dev.currant.server.metrics.RequestHistogram;
 import dev.currant.server.security.ClientTls;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -145,12 +145,12 @@ final class NodeCollector {
   private void addRefusedKeys() {
     boolean showsKeys = services.config().getSettings().getBoolean(Setting.METRICS_SHOW_KEYS);
     Map<Labels, Double> rates = new HashMap<>();
-    for (RefusedKeys.KeyRate rate : services.metrics().refusedKeys.listKeys(System.nanoTime())) {
+    for (FrequentKeys.KeyRate rate : services.metrics().refusedKeys.listKeys(System.nanoTime())) {
       rates.put(
           showsKeys
               ? Labels.of("key", rate.keyText())
               : Labels.of("rank", Integer.toString(rates.size() + 1)),
-          rate.refusalsPerSecond());
+          rate.perSecond());
     }
     addMetric("key_refusals_per_second", "The ten most refused keys; sampled.", rates);
   }

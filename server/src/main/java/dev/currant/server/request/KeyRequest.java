@@ -4,6 +4,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.metrics.RequestSample;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,24 @@ abstract class KeyRequest extends PendingReply {
       }
     }
     sample.recordCompletion(errorCode);
+  }
+
+  @Override
+  public final List<byte[]> getKeys() {
+    // A delete that reports a count has a read before each write.
+    int operationsPerKey =
+        !operations.isEmpty() && operations.getLast().precondition != null ? 2 : 1;
+    return new AbstractList<>() {
+      @Override
+      public byte[] get(int index) {
+        return operations.get(index * operationsPerKey).key;
+      }
+
+      @Override
+      public int size() {
+        return operations.size() / operationsPerKey;
+      }
+    };
   }
 
   @Override

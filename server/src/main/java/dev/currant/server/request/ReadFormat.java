@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.resp.RespWriter;
@@ -10,6 +11,8 @@ public enum ReadFormat {
   GET,
   MGET,
   EXISTS,
+  STRLEN,
+  TYPE,
   CGET,
   CMGET;
 
@@ -26,7 +29,7 @@ public enum ReadFormat {
 
   /** Returns false if the reply needs at most the lengths of the values. */
   public boolean hasValues() {
-    return this != EXISTS;
+    return this != EXISTS && this != STRLEN && this != TYPE;
   }
 
   /** Writes the value, or nil, and what precedes it. */
@@ -67,11 +70,18 @@ public enum ReadFormat {
     writer.writeRaw(ENCODED_PATHS[getPathIndex(path)]);
   }
 
-  public void writeTrailer(RespWriter writer, int existingKeyCount, SessionToken token) {
+  /** Returns an item's share of the total that a reply without values reports. */
+  public int measureItem(int valueLength) {
+    return valueLength == Row.NO_VALUE ? 0 : this == STRLEN ? valueLength : 1;
+  }
+
+  public void writeTrailer(RespWriter writer, int itemTotal, SessionToken token) {
     if (hasMetadata()) {
       writer.writeToken(token);
-    } else if (this == EXISTS) {
-      writer.writeInteger(existingKeyCount);
+    } else if (this == TYPE) {
+      writer.writeStatus(itemTotal == 0 ? "none" : "string");
+    } else if (!hasValues()) {
+      writer.writeInteger(itemTotal);
     }
   }
 

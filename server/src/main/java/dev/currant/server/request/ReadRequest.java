@@ -1,6 +1,5 @@
 package dev.currant.server.request;
 
-import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.RespWriter;
@@ -27,7 +26,7 @@ public final class ReadRequest extends KeyRequest {
   private long omittedValueBytes;
   private int unansweredCount;
   private byte[] encodedItems = {};
-  private int existingKeyCount;
+  private int itemTotal;
   private long replyBytes;
 
   public ReadRequest(
@@ -50,9 +49,9 @@ public final class ReadRequest extends KeyRequest {
   }
 
   /** Takes the reply's header and the items that were read at once, after their session clock. */
-  public void setEncodedItems(byte[] items, int existingCount, RequestSettings current) {
+  public void setEncodedItems(byte[] items, int encodedItemTotal, RequestSettings current) {
     encodedItems = items;
-    existingKeyCount = existingCount;
+    itemTotal = encodedItemTotal;
     replyBytes = items.length;
     settings.token.mergeToken(current.token);
   }
@@ -162,7 +161,7 @@ public final class ReadRequest extends KeyRequest {
       }
     }
     writer.writeRaw(encodedItems, offset, encodedItems.length - offset);
-    format.writeTrailer(writer, existingKeyCount, settings.token);
+    format.writeTrailer(writer, itemTotal, settings.token);
   }
 
   private boolean exceedsMaxValue(Outcome outcome) {
@@ -170,7 +169,7 @@ public final class ReadRequest extends KeyRequest {
   }
 
   private void writeItem(RespWriter writer, Outcome outcome) {
-    existingKeyCount += outcome.valueLength == Row.NO_VALUE ? 0 : 1;
+    itemTotal += format.measureItem(outcome.valueLength);
     if (exceedsMaxValue(outcome)) {
       format.writeValueLength(writer, outcome.valueLength);
     } else {

@@ -24,7 +24,12 @@ public final class ScanRequest extends BarrierReply {
   /** What to scan. The pattern is a {@link GlobPattern}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   public record Query(
-      long cursor, int rowLimit, byte[] pattern, boolean withToken, boolean withValues) {}
+      long cursor,
+      int rowLimit,
+      byte[] pattern,
+      boolean withToken,
+      boolean withValues,
+      boolean ownShardOnly) {}
 
   /** The elements are keys, or alternating keys and values. */
   private record Page(long nextCursor, List<byte[]> elements) {}
@@ -33,6 +38,7 @@ public final class ScanRequest extends BarrierReply {
   private final BlockingTasks blockingTasks;
   private final RequestSettings settings;
   private final Query query;
+  private final long cursor;
   private final int slot;
   private long deadlineNanos;
 
@@ -47,7 +53,8 @@ public final class ScanRequest extends BarrierReply {
     this.blockingTasks = blockingTasks;
     this.settings = settings.copySettings();
     this.query = query;
-    this.slot = (int) (query.cursor() >>> Integer.SIZE);
+    this.cursor = skipExcludedSlots(query.cursor());
+    this.slot = (int) (cursor >>> Integer.SIZE);
   }
 
   @Override
@@ -58,6 +65,10 @@ public final class ScanRequest extends BarrierReply {
 
   @Override
   protected void startRequest() {
+    if (cursor == END_CURSOR) {
+      completePage(new Page(0, List.of()));
+      return;
+    }
     long nowNanos = System.nanoTime();
     deadlineNanos = settings.computeDeadlineNanos(nowNanos);
     dispatcher.beginBatch();
@@ -99,8 +110,7 @@ public final class ScanRequest extends BarrierReply {
     while (endSlot < Slots.SLOT_COUNT && dispatcher.ownsSlot(endSlot)) {
       endSlot++;
     }
-    ScanPage page =
-        replica.instance().storage().scanRows(query.cursor(), endSlot, query.rowLimit());
+    ScanPage page = replica.instance().storage().scanRows(cursor, endSlot, query.rowLimit());
     List<byte[]> elements = new ArrayList<>();
     for (Entry row : page.rows()) {
       byte[] value = row.getValue();
@@ -121,7 +131,7 @@ public final class ScanRequest extends BarrierReply {
     }
     RemoteCalls calls = dispatcher.getRemoteCalls();
     calls.addArgument("CSCAN");
-    calls.addArgument(Long.toString(query.cursor()));
+    calls.addArgument(Long.toString(cursor));
     calls.addArgument("COUNT");
     calls.addArgument(Integer.toString(query.rowLimit()));
     calls.addArgument("MATCH");
@@ -153,11 +163,20 @@ public final class ScanRequest extends BarrierReply {
     }
   }
 
+  private long skipExcludedSlots(long startCursor) {
+    int nextSlot = (int) (startCursor >>> Integer.SIZE);
+    while (query.ownShardOnly() && nextSlot < Slots.SLOT_COUNT && !dispatcher.ownsSlot(nextSlot)) {
+      nextSlot++;
+    }
+    return Math.max(startCursor, (long) nextSlot << Integer.SIZE);
+  }
+
   private void completePage(Page page) {
     completeWith(
         writer -> {
           writer.writeArrayHeader(query.withToken() ? 3 : 2);
-          writer.writeBulkNumber(page.nextCursor());
+          writer.writeBulkNumber(
+              page.nextCursor() == 0 ? 0 : skipExcludedSlots(page.nextCursor()) % END_CURSOR);
           writer.writeArrayHeader(page.elements().size());
           page.elements().forEach(writer::writeBulk);
           if (query.withToken()) {

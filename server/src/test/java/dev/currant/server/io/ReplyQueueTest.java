@@ -17,7 +17,8 @@ class ReplyQueueTest {
           new RespWriter(),
           new MemoryBudget(64 << 20),
           () -> flushRequests.add("immediate"),
-          () -> flushRequests.add("deferred"));
+          () -> flushRequests.add("deferred"),
+          (_, _) -> {});
 
   @Test
   void slowWriteReplySharesNextImmediateReplyOfBusyConnection() {

@@ -3,6 +3,7 @@ package dev.currant.server.metrics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -37,17 +38,29 @@ final class RequestMetricsTest {
   }
 
   @Test
-  void hotKeyIsFoundAmongManyAndExpires() {
-    RefusedKeys keys = new RefusedKeys(0);
-    for (int index = 0; index < 100_000; index++) {
-      keys.recordRefusal(("cold" + index).getBytes(UTF_8), 1, SECOND_NANOS);
-      if (index % 20 == 0) {
-        keys.recordRefusal("\033[2J\r\n\\ é,key=".getBytes(UTF_8), 1, SECOND_NANOS);
+  void slowLogKeepsTheNewestEntriesAndLimitsTheirRate() {
+    SlowLog log = new SlowLog(1000, 0);
+    assertThat(log.shouldLog(999, 0)).isFalse();
+    for (long nowNanos = 0; nowNanos < SECOND_NANOS; nowNanos += 10_000) {
+      if (log.shouldLog(1000, nowNanos)) {
+        log.addEntry(1000, nowNanos, List.of("GET"), "", "");
       }
     }
-    RefusedKeys.KeyRate first = keys.listKeys(5 * SECOND_NANOS).getFirst();
+    assertThat(log.listEntries()).hasSize(128).map(SlowLog.Entry::id).startsWith(1279L, 1278L);
+  }
+
+  @Test
+  void hotKeyIsFoundAmongManyAndExpires() {
+    FrequentKeys keys = new FrequentKeys(0);
+    for (int index = 0; index < 100_000; index++) {
+      keys.recordKey(("cold" + index).getBytes(UTF_8), 1, SECOND_NANOS);
+      if (index % 20 == 0) {
+        keys.recordKey("\033[2J\r\n\\ é,key=".getBytes(UTF_8), 1, SECOND_NANOS);
+      }
+    }
+    FrequentKeys.KeyRate first = keys.listKeys(5 * SECOND_NANOS).getFirst();
     assertThat(first.keyText()).isEqualTo("\\x1b[2J\\x0d\\x0a\\x5c\\x20\\xc3\\xa9,key=");
-    assertThat(first.refusalsPerSecond()).isBetween(900.0, 1000.0);
+    assertThat(first.perSecond()).isBetween(900.0, 1000.0);
     assertThat(InfoValues.parsePairs("per_second=1,key=" + first.keyText()))
         .containsEntry("key", first.keyText());
     assertThat(keys.listKeys(10 * SECOND_NANOS)).isEmpty();

@@ -34,6 +34,9 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   private final CacheWarmer warmer;
   private final Object importLock = new Object();
 
+  /** Refreshed in the background, because the query takes a mutex of RocksDB. */
+  private volatile long estimatedRowCount;
+
   /** The caller stops {@code threads} and closes {@code database}. */
   public CachedRowStore(
       RowDatabase database, long cacheBytes, boolean hugePages, StorageThreads threads)
@@ -53,6 +56,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
         () -> {
           while (threads.sleepUnlessStopping(POPULATE_INTERVAL_NANOS)) {
             cache.populateUpcomingPages();
+            estimatedRowCount = database.estimateRowCount();
           }
         });
   }
@@ -186,6 +190,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     status.put("cache_used_bytes", Long.toString(cache.getUsedBytes()));
     status.put("cache_warming", warmer.isWarming() ? "1" : "0");
     status.put("cache_disk_reads", Long.toString(loader.getDiskReadCount()));
+    status.put("store_rows", Long.toString(estimatedRowCount));
     status.put("store_unwritten_bytes", Long.toString(unwrittenRows.getSizeBytes()));
   }
 

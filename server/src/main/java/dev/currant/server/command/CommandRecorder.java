@@ -1,0 +1,101 @@
+package dev.currant.server.command;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
+import dev.currant.server.io.PendingReply;
+import dev.currant.server.metrics.FrequentKeys;
+import dev.currant.server.metrics.RequestMetrics;
+import dev.currant.server.metrics.RequestSample;
+import dev.currant.server.metrics.RequestSampler;
+import dev.currant.server.request.Dispatcher;
+import dev.currant.server.resp.Arguments;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds executed commands to the metrics and the slow log. A small reply from the cache that is not
+ * sampled costs no clock read and no allocation. Owned by one I/O thread. See journal/diagnosis.md.
+ */
+final class CommandRecorder {
+  private static final int MAX_SAMPLED_KEY_COUNT = 4;
+
+  private final RequestMetrics metrics;
+  private final Arguments arguments;
+  private final Dispatcher dispatcher;
+  private final SplittableRandom random = new SplittableRandom();
+  private final RequestSampler sampler = new RequestSampler(random, System.nanoTime());
+  private final int minTimedReplyBytes;
+
+  CommandRecorder(RequestMetrics metrics, Arguments arguments, Dispatcher dispatcher) {
+    this.metrics = metrics;
+    this.arguments = arguments;
+    this.dispatcher = dispatcher;
+    this.minTimedReplyBytes =
+        metrics.slowLog.logsEveryCommand() ? 0 : ClientActivity.LARGE_REPLY_BYTES;
+  }
+
+  /** {@code errorCode} and {@code replyBytes} apply if {@code pendingReply} is null. */
+  void recordCommand(
+      ClientSession session,
+      @Nullable CommandType type,
+      @Nullable PendingReply pendingReply,
+      @Nullable ErrorCode errorCode,
+      int replyBytes) {
+    ClientActivity activity = session.activity;
+    if (sampler.isSampleDue()) {
+      sampleRequest(type, pendingReply, errorCode, activity.lastInputNanos);
+    }
+    if (type == null || errorCode != null) {
+      return;
+    }
+    if (pendingReply != null) {
+      pendingReply.setCommandName(type.name());
+    } else if (replyBytes >= minTimedReplyBytes) {
+      activity.observeReply(
+          session,
+          type.name(),
+          new CommandKeys(type, arguments),
+          activity.lastInputNanos,
+          replyBytes);
+    }
+  }
+
+  private void sampleRequest(
+      @Nullable CommandType type,
+      @Nullable PendingReply pendingReply,
+      @Nullable ErrorCode errorCode,
+      long arrivalNanos) {
+    int weight = sampler.takeSample(arrivalNanos);
+    metrics.commandCount.add(weight);
+    if (type == null || type.firstKeyIndex == 0 || type == CommandType.CEXPLAIN) {
+      return;
+    }
+    boolean isWrite = type.access == CommandType.Access.WRITE;
+    RequestSample sample = metrics.createSample(isWrite, arrivalNanos, weight);
+    if (pendingReply == null) {
+      sample.recordCompletion(errorCode);
+    } else {
+      pendingReply.setSample(sample);
+    }
+    if (errorCode == null) {
+      sampleKeys(
+          new CommandKeys(type, arguments),
+          isWrite ? metrics.writtenKeys : metrics.readKeys,
+          weight,
+          arrivalNanos);
+    }
+  }
+
+  /** A forwarded key is counted by the node that stores it. */
+  private void sampleKeys(List<byte[]> keys, FrequentKeys target, long weight, long nowNanos) {
+    int keyCount = keys.size();
+    int stride = Math.ceilDiv(keyCount, MAX_SAMPLED_KEY_COUNT);
+    for (int index = random.nextInt(stride); index < keyCount; index += stride) {
+      byte[] key = keys.get(index);
+      if (dispatcher.ownsSlot(Slots.computeSlot(key))) {
+        target.recordKey(key, weight * stride, nowNanos);
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.currant.server.metrics;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The most recent slow commands of a node. Thread-safe. */
+public final class SlowLog {
+  public static final int MAX_ENTRY_COUNT = 128;
+
+  /** Limits the rate of entries, since in a stall every command is slow. */
+  private static final long MIN_FILL_NANOS = 100_000_000;
+
+  /** {@code words} are the command's name and its first keys. */
+  public record Entry(
+      long id,
+      long epochSeconds,
+      long durationMicros,
+      List<String> words,
+      String clientAddress,
+      String clientName) {}
+
+  private final long thresholdNanos;
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private long nextId;
+  private long fillStartNanos;
+  private volatile long resumeNanos;
+
+  public SlowLog(long thresholdNanos, long nowNanos) {
+    this.thresholdNanos = thresholdNanos;
+    this.resumeNanos = nowNanos;
+  }
+
+  public boolean logsEveryCommand() {
+    return thresholdNanos == 0;
+  }
+
+  /** Takes no lock. */
+  public boolean shouldLog(long durationNanos, long nowNanos) {
+    return durationNanos >= thresholdNanos && nowNanos - resumeNanos >= 0;
+  }
+
+  public synchronized void addEntry(
+      long durationNanos,
+      long nowNanos,
+      List<String> words,
+      String clientAddress,
+      String clientName) {
+    if (nextId % MAX_ENTRY_COUNT == 0) {
+      fillStartNanos = nowNanos;
+    } else if (nextId % MAX_ENTRY_COUNT == MAX_ENTRY_COUNT - 1) {
+      resumeNanos = fillStartNanos + MIN_FILL_NANOS;
+    }
+    if (entries.size() == MAX_ENTRY_COUNT) {
+      entries.removeLast();
+    }
+    entries.addFirst(
+        new Entry(
+            nextId++,
+            TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis()),
+            TimeUnit.NANOSECONDS.toMicros(durationNanos),
+            words,
+            clientAddress,
+            clientName));
+  }
+
+  /** Returns the newest entry first. */
+  public synchronized List<Entry> listEntries() {
+    return List.copyOf(entries);
+  }
+
+  public synchronized void clearEntries() {
+    entries.clear();
+  }
+}

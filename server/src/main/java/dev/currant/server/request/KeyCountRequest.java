@@ -1,0 +1,94 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.RequestCallback;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.io.Connection;
+import dev.currant.storage.rows.RowCodec;
+import dev.currant.storage.rows.RowScanner;
+import java.io.IOException;
+
+/**
+ * {@code DBSIZE}: counts this shard's keys, one page per task, so that scans share the workers.
+ * Owned by the connection's I/O thread, which lends it to one worker at a time.
+ */
+public final class KeyCountRequest extends BarrierReply {
+  private static final int PAGE_ROW_COUNT = 50_000;
+
+  private final Connection connection;
+  private final Dispatcher dispatcher;
+  private final BlockingTasks blockingTasks;
+  private final RequestSettings settings;
+  private long keyCount;
+
+  public KeyCountRequest(
+      Connection connection,
+      Dispatcher dispatcher,
+      BlockingTasks blockingTasks,
+      RequestSettings settings) {
+    super(connection.getReplies());
+    this.connection = connection;
+    this.dispatcher = dispatcher;
+    this.blockingTasks = blockingTasks;
+    this.settings = settings.copySettings();
+  }
+
+  @Override
+  protected long getSizeBytes() {
+    return RowScanner.MAX_PAGE_BYTES;
+  }
+
+  @Override
+  protected void startRequest() {
+    dispatcher.beginBatch();
+    LocalReplicaView replica = dispatcher.getServingView();
+    if (replica == null) {
+      completeError(ErrorCode.UNAVAILABLE, "this node is not serving from its own copy");
+      return;
+    }
+    replica
+        .reader()
+        .awaitCurrentShard(
+            dispatcher.copyOptions(settings, settings.options.timeoutNanos),
+            new RequestCallback<>() {
+              @Override
+              public void onSuccess(Long sessionClock) {
+                countKeysFrom(replica, 0);
+              }
+
+              @Override
+              public void onFailure(ErrorCode code, String message) {
+                completeError(code, message);
+              }
+            });
+  }
+
+  private void countKeysFrom(LocalReplicaView replica, long position) {
+    if (position == RowCodec.END_POSITION) {
+      completeWith(writer -> writer.writeInteger(keyCount));
+    } else if (connection.isOpen()) {
+      blockingTasks.runTask(
+          () -> countPage(replica, position),
+          nextPosition -> countKeysFrom(replica, nextPosition),
+          this::completeError);
+    } else {
+      completeError(ErrorCode.UNAVAILABLE, "the connection has closed");
+    }
+  }
+
+  private long countPage(LocalReplicaView replica, long position) throws IOException {
+    return replica
+        .instance()
+        .storage()
+        .getScanner()
+        .visitPage(
+            position,
+            RowCodec.END_POSITION,
+            PAGE_ROW_COUNT,
+            RowScanner.MAX_PAGE_BYTES,
+            row -> {
+              if (!row.isTombstone() && dispatcher.ownsSlot(RowCodec.getSlot(row.getPosition()))) {
+                keyCount++;
+              }
+            });
+  }
+}
