@@ -1,5 +1,6 @@
 package dev.currant.simulation.client;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.currant.history.Operation;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.node.Shard;
@@ -17,7 +18,9 @@ import java.util.List;
 public final class CachingWorkload {
   private static final int FIRST_SESSION_ID = 1_000;
   private static final int MAX_KEY_COUNT = 24;
-  private static final double WRITE_PROBABILITY = 0.03;
+  private static final int RECENT_WRITE_COUNT = 500;
+private static final double COLD_KEY_PROBABILITY = 0.3;
+private static final double WRITE_PROBABILITY = 0.03;
   private static final double MIGRATION_PROBABILITY = 0.1;
   private static final double FAULT_PROBABILITY = 0.003;
   private static final long MAX_SLEW_PPM = 83_333;
@@ -28,7 +31,8 @@ public final class CachingWorkload {
   private final SessionToken emptyToken;
   private final KeyDistribution keys;
   private final List<CachingClient> cachingClients = new ArrayList<>();
-  private final long[] slewPpmByRegion;
+  private final IntArrayList writtenKeyIndexes = new IntArrayList();
+private final long[] slewPpmByRegion;
   private int nextSessionId = FIRST_SESSION_ID;
 
   public CachingWorkload(Shard shard, Clients clients) {
@@ -42,8 +46,7 @@ public final class CachingWorkload {
     }
     Session noSession = new Session(Operation.NO_SESSION, emptyToken);
     clients.setAcknowledgementListener(
-        keyIndex ->
-            runNext(() -> cachingClients.forEach(client -> client.tryCache(noSession, keyIndex))));
+        keyIndex -> { writtenKeyIndexes.add(keyIndex); runNext(() -> cachingClients.forEach(client -> client.tryCache(noSession, keyIndex))); });
   }
 
   public void scheduleTraffic() {
@@ -70,7 +73,11 @@ public final class CachingWorkload {
   }
 
   private void startCall(CachingClient client, Session residentSession) {
-    int keyIndex = keys.drawKeyIndex(context.random());
+    if (!writtenKeyIndexes.isEmpty()) {
+// A lookup without a fill finds a row whose change was never listed.
+int age = context.random().nextInt(Math.min(RECENT_WRITE_COUNT, writtenKeyIndexes.size()));
+client.tryCache(residentSession, writtenKeyIndexes.peekInt(age)); }
+int keyIndex = context.drawBoolean(COLD_KEY_PROBABILITY) ? context.random().nextInt(scenario.keyCount) : keys.drawKeyIndex(context.random());
     boolean isWrite = context.drawBoolean(WRITE_PROBABILITY);
     boolean migrates = isWrite || context.drawBoolean(MIGRATION_PROBABILITY);
     Session session = migrates ? createSession() : residentSession;
