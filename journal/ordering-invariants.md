@@ -20,6 +20,10 @@ Reading for other ways that a vote leaves showed a second one: a quorum reply ca
 
 The other gates need no snapshot: a new entry's gate is the horizon at its arrival, which no earlier snapshot exceeds.
 
+Removing `reportInSteps` broke the simulated stall of all disks at 70,000 writes/s: about 30 reads took 15 ms, because the flush's votes queue at the pacer ahead of the next watermark.
+The voter knows that burst in advance, from the bytes that wait for its disk, so it now extends its promise by their sending time, as it already did for idle heartbeats. The test passes unchanged,
+and no vote is cast from a timer. The effect on real nodes was not measured.
+
 ## What is asserted
 
 `Invariants.checkInvariant` stays on in production, and a violation reopens the replica. It checks that an entry is visible or gates every read before the local vote, that only

@@ -6,8 +6,10 @@ import dev.currant.core.api.AckHold;
 import dev.currant.core.api.LeaseCursor;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.lease.LeaseGrantor;
+import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.LeaseGrant;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,15 @@ class LeaseTest {
     assertThat(first.grantLease(cursor, first.withholdLease(), 0, 0).continuous()).isFalse();
     assertThat(first.grantLease(cursor, first.withholdLease(), 0, 0).continuous()).isTrue();
     assertThat(second.grantLease(cursor, second.withholdLease(), 0, 0).continuous()).isFalse();
+  }
+
+  @Test
+  void repairedRowIsListedAsChanged() {
+    startLeasing();
+    grantor.replica.repairRows(List.of(new Entry(KEY, KEY, 8)), 0, () -> {});
+    shard.runStep();
+
+    assertThat(requestLease().changedHashes()).containsExactly(LeaseGrant.hashKey(KEY));
   }
 
   private void startLeasing() {

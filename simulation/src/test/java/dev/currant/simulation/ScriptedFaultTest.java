@@ -296,6 +296,22 @@ class ScriptedFaultTest {
         .allMatch(latencyMillis -> latencyMillis < 10);
   }
 
+  @Test
+  void nearCachesDropTheRowsThatASnapshotImportReplaced() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.cachedCallsPerSecond = 1000;
+    scenario.reconnectProbability = 0;
+    scenario.streamBufferBytes = 1 << 20;
+    scenario.maxValueBytes = 60_000;
+    scenario.storageProfile = new StorageProfile(MILLISECOND, Integer.MAX_VALUE, 1);
+    addTraffic(scenario, 9, 300, 100);
+    for (int peerIndex = 0; peerIndex < 2; peerIndex++) {
+      scenario.faults.add(new Fault(FaultKind.LINK_CUT, 3 * SECOND, 3 * SECOND, 2, peerIndex, 0));
+    }
+
+    assertThat(runAndCheck(scenario).getDynamicReadCount(ReadPath.LEASE)).isGreaterThan(5000);
+  }
+
   private static Scenario createThreeRegionScenario() {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);

@@ -43,6 +43,7 @@ public final class GroupCommit {
 
   private List<Payload> queuedSavedRows = new ArrayList<>();
   private long queuedBytes;
+  private long inFlightBytes;
   private boolean batchRequested = true;
   private long inFlightClock;
   private long durableClock;
@@ -73,6 +74,11 @@ public final class GroupCommit {
     long watermarkClock = Math.min(clock, durableClock + HybridClock.RESERVATION_NANOS);
     highestWatermarkClock = Math.max(highestWatermarkClock, watermarkClock);
     return watermarkClock;
+  }
+
+  /** Returns the size of the entries that wait for the disk. */
+  public long getUnflushedBytes() {
+    return queuedBytes + inFlightBytes;
   }
 
   /** Returns whether everything that was queued before {@code clock} is on the disk. */
@@ -151,6 +157,7 @@ public final class GroupCommit {
     }
     queuedEntries.clear();
     queuedSavedRows = new ArrayList<>();
+    inFlightBytes = queuedBytes;
     queuedBytes = 0;
     batchRequested = false;
     inFlightClock = clock;
@@ -210,5 +217,6 @@ public final class GroupCommit {
     }
     durableClock = inFlightClock;
     inFlightClock = 0;
+    inFlightBytes = 0;
   }
 }

@@ -1,12 +1,12 @@
 package dev.currant.simulation.client;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.currant.history.Operation;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,8 +19,8 @@ public final class CachingWorkload {
   private static final int FIRST_SESSION_ID = 1_000;
   private static final int MAX_KEY_COUNT = 24;
   private static final int RECENT_WRITE_COUNT = 500;
-private static final double COLD_KEY_PROBABILITY = 0.3;
-private static final double WRITE_PROBABILITY = 0.03;
+  private static final double COLD_KEY_PROBABILITY = 0.3;
+  private static final double WRITE_PROBABILITY = 0.03;
   private static final double MIGRATION_PROBABILITY = 0.1;
   private static final double FAULT_PROBABILITY = 0.003;
   private static final long MAX_SLEW_PPM = 83_333;
@@ -32,7 +32,7 @@ private static final double WRITE_PROBABILITY = 0.03;
   private final KeyDistribution keys;
   private final List<CachingClient> cachingClients = new ArrayList<>();
   private final IntArrayList writtenKeyIndexes = new IntArrayList();
-private final long[] slewPpmByRegion;
+  private final long[] slewPpmByRegion;
   private int nextSessionId = FIRST_SESSION_ID;
 
   public CachingWorkload(Shard shard, Clients clients) {
@@ -46,7 +46,10 @@ private final long[] slewPpmByRegion;
     }
     Session noSession = new Session(Operation.NO_SESSION, emptyToken);
     clients.setAcknowledgementListener(
-        keyIndex -> { writtenKeyIndexes.add(keyIndex); runNext(() -> cachingClients.forEach(client -> client.tryCache(noSession, keyIndex))); });
+        keyIndex -> {
+          writtenKeyIndexes.add(keyIndex);
+          runNext(() -> cachingClients.forEach(client -> client.tryCache(noSession, keyIndex)));
+        });
   }
 
   public void scheduleTraffic() {
@@ -74,10 +77,14 @@ private final long[] slewPpmByRegion;
 
   private void startCall(CachingClient client, Session residentSession) {
     if (!writtenKeyIndexes.isEmpty()) {
-// A lookup without a fill finds a row whose change was never listed.
-int age = context.random().nextInt(Math.min(RECENT_WRITE_COUNT, writtenKeyIndexes.size()));
-client.tryCache(residentSession, writtenKeyIndexes.peekInt(age)); }
-int keyIndex = context.drawBoolean(COLD_KEY_PROBABILITY) ? context.random().nextInt(scenario.keyCount) : keys.drawKeyIndex(context.random());
+      // A lookup without a fill finds a row whose change was never listed.
+      int age = context.random().nextInt(Math.min(RECENT_WRITE_COUNT, writtenKeyIndexes.size()));
+      client.tryCache(residentSession, writtenKeyIndexes.peekInt(age));
+    }
+    int keyIndex =
+        context.drawBoolean(COLD_KEY_PROBABILITY)
+            ? context.random().nextInt(scenario.keyCount)
+            : keys.drawKeyIndex(context.random());
     boolean isWrite = context.drawBoolean(WRITE_PROBABILITY);
     boolean migrates = isWrite || context.drawBoolean(MIGRATION_PROBABILITY);
     Session session = migrates ? createSession() : residentSession;
