@@ -3,7 +3,7 @@
 # docs/performance.md. Needs 6 cores.
 #   profile-traffic.sh mix POLICY       the standard mix at READS_PER_S, on nodes of one core
 #   profile-traffic.sh pages POLICY     only MGET, in closed loop, on the far node
-#   profile-traffic.sh catch-up POLICY  scenarios/catch-up.yaml, during its load and its recovery
+#   profile-traffic.sh catch-up POLICY  scenarios/catch-up.yaml at that rate, during its load and its recovery
 # KEYS replaces the number of keys, and BASE_PORT the first port.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -40,7 +40,9 @@ profile_nodes() {
 }
 
 start_bench() {
-  ./currant bench "$@" "${cluster_options[@]}" >"$run_directory/output" 2>&1 &
+  local reads_per_second=${READS_PER_S:-450000}
+  ./currant bench "$@" "${cluster_options[@]}" --reads-per-s "$reads_per_second" \
+    --writes-per-s $((reads_per_second * 3 / 100)) >"$run_directory/output" 2>&1 &
   bench_pid=$!
 }
 
@@ -60,9 +62,8 @@ pin_cluster() {
 }
 
 profile_mix() {
-  local reads_per_second=${READS_PER_S:-450000}
   start_bench scenarios/standard.yaml --shards 1 --set io_threads=1 --keys "${KEYS:-5000000}" \
-    --reads-per-s "$reads_per_second" --writes-per-s $((reads_per_second * 3 / 100)) --duration-s 70
+    --duration-s 70
   wait_for_output ' 10 s'
   # Attaching the profiler makes the JVM compile again, which needs the other cores.
   profile_nodes attach 1 a0 c0 >/dev/null
@@ -92,11 +93,12 @@ profile_catch_up() {
     >"$run_directory/catch-up.yaml"
   start_bench "$run_directory/catch-up.yaml"
   wait_for_output 'fault: kill'
-  sleep 4
+  profile_nodes attach 1 a0 b0 >/dev/null
+  sleep 8
   profile_nodes load 10 a0 b0
   until find_node_pid c0 >/dev/null || ! kill -0 "$bench_pid" 2>/dev/null; do sleep 0.2; done
   sleep 4
-  profile_nodes catch-up 10 a0 b0 c0
+  for _ in 1 2 3; do profile_nodes catch-up 10 a0 b0 c0; done
 }
 
 # Builds the tools before anything is timed.

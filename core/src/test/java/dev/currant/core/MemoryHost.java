@@ -72,6 +72,11 @@ final class MemoryHost implements RowStore, CatchUpSource {
     reader = replica.createReader(tasks::add);
   }
 
+  /** Returns the reader of another thread. */
+  ReplicaReader createReader() {
+    return replica.createReader(tasks::add);
+  }
+
   int getSuccessCount() {
     return successCount;
   }
@@ -146,6 +151,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
   public boolean readCachedRow(byte[] keyBuffer, int keyOffset, int keyLength, Row row) {
     Entry entry = rows.get(new String(keyBuffer, keyOffset, keyLength, ISO_8859_1));
     row.version = entry == null ? 0 : entry.getVersion();
+    row.cacheHandle = 0;
     rowReadListener.run();
     return true;
   }
