@@ -127,7 +127,7 @@ public final class Dispatcher {
 
   /** Makes {@code token} cover all that was read from or written through {@code replica}. */
   public void mergeSessionClock(SessionToken token, LocalReplicaView replica) {
-    token.mergeClock(memberId, replica.instance().replica().getSessionClock());
+    token.mergeLocalClock(memberId, replica.instance().replica().getSessionClock());
     if (fenceRegionIndex >= 0) {
       // A replaced node that still runs takes this region's entry for its own. Its streams ended
       // before this clock, so it fails the session's reads; every member is already past it.
@@ -137,7 +137,8 @@ public final class Dispatcher {
 
   /** Sets the session clock of {@code settings} from its token, and returns its options. */
   public RequestOptions prepareOptions(RequestSettings settings) {
-    settings.options.sessionClock = settings.token.getHighestForeignClock(memberId);
+    // A read replica has no entry of its own, but need not wait for its own earlier replies.
+settings.options.sessionClock = isReadReplica ? settings.token.getHighestRemoteClock() : settings.token.getHighestForeignClock(memberId);
     return settings.options;
   }
 
