@@ -44,8 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_NANOS = 2_000_000_000;
   private static final long DRAIN_CHECK_NANOS = 2_000_000;
-  private static final Duration REDIRECT_DURATION = Duration.ofSeconds(1);
-  private static final int WORKER_COUNT = 2;
+    private static final int WORKER_COUNT = 2;
   private static final int WORKER_QUEUE_LENGTH = 256;
 
   /** Run in reverse order of opening. Guarded by this. */
@@ -146,7 +145,9 @@ public final class Node implements AutoCloseable {
       if (resources.connectionCount.get() > 0) {
         Thread.sleep(delay);
         if (tryStartRedirects()) {
-          Thread.sleep(REDIRECT_DURATION);
+          while (redirector.getRemainingNanos(System.nanoTime()) > 0) {
+TimeUnit.NANOSECONDS.sleep(DRAIN_CHECK_NANOS);
+}
         }
       }
     } catch (InterruptedException exception) {
@@ -170,7 +171,7 @@ public final class Node implements AutoCloseable {
             .join();
     for (Topology.Node copy : config.getTopology().listMembers(shardIndex)) {
       if (healthById.get(copy.id()) == NodeHealth.HEALTHY && !copy.equals(config.getNode())) {
-        redirector.startRedirects(copy.getAddress(copy.region()));
+        redirector.startRedirects(copy.getAddress(copy.region()), System.nanoTime());
         return true;
       }
     }

@@ -29,7 +29,7 @@ final class ClientSession implements CommandHandler {
   /** Whether the connection sent {@code READONLY}, and so accepts any copy's answers. */
   boolean readOnly;
 
-  int remainingRedirectCount = ClientRedirector.MAX_REDIRECT_COUNT;
+  final ClientRedirector.Quota redirectQuota = new ClientRedirector.Quota();
 
   private final CommandExecutor executor;
   private @Nullable ReplicaReader trackedReader;
