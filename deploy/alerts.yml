@@ -17,6 +17,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The node does not hear one of its peers."}
+      - alert: CurrantReadReplicaUnreachable
+        expr: currant_read_replicas_unreachable > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The voter does not hear a read replica of its shard."}
       - alert: CurrantNodeIsolated
         expr: max without (peer_region) (currant_peer_reachable) == 0
         for: 30s

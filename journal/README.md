@@ -23,6 +23,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The HTML report](html-report.md)
 - [Import, export and backup](import.md)
 - [Replacing a node](node-replacement.md)
+- [Read replicas: membership, plain reads and stock clients](read-replica-routing.md)
 - [JVM options](jvm-options.md)
 - [The link emulator](link-emulator.md)
 - [The load generator and the demo's load](load-generator.md)

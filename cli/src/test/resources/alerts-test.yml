@@ -5,6 +5,14 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - {series: 'currant_read_replicas_unreachable{instance="healthy"}', values: 0+0x30}
+      - {series: 'currant_read_replicas_unreachable{instance="faulty"}', values: 1+0x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CurrantReadReplicaUnreachable",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{instance="faulty"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'up{job="currant",instance="healthy"}', values: 1+0x30}
       - {series: 'up{job="currant",instance="faulty"}', values: 0+0x30}
     promql_expr_test:

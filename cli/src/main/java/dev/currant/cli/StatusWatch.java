@@ -112,14 +112,15 @@ final class StatusWatch {
                 PEER_FIELDS.stream().map(field -> field.toUpperCase(Locale.ROOT)))
             .toList());
     for (NodeStatus status : statuses) {
-      InfoValues.parsePeers(status.info())
-          .forEach(
-              (region, fields) -> {
-                List<String> row = new ArrayList<>(List.of(status.nodeId(), region));
-                PEER_FIELDS.forEach(
-                    field -> row.add(fields.getOrDefault(field, InfoInterval.NO_VALUE)));
-                rows.add(row);
-              });
+      Map<String, Map<String, String>> peers = InfoValues.parsePeers(status.info());
+      peers.putAll(InfoValues.parseReadReplicas(status.info()));
+      peers.forEach(
+          (peerName, fields) -> {
+            List<String> row = new ArrayList<>(List.of(status.nodeId(), peerName));
+            PEER_FIELDS.forEach(
+                field -> row.add(fields.getOrDefault(field, InfoInterval.NO_VALUE)));
+            rows.add(row);
+          });
     }
     return rows;
   }

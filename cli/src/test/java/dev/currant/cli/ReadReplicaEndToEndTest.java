@@ -62,7 +62,12 @@ class ReadReplicaEndToEndTest {
   void removesAndAddsReadReplica() throws IOException {
     LocalCluster local = cluster.attachCluster();
     cluster.runCommand("remove-read-replica", "c0").assertFailure("is a voter");
+    local.killNode("c0-r1");
+    waitForMetrics(
+        "currant_read_replica_reachable{read_replica=\"c-r1\"} 0.0",
+        "currant_read_replicas_unreachable 1.0");
     cluster.runCommand("remove-read-replica", "c0-r1").assertSuccess();
+    waitForMetrics("currant_read_replicas_unreachable 0.0");
     assertThat(local.getReadReplicas()).map(LocalNode::id).containsExactly("a0-r1", "b0-r1");
     assertThat(cluster.listProcesses()).noneMatch(line -> line.contains("c0-r1"));
 
@@ -81,7 +86,29 @@ class ReadReplicaEndToEndTest {
 
   private void startWithReadReplicas(int count) {
     cluster
-        .startCluster("--read-replicas=" + count, "--set=warm_up=false", "--set=cache_size_mb=64")
+        .startCluster(
+            "--read-replicas=" + count,
+            "--set=warm_up=false",
+            "--set=cache_size_mb=64",
+            "--set=metrics_port=" + getMetricsPort())
         .assertSuccess();
+  }
+
+  /** Returns that of a0, which follows the client ports of six nodes. */
+  private int getMetricsPort() {
+    return cluster.getBasePort() + 18;
+  }
+
+  private void waitForMetrics(String... lines) throws IOException {
+    assertThat(
+            Polling.waitUntil(
+                () ->
+                    TestPrometheus.sendGet(getMetricsPort(), "/metrics")
+                        .body()
+                        .lines()
+                        .toList()
+                        .containsAll(List.of(lines)),
+                TestCluster.TIMEOUT))
+        .isTrue();
   }
 }

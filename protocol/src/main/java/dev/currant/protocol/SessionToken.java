@@ -20,8 +20,8 @@ public final class SessionToken {
   private final int clusterTag;
   private final long[] regionClocks;
 
-/** See {@link #mergeLocalClock}: the highest clock that came from anywhere else. */
-private long highestRemoteClock;
+  /** See {@link #mergeLocalClock}: the highest clock that came from anywhere else. */
+  private long highestRemoteClock;
 
   // Consecutive requests mostly carry the same token, and get the same one back.
   private @Nullable Buffers lastEncoded;
@@ -39,8 +39,8 @@ private long highestRemoteClock;
 
   public SessionToken copyToken() {
     SessionToken copy = new SessionToken(clusterTag, regionClocks.clone());
-copy.highestRemoteClock = highestRemoteClock;
-return copy;
+    copy.highestRemoteClock = highestRemoteClock;
+    return copy;
   }
 
   /**
@@ -65,23 +65,26 @@ return copy;
   }
 
   public void mergeToken(SessionToken other) {
-for (int regionIndex = 0; regionIndex < regionClocks.length; regionIndex++) {
-mergeLocalClock(regionIndex, other.regionClocks[regionIndex]);
-}
-highestRemoteClock = Math.max(highestRemoteClock, other.highestRemoteClock);
-}
+    for (int regionIndex = 0; regionIndex < regionClocks.length; regionIndex++) {
+      mergeLocalClock(regionIndex, other.regionClocks[regionIndex]);
+    }
+    highestRemoteClock = Math.max(highestRemoteClock, other.highestRemoteClock);
+  }
 
   /**
    * Merges the clock of a reply. A voter's {@code memberId} is the index of its entry. A read
    * replica has no entry and raises all, because its region's voter may lack what it returned.
    */
   public void mergeClock(int memberId, long clock) {
-mergeLocalClock(memberId, clock);
-highestRemoteClock = Math.max(highestRemoteClock, clock);
-}
+    mergeLocalClock(memberId, clock);
+    highestRemoteClock = Math.max(highestRemoteClock, clock);
+  }
 
-/** As {@link #mergeClock}, for a clock of the node that holds this object. The text form does not keep the distinction. */
-public void mergeLocalClock(int memberId, long clock) {
+  /**
+   * As {@link #mergeClock}, for a clock of the node that holds this object. The text form does not
+   * keep the distinction.
+   */
+  public void mergeLocalClock(int memberId, long clock) {
     for (int index = 0; index < regionClocks.length; index++) {
       if (index == memberId || memberId >= regionClocks.length) {
         regionClocks[index] = Math.max(regionClocks[index], clock);
@@ -119,10 +122,12 @@ public void mergeLocalClock(int memberId, long clock) {
   }
 
   /** Returns the highest clock that did not come from {@link #mergeLocalClock}. */
-public long getHighestRemoteClock() { return highestRemoteClock; }
+  public long getHighestRemoteClock() {
+    return highestRemoteClock;
+  }
 
-public void clearClocks() {
-highestRemoteClock = 0;
+  public void clearClocks() {
+    highestRemoteClock = 0;
     Arrays.fill(regionClocks, 0);
   }
 

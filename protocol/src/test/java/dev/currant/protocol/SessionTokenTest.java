@@ -56,18 +56,18 @@ final class SessionTokenTest {
     }
   }
 
-@Test
-void localClockBecomesRemoteOnlyThroughTheTextForm() {
-SessionToken token = new SessionToken("cluster", 3);
-token.mergeLocalClock(4, 90);
-token.mergeClock(1, 50);
-token.mergeToken(token.copyToken());
-assertThat(token.copyToken().getHighestRemoteClock()).isEqualTo(50);
+  @Test
+  void localClockBecomesRemoteOnlyThroughTheTextForm() {
+    SessionToken token = new SessionToken("cluster", 3);
+    token.mergeLocalClock(4, 90);
+    token.mergeClock(1, 50);
+    token.mergeToken(token.copyToken());
+    assertThat(token.copyToken().getHighestRemoteClock()).isEqualTo(50);
 
-byte[] text = token.encodeText();
-token.clearClocks();
-assertThat(token.getHighestRemoteClock()).isZero();
-token.mergeText(text, 0, text.length);
-assertThat(token.getHighestRemoteClock()).isEqualTo(90);
-}
+    byte[] text = token.encodeText();
+    token.clearClocks();
+    assertThat(token.getHighestRemoteClock()).isZero();
+    token.mergeText(text, 0, text.length);
+    assertThat(token.getHighestRemoteClock()).isEqualTo(90);
+  }
 }

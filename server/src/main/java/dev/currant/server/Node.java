@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_NANOS = 2_000_000_000;
   private static final long DRAIN_CHECK_NANOS = 2_000_000;
-    private static final int WORKER_COUNT = 2;
+  private static final int WORKER_COUNT = 2;
   private static final int WORKER_QUEUE_LENGTH = 256;
 
   /** Run in reverse order of opening. Guarded by this. */
@@ -146,8 +146,8 @@ public final class Node implements AutoCloseable {
         Thread.sleep(delay);
         if (tryStartRedirects()) {
           while (redirector.getRemainingNanos(System.nanoTime()) > 0) {
-TimeUnit.NANOSECONDS.sleep(DRAIN_CHECK_NANOS);
-}
+            TimeUnit.NANOSECONDS.sleep(DRAIN_CHECK_NANOS);
+          }
         }
       }
     } catch (InterruptedException exception) {

@@ -2,6 +2,7 @@ package dev.currant.server.command;
 
 import dev.currant.server.config.Address;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Moves Redis Cluster clients to the region's other copy of the shard just before this node stops.
  * Nothing tells such a client from a standalone one, to which {@code MOVED} is an error. So a
@@ -9,47 +10,54 @@ import org.jspecify.annotations.Nullable;
  * shutdown. Thread-safe.
  */
 public final class ClientRedirector {
-/** redis-py reloads its slot map after this many redirects at most. */
-private static final int INITIAL_REDIRECT_COUNT = 10;
+  /** redis-py reloads its slot map after this many redirects at most. */
+  private static final int INITIAL_REDIRECT_COUNT = 10;
 
-private static final long LATER_REDIRECT_INTERVAL_NANOS = 500_000_000;
+  private static final long LATER_REDIRECT_INTERVAL_NANOS = 500_000_000;
 
-/** Lettuce ignores redirects for 5 s after it has reloaded its slot map. */
-private static final long MAX_DURATION_NANOS = 6_000_000_000L;
+  /** Lettuce ignores redirects for 5 s after it has reloaded its slot map. */
+  private static final long MAX_DURATION_NANOS = 6_000_000_000L;
 
-private static final long IDLE_TIMEOUT_NANOS = 1_000_000_000;
+  private static final long IDLE_TIMEOUT_NANOS = 1_000_000_000;
 
-/** The redirects that one connection may still get. Owned by its I/O thread. */
-static final class Quota {
-private boolean standalone;
-private int redirectCount;
-private long lastRedirectNanos;
-}
+  /** The redirects that one connection may still get. Owned by its I/O thread. */
+  static final class Quota {
+    private boolean standalone;
+    private int redirectCount;
+    private long lastRedirectNanos;
+  }
 
-private volatile @Nullable Address target;
-private volatile long startNanos;
-private volatile long lastCommandNanos;
+  private volatile @Nullable Address target;
+  private volatile long startNanos;
+  private volatile long lastCommandNanos;
 
-public void startRedirects(Address address, long nowNanos) {
-startNanos = nowNanos;
-lastCommandNanos = nowNanos;
-target = address;
-}
+  public void startRedirects(Address address, long nowNanos) {
+    startNanos = nowNanos;
+    lastCommandNanos = nowNanos;
+    target = address;
+  }
 
-/** Returns how much longer the node should serve, for clients that have not moved yet. */
-public long getRemainingNanos(long nowNanos) {
-return Math.min(startNanos + MAX_DURATION_NANOS - nowNanos, lastCommandNanos + IDLE_TIMEOUT_NANOS - nowNanos);
-}
+  /** Returns how much longer the node should serve, for clients that have not moved yet. */
+  public long getRemainingNanos(long nowNanos) {
+    return Math.min(
+        startNanos + MAX_DURATION_NANOS - nowNanos,
+        lastCommandNanos + IDLE_TIMEOUT_NANOS - nowNanos);
+  }
 
-/** Returns the error for a command on {@code slot} at a leaving node, or null to execute it. */
-@Nullable String findRedirect(Quota quota, int slot, boolean ownsSlot, long nowNanos) {
-Address address = target;
-quota.standalone |= !ownsSlot;
-if (address == null || quota.standalone) { return null; }
-lastCommandNanos = nowNanos;
-if (quota.redirectCount >= INITIAL_REDIRECT_COUNT && nowNanos - quota.lastRedirectNanos < LATER_REDIRECT_INTERVAL_NANOS) { return null; }
-quota.redirectCount++;
-quota.lastRedirectNanos = nowNanos;
-return "MOVED %d %s:%d".formatted(slot, address.host(), address.port());
-}
+  /** Returns the error for a command on {@code slot} at a leaving node, or null to execute it. */
+  @Nullable String findRedirect(Quota quota, int slot, boolean ownsSlot, long nowNanos) {
+    Address address = target;
+    quota.standalone |= !ownsSlot;
+    if (address == null || quota.standalone) {
+      return null;
+    }
+    lastCommandNanos = nowNanos;
+    if (quota.redirectCount >= INITIAL_REDIRECT_COUNT
+        && nowNanos - quota.lastRedirectNanos < LATER_REDIRECT_INTERVAL_NANOS) {
+      return null;
+    }
+    quota.redirectCount++;
+    quota.lastRedirectNanos = nowNanos;
+    return "MOVED %d %s:%d".formatted(slot, address.host(), address.port());
+  }
 }

@@ -219,7 +219,11 @@ public final class CommandExecutor {
       return false;
     }
     int slot = Slots.computeSlot(arguments.copyBytes(type.firstKeyIndex));
-    String redirect = services.redirector().findRedirect(session.redirectQuota, slot, dispatcher.ownsSlot(slot), settings.arrivalNanos);
+    String redirect =
+        services
+            .redirector()
+            .findRedirect(
+                session.redirectQuota, slot, dispatcher.ownsSlot(slot), settings.arrivalNanos);
     if (redirect != null) {
       writer.writeError(redirect);
     }

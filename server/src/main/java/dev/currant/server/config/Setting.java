@@ -138,7 +138,7 @@ public enum Setting {
   CACHE_SIZE_MB(
       AUTO,
       createInteger(1, 128 << 10).allowAuto(),
-      "The off-heap row cache. `auto` is 4/5 of the memory beyond the heap and 1 GiB, from 64 to 8192."),
+      "The off-heap row cache. `auto` is 80 to 90% of the memory beyond the heap and 1 GiB."),
   HUGE_PAGES("true", createBoolean(), "Whether the row cache asks for transparent huge pages."),
   LOG_RETENTION_MB(
       Long.toString(StorageOptions.DEFAULT_LOG_RETENTION_BYTES >> 20),

@@ -1,5 +1,6 @@
 package dev.currant.server.metrics;
 
+import dev.currant.protocol.Limits;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -39,5 +40,20 @@ public final class InfoValues {
       }
     }
     return peers;
+  }
+
+  /** Returns the fields of each {@code read_replicaN} line, by a name such as {@code east-r1}. */
+  public static Map<String, Map<String, String>> parseReadReplicas(Map<String, String> info) {
+    Map<String, Map<String, String>> readReplicas = new LinkedHashMap<>();
+    String[] regions = info.getOrDefault("regions", "").split(",", -1);
+    for (int memberId = regions.length; memberId < Limits.MAX_MEMBER_COUNT; memberId++) {
+      String text = info.get("read_replica" + memberId);
+      if (text != null) {
+        readReplicas.put(
+            regions[memberId % regions.length] + "-r" + memberId / regions.length,
+            parsePairs(text));
+      }
+    }
+    return readReplicas;
   }
 }

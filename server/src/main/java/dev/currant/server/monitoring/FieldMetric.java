@@ -113,4 +113,22 @@ record FieldMetric(String field, String name, double unitsPerBaseUnit, String he
               "peer_buffered_bytes",
               1,
               "Replication data that the peer has not acknowledged."));
+
+  static final List<FieldMetric> READ_REPLICA_METRICS =
+      List.of(
+          new FieldMetric(
+              "reachable",
+              "read_replica_reachable",
+              1,
+              "1 if this voter heard the read replica recently."),
+          new FieldMetric(
+              "hold_ms",
+              "read_replica_hold_seconds",
+              1e3,
+              "The acknowledgement hold that the read replica needs."),
+          new FieldMetric(
+              "buffered_bytes",
+              "read_replica_buffered_bytes",
+              1,
+              "Replication data that the read replica has not acknowledged."));
 }

@@ -41,10 +41,8 @@ final class NodeCollector {
     NodeCollector collector = new NodeCollector(services);
     collector.addNodeMetrics();
     collector.addFieldMetrics(FieldMetric.NODE_METRICS, Map.of(Labels.EMPTY, info));
-    Map<Labels, Map<String, String>> peers = new HashMap<>();
-    InfoValues.parsePeers(info)
-        .forEach((region, fields) -> peers.put(Labels.of("peer_region", region), fields));
-    collector.addFieldMetrics(FieldMetric.PEER_METRICS, peers);
+    collector.addPeerMetrics(FieldMetric.PEER_METRICS, "peer_region", InfoValues.parsePeers(info));
+    collector.addReadReplicaMetrics(InfoValues.parseReadReplicas(info));
     collector.addReadPaths(info);
     collector.addRequestMetrics();
     collector.addRefusedKeys();
@@ -81,6 +79,29 @@ final class NodeCollector {
           "When the certificate for clients expires.",
           Map.of(Labels.EMPTY, tls.getExpiry().getEpochSecond()));
     }
+  }
+
+  private void addReadReplicaMetrics(Map<String, Map<String, String>> fieldsByName) {
+    addMetric(
+        "voter",
+        "1 for a voter, and 0 for a read replica.",
+        Map.of(Labels.EMPTY, services.config().getNode().isReadReplica() ? 0 : 1));
+    addPeerMetrics(FieldMetric.READ_REPLICA_METRICS, "read_replica", fieldsByName);
+    long unreachableCount =
+        fieldsByName.values().stream()
+            .filter(fields -> "0".equals(fields.get("reachable")))
+            .count();
+    addMetric(
+        "read_replicas_unreachable",
+        "Read replicas of the shard that this voter has not heard recently.",
+        Map.of(Labels.EMPTY, unreachableCount));
+  }
+
+  private void addPeerMetrics(
+      List<FieldMetric> metrics, String labelName, Map<String, Map<String, String>> fieldsByPeer) {
+    Map<Labels, Map<String, String>> fieldsByLabels = new HashMap<>();
+    fieldsByPeer.forEach((peer, fields) -> fieldsByLabels.put(Labels.of(labelName, peer), fields));
+    addFieldMetrics(metrics, fieldsByLabels);
   }
 
   private void addFieldMetrics(

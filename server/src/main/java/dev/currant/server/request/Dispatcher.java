@@ -138,7 +138,10 @@ public final class Dispatcher {
   /** Sets the session clock of {@code settings} from its token, and returns its options. */
   public RequestOptions prepareOptions(RequestSettings settings) {
     // A read replica has no entry of its own, but need not wait for its own earlier replies.
-settings.options.sessionClock = isReadReplica ? settings.token.getHighestRemoteClock() : settings.token.getHighestForeignClock(memberId);
+    settings.options.sessionClock =
+        isReadReplica
+            ? settings.token.getHighestRemoteClock()
+            : settings.token.getHighestForeignClock(memberId);
     return settings.options;
   }
 

@@ -1,31 +1,34 @@
 package dev.currant.server.command;
 
-import java.util.ArrayList;
-import dev.currant.server.config.Address;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.server.config.Address;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class ClientRedirectorTest {
-private final ClientRedirector redirector = new ClientRedirector();
-private final ClientRedirector.Quota quota = new ClientRedirector.Quota();
+  private final ClientRedirector redirector = new ClientRedirector();
+  private final ClientRedirector.Quota quota = new ClientRedirector.Quota();
 
-@Test
-void repeatsRedirectsForClientThatIgnoresTheFirstOnes() {
-assertThat(redirector.findRedirect(quota, 7, true, 0)).isNull();
-redirector.startRedirects(new Address("host", 7409), 0);
-List<Long> redirectMillis = new ArrayList<>();
-for (long millis = 0; redirector.getRemainingNanos(millis * 1_000_000) > 0; millis++) {
-if ("MOVED 7 host:7409".equals(redirector.findRedirect(quota, 7, true, millis * 1_000_000))) { redirectMillis.add(millis); }
-}
-assertThat(redirectMillis).hasSize(21).startsWith(0L, 1L).endsWith(5_009L, 5_509L);
-}
+  @Test
+  void repeatsRedirectsForClientThatIgnoresTheFirstOnes() {
+    assertThat(redirector.findRedirect(quota, 7, true, 0)).isNull();
+    redirector.startRedirects(new Address("host", 7409), 0);
+    List<Long> redirectMillis = new ArrayList<>();
+    for (long millis = 0; redirector.getRemainingNanos(millis * 1_000_000) > 0; millis++) {
+      if ("MOVED 7 host:7409".equals(redirector.findRedirect(quota, 7, true, millis * 1_000_000))) {
+        redirectMillis.add(millis);
+      }
+    }
+    assertThat(redirectMillis).hasSize(21).startsWith(0L, 1L).endsWith(5_009L, 5_509L);
+  }
 
-@Test
-void neverRedirectsConnectionThatNamedAnotherShardsKey() {
-assertThat(redirector.findRedirect(quota, 9_000, false, 0)).isNull();
-redirector.startRedirects(new Address("host", 7409), 0);
-assertThat(redirector.findRedirect(quota, 7, true, 900_000_000)).isNull();
-assertThat(redirector.getRemainingNanos(1_000_000_000)).isZero();
-}
+  @Test
+  void neverRedirectsConnectionThatNamedAnotherShardsKey() {
+    assertThat(redirector.findRedirect(quota, 9_000, false, 0)).isNull();
+    redirector.startRedirects(new Address("host", 7409), 0);
+    assertThat(redirector.findRedirect(quota, 7, true, 900_000_000)).isNull();
+    assertThat(redirector.getRemainingNanos(1_000_000_000)).isZero();
+  }
 }
