@@ -20,7 +20,7 @@ public final class Connection {
     this.clockTracker = handler.acceptConnection();
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return handler.isClosed();
   }
 

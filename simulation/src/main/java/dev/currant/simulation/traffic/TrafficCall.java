@@ -13,7 +13,7 @@ import dev.currant.simulation.runtime.MachineClock;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
-/** One request without a session, to the node of the client's own region. */
+/** One request of a {@link RegionClient}. */
 final class TrafficCall extends RecordedCall {
   private static final int MIN_VALUE_BYTES = 100;
   private static final int MAX_VALUE_BYTES = 300;
@@ -27,7 +27,12 @@ final class TrafficCall extends RecordedCall {
   /** The key's highest version whose coordinator had W votes when this read was sent. */
   long savedVersion;
 
-  /** 0 while the call is open. */
+  int nodeIndex;
+
+/** The request's clock, and then the reply's. */
+long sessionClock;
+
+/** 0 while the call is open. */
   long receivedNanos;
 
   TrafficCall(
@@ -39,6 +44,7 @@ final class TrafficCall extends RecordedCall {
       Consumer<TrafficCall> replyListener) {
     super(isWrite, keyIndex, regionIndex);
     this.flow = flow;
+this.nodeIndex = regionIndex;
     this.sentNanos = sentNanos;
     this.replyListener = replyListener;
   }
@@ -56,11 +62,13 @@ final class TrafficCall extends RecordedCall {
   @Override
   public void copyOptionsTo(RequestOptions options) {
     options.confidence = confidence;
+options.sessionClock = sessionClock;
   }
 
   @Override
   public void replyToRead(ReadResult result, long sessionClock) {
     setReadResult(result);
+this.sessionClock = sessionClock;
     Row row = result.row;
     if (row.valueLength != Row.NO_VALUE) {
       int storedId = ByteBuffer.wrap(row.valueBuffer).getInt();
@@ -75,6 +83,7 @@ final class TrafficCall extends RecordedCall {
   @Override
   public void replyToWrite(long version, long sessionClock) {
     this.version = version;
+this.sessionClock = sessionClock;
     replyListener.accept(this);
   }
 

@@ -12,28 +12,30 @@ import java.util.Locale;
  *
  * @param slowReadPercent reads over 10 ms in the worst region and 10-second window
  * @param slowSaleReadPercent the same for the sale keys alone
+ * @param saleP99Millis of the sale keys' reads in the worst region and window
  * @param estimatedPercent the far region's reads that were estimated within 10 ms
  * @param idealPercent the same, among the reads that {@link IdealGate} would estimate
  * @param staleFromSavePercent stale reads if a write counts from its Wth vote
  * @param writeP50Millis of the standard mix's writes from the near regions
+ * @param farWriteP50Millis the same from the far region
  * @param followerSpanMillis from the first stale follower to the last
  */
 public record TrafficResult(
     TrafficSettings settings,
     HistoryReport report,
     double slowReadPercent,
-    double slowSaleReadPercent,
+    double slowSaleReadPercent, double saleP99Millis,
     double failedPercent,
     double estimatedPercent,
     double idealPercent,
     double staleFromSavePercent,
     double writeP50Millis,
-    double writeP99Millis,
+    double writeP99Millis, double farWriteP50Millis,
     double followerSpanMillis) {
 
   public static final String HEADER =
-      "scenario             hold     geometry loss catalog  seed window%  slow%  sale%  fail%"
-          + " estim% ideal%  wth% write50 write99 span_ms verdict";
+      "scenario             hold     geometry loss catalog  seed window%  slow%  sale% sale99  fail%"
+          + " estim% ideal%  wth% write50 write99   far50 span_ms verdict";
 
   /** The default policy may use this share of a window's stale budget. */
   private static final double DEFAULT_POLICY_BUDGET_SHARE = 0.5;
@@ -65,7 +67,7 @@ public record TrafficResult(
     String verdict = report.findBrokenVerdicts().isEmpty() ? "kept" : "light_speed_exception";
     return String.format(
                 Locale.ROOT,
-                "%-20s %-8s %-8s %4.1f %-7s %5d %7.0f %6.2f %6.2f %6.2f %6.2f %6.1f %5.2f %7.1f %7.1f %7.0f ",
+                "%-20s %-8s %-8s %4.1f %-7s %5d %7.0f %6.2f %6.2f %6.1f %6.2f %6.2f %6.1f %5.2f %7.1f %7.1f %7.1f %7.0f ",
                 settings.scenario(),
                 settings.ackHold(),
                 settings.geometry(),
@@ -74,14 +76,12 @@ public record TrafficResult(
                 settings.seed(),
                 100 * report.findWorstBudgetShare(),
                 slowReadPercent,
-                slowSaleReadPercent,
-                failedPercent,
+                slowSaleReadPercent, saleP99Millis, failedPercent,
                 estimatedPercent,
                 idealPercent,
                 staleFromSavePercent,
                 writeP50Millis,
-                writeP99Millis,
-                followerSpanMillis)
+                writeP99Millis, farWriteP50Millis, followerSpanMillis)
             .toLowerCase(Locale.ROOT)
         + (brokenPromises.isEmpty() ? verdict : "BROKEN " + brokenPromises);
   }

@@ -36,7 +36,7 @@ public final class TrafficRun {
   private final HistoryChecker checker;
   private final TrafficStatistics statistics;
   private final IdealGate idealGate;
-  private final List<Connection> connections = new ArrayList<>();
+  private final List<RegionClient> clients = new ArrayList<>();
   private final Consumer<TrafficCall> replyListener = this::transmitReply;
   private final OperationBuffer history = new OperationBuffer();
 
@@ -65,7 +65,8 @@ public final class TrafficRun {
   }
 
   private void runEvents() {
-    events.scheduleAt(SECOND, () -> shard.getNodes().forEach(this::connectToNode));
+    events.scheduleAt(SECOND, () -> shard.getNodes().forEach(this::prepareNode));
+shard.getVoters().forEach(voter -> clients.add(new RegionClient(shard, voter.getIndex())));
     new FaultInjector(shard).scheduleFaults(() -> {});
     for (Flow flow : plan.flows) {
       scheduleArrival(flow, plan.convertToNanos(flow.startSeconds));
@@ -80,9 +81,9 @@ public final class TrafficRun {
     }
   }
 
-  private void connectToNode(Node node) {
+  private void prepareNode(Node node) {
     NodeProcess process = Objects.requireNonNull(node.getProcess());
-    connections.add(new Connection(process.drawRequestHandler()));
+    
     SimulatedRowStore rowStore = process.getStorage().getRowStore();
     rowStore.setCatalog(plan.mix, plan.hasWarmCache);
     rowStore.setInstallListener(
@@ -122,21 +123,19 @@ public final class TrafficRun {
       call.savedVersion = savedVersions.get(keyIndex);
     }
     uncheckedCalls.add(call);
-    connections.get(regionIndex).sendRequest(events, drawLocalDelayNanos(regionIndex), call);
+    clients.get(regionIndex).sendCall(call);
   }
 
   private void transmitReply(TrafficCall call) {
-    events.scheduleAfter(drawLocalDelayNanos(call.regionIndex), () -> receiveReply(call));
+    events.scheduleAfter(shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex), () -> receiveReply(call));
   }
 
-  private long drawLocalDelayNanos(int regionIndex) {
-    Network network = shard.getNetwork();
-    return network.drawDelayNanos(regionIndex, regionIndex);
-  }
+  
 
   private void receiveReply(TrafficCall call) {
     call.receivedNanos = events.getNowNanos();
-    statistics.addCall(call);
+    clients.get(call.regionIndex).recordReply(call);
+statistics.addCall(call);
     if (call.isWrite() && call.errorCode == null) {
       acknowledgedVersions.mergeLong(call.keyIndex, call.version, Math::max);
       if (call.flow.isFollowedAt.test(plan.convertToSeconds(call.receivedNanos))) {

@@ -3,6 +3,7 @@ package dev.currant.simulation.traffic;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static dev.currant.simulation.traffic.Flow.FAR_REGION;
+import static dev.currant.simulation.traffic.NodeOutages.addReadReplicasAndSale;
 import static dev.currant.simulation.traffic.TrafficPlan.MEASURED_SECONDS;
 
 import dev.currant.simulation.network.NetworkProfile;
@@ -71,7 +72,23 @@ public enum TrafficScenario {
   /** The far replica is frozen for 8 seconds, and a sale starts meanwhile. */
   SALE_DURING_FREEZE,
   /** A sale, with p drawn from 0.9, 0.99, 0.999 and 0.9999. */
-  MIXED_CONFIDENCE;
+  MIXED_CONFIDENCE,
+  /** A read replica in each region answers the reads, during a sale from every region. */
+  READ_REPLICAS,
+  /** The same, while one voter is frozen for 8 seconds. Seeds 1, 2 and 3 select a, b and c. */
+  VOTER_FROZEN,
+  /** That voter is dead for 8 seconds. */
+  VOTER_DEAD,
+  /** That voter is dead for 8 seconds, and returns with an empty disk. */
+  VOTER_WIPED,
+  /** That voter's flushes take 200 ms, for 8 seconds. */
+  VOTER_SLOW_DISK,
+  /** That voter's replica thread stalls for 40 ms in every 200 ms. */
+  VOTER_STALLS,
+  /** One read replica is frozen for 8 seconds. */
+  READ_REPLICA_FROZEN,
+  /** Every 3 seconds, another voter or read replica stops for a second. */
+  ROLLING_RESTART;
 
   /** Writes that start this early no longer count as a surge when their followers start. */
   private static final double SETTLED_START = -40;
@@ -135,7 +152,15 @@ public enum TrafficScenario {
         plan.addFault(FaultKind.FREEZE, 0, 8, FAR_REGION, 0);
         plan.addSale(7.5, 15, 5000, plan.drawCalmKey()).regionCount = FAR_REGION;
       }
-      case MIXED_CONFIDENCE -> {
+      case READ_REPLICAS -> addReadReplicasAndSale(plan);
+case VOTER_FROZEN -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.FREEZE);
+case VOTER_DEAD -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.CRASH);
+case VOTER_WIPED -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.EMPTY_DISK);
+case VOTER_SLOW_DISK -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.THROTTLED_DISK);
+case VOTER_STALLS -> addReadReplicasAndSale(plan).addVoterStalls();
+case READ_REPLICA_FROZEN -> addReadReplicasAndSale(plan).addReadReplicaFault(FaultKind.FREEZE);
+case ROLLING_RESTART -> addReadReplicasAndSale(plan).addRollingRestart();
+case MIXED_CONFIDENCE -> {
         plan.standardReads.confidences =
             () -> MIXED_CONFIDENCES[plan.random.nextInt(MIXED_CONFIDENCES.length)];
         addCalmKeySale(plan);

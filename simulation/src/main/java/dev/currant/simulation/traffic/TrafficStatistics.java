@@ -1,5 +1,6 @@
 package dev.currant.simulation.traffic;
 
+import java.util.List;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import dev.currant.history.HistoryReport;
@@ -37,6 +38,8 @@ final class TrafficStatistics {
   private final Share estimatedIdealReads = new Share();
   private final Share staleFromSave = new Share();
   private final LongArrayList nearWriteNanos = new LongArrayList();
+private final LongArrayList farWriteNanos = new LongArrayList();
+private final List<LongArrayList> saleReadNanos = Stream.generate(LongArrayList::new).limit(slowSaleReads.length).toList();
   private long firstStaleFollowerNanos = Long.MAX_VALUE;
   private long lastStaleFollowerNanos;
 
@@ -61,8 +64,7 @@ final class TrafficStatistics {
     failedCalls.addSample(failed);
     long latencyNanos = failed ? Long.MAX_VALUE : call.receivedNanos - call.sentNanos;
     if (call.isWrite()) {
-      if (call.flow.equals(plan.standardWrites) && call.regionIndex != Flow.FAR_REGION) {
-        nearWriteNanos.add(latencyNanos);
+      if (call.flow.equals(plan.standardWrites) && call.nodeIndex == call.regionIndex) {(call.nodeIndex == Flow.FAR_REGION ? farWriteNanos : nearWriteNanos).add(latencyNanos);
       }
       return;
     }
@@ -71,6 +73,7 @@ final class TrafficStatistics {
     slowReads[windowIndex].addSample(slow);
     if (plan.saleKeys.get(call.keyIndex)) {
       slowSaleReads[windowIndex].addSample(slow);
+saleReadNanos.get(windowIndex).add(latencyNanos);
     }
     if (!failed) {
       addAnswer(call, slow);
@@ -94,26 +97,24 @@ final class TrafficStatistics {
   }
 
   TrafficResult buildResult(TrafficSettings settings, HistoryReport report) {
-    nearWriteNanos.unstableSort(null);
+    
     return new TrafficResult(
         settings,
         report,
         findWorstPercent(slowReads),
-        findWorstPercent(slowSaleReads),
+        findWorstPercent(slowSaleReads), saleReadNanos.stream().filter(window -> !window.isEmpty()).mapToDouble(window -> computeQuantileMillis(window, 0.99)).max().orElse(0),
         failedCalls.getPercent(),
         estimatedFarReads.getPercent(),
         estimatedIdealReads.getPercent(),
         staleFromSave.getPercent(),
-        getWriteMillis(0.5),
-        getWriteMillis(0.99),
+        computeQuantileMillis(nearWriteNanos, 0.5), computeQuantileMillis(nearWriteNanos, 0.99), computeQuantileMillis(farWriteNanos, 0.5),
         (double) Math.max(0, lastStaleFollowerNanos - firstStaleFollowerNanos) / MILLISECOND);
   }
 
-  private double getWriteMillis(double quantile) {
-    if (nearWriteNanos.isEmpty()) {
-      return Double.NaN;
-    }
-    long nanos = nearWriteNanos.getLong((int) (quantile * nearWriteNanos.size()));
+  private static double computeQuantileMillis(LongArrayList latencyNanos, double quantile) {
+if (latencyNanos.isEmpty()) {return Double.NaN;}
+latencyNanos.unstableSort(null);
+long nanos = latencyNanos.getLong((int) (quantile * latencyNanos.size()));
     return nanos == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : (double) nanos / MILLISECOND;
   }
 
