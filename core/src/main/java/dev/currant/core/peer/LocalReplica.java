@@ -92,7 +92,8 @@ public final class LocalReplica {
   }
 
   public boolean isVoting() {
-    return state == ReplicaState.VOTING || state == ReplicaState.SERVING;
+    return !config.isReadReplica()
+        && (state == ReplicaState.VOTING || state == ReplicaState.SERVING);
   }
 
   /** Returns whether this replica holds every vote that its node ever cast. */

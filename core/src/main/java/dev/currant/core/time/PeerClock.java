@@ -167,8 +167,12 @@ public final class PeerClock {
   }
 
   public long getLowestOffset(long nowNanos) {
+    return computeLowestOffset(adoptedSample, nowNanos);
+  }
+
+  private long computeLowestOffset(long sample, long nowNanos) {
     long estimate = combineEstimates(Math::min, nowNanos);
-    return Math.max(adoptedSample, estimate - clockErrorNanos) - getDrift(nowNanos);
+    return Math.max(sample, estimate - clockErrorNanos) - getDrift(nowNanos);
   }
 
   /**
@@ -177,7 +181,9 @@ public final class PeerClock {
    */
   public long getLowestOffsetAtSample(long sample, long nowNanos) {
     long lateNanos = adoptedSample - sample;
-    return getLowestOffset(nowNanos) - (lateNanos > getMaxShiftNanos(nowNanos) ? lateNanos : 0);
+    return lateNanos > getMaxShiftNanos(nowNanos)
+        ? getLowestOffset(nowNanos) - lateNanos
+        : computeLowestOffset(Math.min(adoptedSample, sample), nowNanos);
   }
 
   /**
@@ -186,8 +192,12 @@ public final class PeerClock {
    */
   public long getHighestOffset(long nowNanos) {
     long estimate = combineEstimates(Math::max, nowNanos);
-    long riseNanos = Math.max(0, highestSampleSinceAdoption - adoptedSample - toleranceNanos);
-    return Math.min(-adoptedReport, estimate + clockErrorNanos) + riseNanos + getDrift(nowNanos);
+    long riseNanos = highestSampleSinceAdoption - adoptedSample;
+    // The tolerance is part of the clock error, so the causal bound of a short link has none.
+    return Math.min(
+            riseNanos - adoptedReport,
+            estimate + clockErrorNanos + Math.max(0, riseNanos - toleranceNanos))
+        + getDrift(nowNanos);
   }
 
   private boolean matchesAdoptedReport(long report, long nowNanos) {

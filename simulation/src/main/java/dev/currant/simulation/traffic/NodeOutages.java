@@ -1,8 +1,9 @@
 package dev.currant.simulation.traffic;
 
-import dev.currant.simulation.scenario.FaultKind;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.traffic.TrafficPlan.MEASURED_SECONDS;
+
+import dev.currant.simulation.scenario.FaultKind;
 
 /** Adds one read replica per region, a sale from every region, and faults of single nodes. */
 final class NodeOutages {
@@ -30,7 +31,12 @@ final class NodeOutages {
   }
 
   void addVoterFault(FaultKind kind) {
-    plan.addFault(kind, START_SECONDS, OUTAGE_SECONDS, regionIndex, kind == FaultKind.THROTTLED_DISK ? SLOW_FLUSH_NANOS : 0);
+    plan.addFault(
+        kind,
+        START_SECONDS,
+        OUTAGE_SECONDS,
+        regionIndex,
+        kind == FaultKind.THROTTLED_DISK ? SLOW_FLUSH_NANOS : 0);
   }
 
   void addReadReplicaFault(FaultKind kind) {
@@ -45,7 +51,12 @@ final class NodeOutages {
 
   void addRollingRestart() {
     for (int step = 0; step < 2 * REGION_COUNT; step++) {
-      plan.addFault(FaultKind.SHUTDOWN, START_SECONDS + 3 * step, 1, (regionIndex + step) % (2 * REGION_COUNT), 0);
+      plan.addFault(
+          FaultKind.SHUTDOWN,
+          START_SECONDS + 3 * step,
+          1,
+          (regionIndex + step) % (2 * REGION_COUNT),
+          0);
     }
   }
 }

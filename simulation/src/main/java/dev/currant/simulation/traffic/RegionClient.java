@@ -1,12 +1,13 @@
 package dev.currant.simulation.traffic;
 
-import dev.currant.simulation.client.Connection;
-import dev.currant.protocol.SessionToken;
-import dev.currant.simulation.node.Shard;
-import dev.currant.simulation.node.NodeProcess;
-import java.util.Objects;
 import dev.currant.client.cache.VersionTracker;
+import dev.currant.protocol.SessionToken;
+import dev.currant.simulation.client.Connection;
+import dev.currant.simulation.node.NodeProcess;
+import dev.currant.simulation.node.Shard;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The client of one region. Without read replicas it uses only its voter, and no session. With them
  * it prefers its read replica for reads, avoids an impaired node at once, and is one session that
@@ -42,10 +43,16 @@ final class RegionClient {
     }
     Connection connection = connections[call.nodeIndex];
     if (connection == null || connection.isClosed()) {
-      connection = new Connection(Objects.requireNonNull(shard.getNode(call.nodeIndex).getProcess()).drawRequestHandler());
+      connection =
+          new Connection(
+              Objects.requireNonNull(shard.getNode(call.nodeIndex).getProcess())
+                  .drawRequestHandler());
       connections[call.nodeIndex] = connection;
     }
-    connection.sendRequest(shard.getContext().events(), shard.getNetwork().drawDelayNanos(regionIndex, call.nodeIndex), call);
+    connection.sendRequest(
+        shard.getContext().events(),
+        shard.getNetwork().drawDelayNanos(regionIndex, call.nodeIndex),
+        call);
   }
 
   void recordReply(TrafficCall call) {
@@ -66,6 +73,9 @@ final class RegionClient {
 
   private boolean isHealthy(int nodeIndex) {
     NodeProcess process = shard.getNode(nodeIndex).getProcess();
-    return process != null && shard.getNode(nodeIndex).isServing() && !process.isImpaired() && !process.getReplica().isResuming();
+    return process != null
+        && shard.getNode(nodeIndex).isServing()
+        && !process.isImpaired()
+        && !process.getReplica().isResuming();
   }
 }

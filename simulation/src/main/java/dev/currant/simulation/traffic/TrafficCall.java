@@ -29,10 +29,10 @@ final class TrafficCall extends RecordedCall {
 
   int nodeIndex;
 
-/** The request's clock, and then the reply's. */
-long sessionClock;
+  /** The request's clock, and then the reply's. */
+  long sessionClock;
 
-/** 0 while the call is open. */
+  /** 0 while the call is open. */
   long receivedNanos;
 
   TrafficCall(
@@ -44,7 +44,7 @@ long sessionClock;
       Consumer<TrafficCall> replyListener) {
     super(isWrite, keyIndex, regionIndex);
     this.flow = flow;
-this.nodeIndex = regionIndex;
+    this.nodeIndex = regionIndex;
     this.sentNanos = sentNanos;
     this.replyListener = replyListener;
   }
@@ -62,13 +62,13 @@ this.nodeIndex = regionIndex;
   @Override
   public void copyOptionsTo(RequestOptions options) {
     options.confidence = confidence;
-options.sessionClock = sessionClock;
+    options.sessionClock = sessionClock;
   }
 
   @Override
   public void replyToRead(ReadResult result, long sessionClock) {
     setReadResult(result);
-this.sessionClock = sessionClock;
+    this.sessionClock = sessionClock;
     Row row = result.row;
     if (row.valueLength != Row.NO_VALUE) {
       int storedId = ByteBuffer.wrap(row.valueBuffer).getInt();
@@ -83,7 +83,7 @@ this.sessionClock = sessionClock;
   @Override
   public void replyToWrite(long version, long sessionClock) {
     this.version = version;
-this.sessionClock = sessionClock;
+    this.sessionClock = sessionClock;
     replyListener.accept(this);
   }
 

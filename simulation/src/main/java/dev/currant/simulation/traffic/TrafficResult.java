@@ -24,13 +24,15 @@ public record TrafficResult(
     TrafficSettings settings,
     HistoryReport report,
     double slowReadPercent,
-    double slowSaleReadPercent, double saleP99Millis,
+    double slowSaleReadPercent,
+    double saleP99Millis,
     double failedPercent,
     double estimatedPercent,
     double idealPercent,
     double staleFromSavePercent,
     double writeP50Millis,
-    double writeP99Millis, double farWriteP50Millis,
+    double writeP99Millis,
+    double farWriteP50Millis,
     double followerSpanMillis) {
 
   public static final String HEADER =
@@ -76,12 +78,16 @@ public record TrafficResult(
                 settings.seed(),
                 100 * report.findWorstBudgetShare(),
                 slowReadPercent,
-                slowSaleReadPercent, saleP99Millis, failedPercent,
+                slowSaleReadPercent,
+                saleP99Millis,
+                failedPercent,
                 estimatedPercent,
                 idealPercent,
                 staleFromSavePercent,
                 writeP50Millis,
-                writeP99Millis, farWriteP50Millis, followerSpanMillis)
+                writeP99Millis,
+                farWriteP50Millis,
+                followerSpanMillis)
             .toLowerCase(Locale.ROOT)
         + (brokenPromises.isEmpty() ? verdict : "BROKEN " + brokenPromises);
   }

@@ -6,8 +6,6 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.OperationBuffer;
 import dev.currant.protocol.Versions;
-import dev.currant.simulation.client.Connection;
-import dev.currant.simulation.network.Network;
 import dev.currant.simulation.node.FaultInjector;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
@@ -66,7 +64,7 @@ public final class TrafficRun {
 
   private void runEvents() {
     events.scheduleAt(SECOND, () -> shard.getNodes().forEach(this::prepareNode));
-shard.getVoters().forEach(voter -> clients.add(new RegionClient(shard, voter.getIndex())));
+    shard.getVoters().forEach(voter -> clients.add(new RegionClient(shard, voter.getIndex())));
     new FaultInjector(shard).scheduleFaults(() -> {});
     for (Flow flow : plan.flows) {
       scheduleArrival(flow, plan.convertToNanos(flow.startSeconds));
@@ -83,7 +81,7 @@ shard.getVoters().forEach(voter -> clients.add(new RegionClient(shard, voter.get
 
   private void prepareNode(Node node) {
     NodeProcess process = Objects.requireNonNull(node.getProcess());
-    
+
     SimulatedRowStore rowStore = process.getStorage().getRowStore();
     rowStore.setCatalog(plan.mix, plan.hasWarmCache);
     rowStore.setInstallListener(
@@ -127,15 +125,15 @@ shard.getVoters().forEach(voter -> clients.add(new RegionClient(shard, voter.get
   }
 
   private void transmitReply(TrafficCall call) {
-    events.scheduleAfter(shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex), () -> receiveReply(call));
+    events.scheduleAfter(
+        shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex),
+        () -> receiveReply(call));
   }
-
-  
 
   private void receiveReply(TrafficCall call) {
     call.receivedNanos = events.getNowNanos();
     clients.get(call.regionIndex).recordReply(call);
-statistics.addCall(call);
+    statistics.addCall(call);
     if (call.isWrite() && call.errorCode == null) {
       acknowledgedVersions.mergeLong(call.keyIndex, call.version, Math::max);
       if (call.flow.isFollowedAt.test(plan.convertToSeconds(call.receivedNanos))) {

@@ -153,14 +153,15 @@ public enum TrafficScenario {
         plan.addSale(7.5, 15, 5000, plan.drawCalmKey()).regionCount = FAR_REGION;
       }
       case READ_REPLICAS -> addReadReplicasAndSale(plan);
-case VOTER_FROZEN -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.FREEZE);
-case VOTER_DEAD -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.CRASH);
-case VOTER_WIPED -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.EMPTY_DISK);
-case VOTER_SLOW_DISK -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.THROTTLED_DISK);
-case VOTER_STALLS -> addReadReplicasAndSale(plan).addVoterStalls();
-case READ_REPLICA_FROZEN -> addReadReplicasAndSale(plan).addReadReplicaFault(FaultKind.FREEZE);
-case ROLLING_RESTART -> addReadReplicasAndSale(plan).addRollingRestart();
-case MIXED_CONFIDENCE -> {
+      case VOTER_FROZEN -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.FREEZE);
+      case VOTER_DEAD -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.CRASH);
+      case VOTER_WIPED -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.EMPTY_DISK);
+      case VOTER_SLOW_DISK -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.THROTTLED_DISK);
+      case VOTER_STALLS -> addReadReplicasAndSale(plan).addVoterStalls();
+      case READ_REPLICA_FROZEN ->
+          addReadReplicasAndSale(plan).addReadReplicaFault(FaultKind.FREEZE);
+      case ROLLING_RESTART -> addReadReplicasAndSale(plan).addRollingRestart();
+      case MIXED_CONFIDENCE -> {
         plan.standardReads.confidences =
             () -> MIXED_CONFIDENCES[plan.random.nextInt(MIXED_CONFIDENCES.length)];
         addCalmKeySale(plan);

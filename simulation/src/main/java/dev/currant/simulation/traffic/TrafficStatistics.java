@@ -1,12 +1,12 @@
 package dev.currant.simulation.traffic;
 
-import java.util.List;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import dev.currant.history.HistoryReport;
 import dev.currant.protocol.ReadPath;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Counts the calls that were sent after the warm-up. A failed call counts as infinitely slow. */
@@ -38,8 +38,9 @@ final class TrafficStatistics {
   private final Share estimatedIdealReads = new Share();
   private final Share staleFromSave = new Share();
   private final LongArrayList nearWriteNanos = new LongArrayList();
-private final LongArrayList farWriteNanos = new LongArrayList();
-private final List<LongArrayList> saleReadNanos = Stream.generate(LongArrayList::new).limit(slowSaleReads.length).toList();
+  private final LongArrayList farWriteNanos = new LongArrayList();
+  private final List<LongArrayList> saleReadNanos =
+      Stream.generate(LongArrayList::new).limit(slowSaleReads.length).toList();
   private long firstStaleFollowerNanos = Long.MAX_VALUE;
   private long lastStaleFollowerNanos;
 
@@ -64,7 +65,8 @@ private final List<LongArrayList> saleReadNanos = Stream.generate(LongArrayList:
     failedCalls.addSample(failed);
     long latencyNanos = failed ? Long.MAX_VALUE : call.receivedNanos - call.sentNanos;
     if (call.isWrite()) {
-      if (call.flow.equals(plan.standardWrites) && call.nodeIndex == call.regionIndex) {(call.nodeIndex == Flow.FAR_REGION ? farWriteNanos : nearWriteNanos).add(latencyNanos);
+      if (call.flow.equals(plan.standardWrites) && call.nodeIndex == call.regionIndex) {
+        (call.nodeIndex == Flow.FAR_REGION ? farWriteNanos : nearWriteNanos).add(latencyNanos);
       }
       return;
     }
@@ -73,7 +75,7 @@ private final List<LongArrayList> saleReadNanos = Stream.generate(LongArrayList:
     slowReads[windowIndex].addSample(slow);
     if (plan.saleKeys.get(call.keyIndex)) {
       slowSaleReads[windowIndex].addSample(slow);
-saleReadNanos.get(windowIndex).add(latencyNanos);
+      saleReadNanos.get(windowIndex).add(latencyNanos);
     }
     if (!failed) {
       addAnswer(call, slow);
@@ -97,24 +99,33 @@ saleReadNanos.get(windowIndex).add(latencyNanos);
   }
 
   TrafficResult buildResult(TrafficSettings settings, HistoryReport report) {
-    
+
     return new TrafficResult(
         settings,
         report,
         findWorstPercent(slowReads),
-        findWorstPercent(slowSaleReads), saleReadNanos.stream().filter(window -> !window.isEmpty()).mapToDouble(window -> computeQuantileMillis(window, 0.99)).max().orElse(0),
+        findWorstPercent(slowSaleReads),
+        saleReadNanos.stream()
+            .filter(window -> !window.isEmpty())
+            .mapToDouble(window -> computeQuantileMillis(window, 0.99))
+            .max()
+            .orElse(0),
         failedCalls.getPercent(),
         estimatedFarReads.getPercent(),
         estimatedIdealReads.getPercent(),
         staleFromSave.getPercent(),
-        computeQuantileMillis(nearWriteNanos, 0.5), computeQuantileMillis(nearWriteNanos, 0.99), computeQuantileMillis(farWriteNanos, 0.5),
+        computeQuantileMillis(nearWriteNanos, 0.5),
+        computeQuantileMillis(nearWriteNanos, 0.99),
+        computeQuantileMillis(farWriteNanos, 0.5),
         (double) Math.max(0, lastStaleFollowerNanos - firstStaleFollowerNanos) / MILLISECOND);
   }
 
   private static double computeQuantileMillis(LongArrayList latencyNanos, double quantile) {
-if (latencyNanos.isEmpty()) {return Double.NaN;}
-latencyNanos.unstableSort(null);
-long nanos = latencyNanos.getLong((int) (quantile * latencyNanos.size()));
+    if (latencyNanos.isEmpty()) {
+      return Double.NaN;
+    }
+    latencyNanos.unstableSort(null);
+    long nanos = latencyNanos.getLong((int) (quantile * latencyNanos.size()));
     return nanos == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : (double) nanos / MILLISECOND;
   }
 
