@@ -23,6 +23,8 @@ checks.assertCountEqual(client.scan_iter(match=f"redis-py:{mode}:*"), keys)
 checks.assertEqual(list(client.scan_iter(_type="list")), [])
 checks.assertEqual([(client.type(key), client.strlen(key)) for key in keys], [("string", len(key)) for key in keys])
 if mode == "standalone":
+    checks.assertEqual(client.client_info()["name"], client_name)
+    checks.assertIn(client_name, [entry["name"] for entry in client.client_list()])
     # The default pipeline is a transaction.
     checks.assertRaisesRegex(redis.ResponseError, "atomic", client.pipeline().set(keys[0], "new").execute)
     checks.assertEqual(client.get(keys[0]), keys[0])

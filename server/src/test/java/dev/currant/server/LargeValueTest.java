@@ -12,6 +12,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -70,6 +72,33 @@ final class LargeValueTest {
   }
 
   @Test
+  void pipelinesOfCachedValuesTakeTurns(@TempDir Path directory) throws Exception {
+    Map<String, String> settings = Map.of("io_threads", "1", "slow_log_threshold_ms", "0");
+    try (TestCluster logging =
+            new TestCluster(directory, List.of("a"), 1, settings).startAllNodes();
+        TestClient first = logging.connectTo("a0");
+        TestClient second = logging.connectTo("a0")) {
+      first.getList("CSET", "large", VALUE, "DEADLINE", "60000");
+      second.runCommand("SLOWLOG", "RESET");
+      // Sent on the I/O thread, so that its next poll reports both sockets.
+      Callable<Boolean> sendPipelines =
+          () -> {
+            first.sendText(encodeLine("GET large").repeat(3));
+            second.sendText(encodeLine("GET large").repeat(3));
+            return true;
+          };
+      getEventLoop(logging).submit(sendPipelines).get();
+      first.readReplies(3);
+      second.readReplies(3);
+      List<Object> addresses =
+          first.getList("SLOWLOG", "GET", "6").stream()
+              .map(entry -> castList(entry).get(4))
+              .toList();
+      assertThat(Set.copyOf(addresses.subList(3, 6))).hasSize(2);
+    }
+  }
+
+  @Test
   void lateValueFollowsEarlierCommandsAndPrecedesLaterOnes() throws Exception {
     StringBuilder pipeline = new StringBuilder();
     for (int index = 0; index < 60; index++) {
@@ -103,8 +132,11 @@ final class LargeValueTest {
 
   private long getAllocatedBytes() throws Exception {
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    EventLoop eventLoop = cluster.getNode("a0").getIoThreads().getFirst().getEventLoop();
-    return eventLoop.submit(threads::getCurrentThreadAllocatedBytes).get();
+    return getEventLoop(cluster).submit(threads::getCurrentThreadAllocatedBytes).get();
+  }
+
+  private static EventLoop getEventLoop(TestCluster cluster) {
+    return cluster.getNode("a0").getIoThreads().getFirst().getEventLoop();
   }
 
   private static String createValue(int index) {

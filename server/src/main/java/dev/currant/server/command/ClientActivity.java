@@ -77,7 +77,9 @@ final class ClientActivity {
     fields.put("age", TimeUnit.NANOSECONDS.toSeconds(nowNanos - openedNanos));
     fields.put("idle", TimeUnit.NANOSECONDS.toSeconds(nowNanos - lastInputNanos));
     fields.put("flags", "N");
-    List.of("db", "sub", "psub").forEach(name -> fields.put(name, 0));
+    // Stock clients require these fields.
+    List.of("db", "sub", "psub", "qbuf-free", "argv-mem", "obl", "oll")
+        .forEach(name -> fields.put(name, 0));
     fields.put("multi", -1);
     fields.put("cmd", lastCommand == null ? "NULL" : lastCommand.getWireName());
     fields.put("user", "default");

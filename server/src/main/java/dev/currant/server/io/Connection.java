@@ -114,6 +114,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     fields.put("role", authentication.getRole().getDisplayName());
     fields.put("qbuf", backlog.getEnd() - backlog.getStart());
     fields.put("omem", output.getUnsentBytes());
+    fields.put("tot-mem", backlog.getBuffer().length + output.getUnsentBytes());
     fields.put("tot-net-in", receivedBytes);
     fields.put("tot-net-out", output.getTotalBytes());
   }
