@@ -115,6 +115,7 @@ final class PacketSender {
     peer.createStatus(
             idleDetector.isLocalIdle(),
             parts.bulkPacer.hasLocalReads(nowNanos),
+            parts.commit.isBulkLimitExceeded() || local.environment.rowStore().needsBulkPause(),
             Math.max(
                 HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
                 local.config.holdMarginNanos() + local.leases.getLeaseNanos(nowNanos)),

@@ -72,7 +72,7 @@ final class ReplicaParts {
     quorumResponder = new QuorumResponder(local, peers, table);
     waitingReads = new WaitingReads(local, peers, table, gate, quorumReads);
     readers = new ReaderFactory(local, table, gate, waitingReads, estimator);
-    bulkPacer = new BulkPacer(local, peers, readers::getTotalAnswerCount);
+    bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer);
     idleDetector = new IdleDetector(local, peers, readers, waitingReads);
   }

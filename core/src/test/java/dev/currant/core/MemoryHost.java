@@ -11,6 +11,7 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PeerTransport;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
@@ -50,7 +51,11 @@ final class MemoryHost implements RowStore, CatchUpSource {
   /** Runs before each install of a row. */
   Runnable rowInstallListener = () -> {};
 
+  /** The log's bandwidth. */
+  long logBytesPerPoll = Long.MAX_VALUE;
+
   private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private long unwrittenBytes;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Map<String, Entry> rows = new ConcurrentHashMap<>();
@@ -65,7 +70,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
             tasks::add,
             transport,
             (_, _, _) -> {},
-            (_, onDurable) -> flushes.add(onDurable),
+            this::appendBatch,
             this,
             this);
     replica = new ReplicaNode(config, environment, new RecoveredState(0, 0, true, List.of()));
@@ -85,7 +90,8 @@ final class MemoryHost implements RowStore, CatchUpSource {
     if (threadStalled) {
       return;
     }
-    while (!diskStalled && !flushes.isEmpty()) {
+    unwrittenBytes = Math.max(0, unwrittenBytes - logBytesPerPoll);
+    while (!diskStalled && unwrittenBytes == 0 && !flushes.isEmpty()) {
       flushes.remove().run();
     }
     for (int remaining = tasks.size(); remaining > 0; remaining--) {
@@ -169,6 +175,12 @@ final class MemoryHost implements RowStore, CatchUpSource {
   public Fetch startFetch(int donorIndex, long sinceClock, Listener listener) {
     tasks.add(() -> listener.completeFetch(0));
     return () -> {};
+  }
+
+  private void appendBatch(LogBatch batch, Runnable onDurable) {
+    batch.pendingEntries().forEach(entry -> unwrittenBytes += entry.getSizeBytes());
+    batch.savedEntries().forEach(entry -> unwrittenBytes += entry.getSizeBytes());
+    flushes.add(onDurable);
   }
 
   private final class SuccessCounter<T> implements RequestCallback<T> {

@@ -82,6 +82,21 @@ class WriteOverloadTest {
     assertThat(writer.failureCounts.get(ErrorCode.UNKNOWN)).isLessThan(writer.windowSize / 4);
   }
 
+  @Test
+  void bulkWritesBeyondTheLogsBandwidthFailNoOrdinaryWrite() {
+    shard.hosts.forEach(host -> host.logBytesPerPoll = 8_000);
+    Writer bulkWriter = new Writer(0, 1_000, 20_000);
+    bulkWriter.options.bulk = true;
+    bulkWriter.options.timeoutNanos = 20 * Times.SECOND;
+    Writer writer = new Writer(0, 10, 100);
+
+    runWriters(4_000, bulkWriter, writer);
+
+    assertThat(writer.failureCounts).isEmpty();
+    // The coordinator logs each entry twice, so its log has room for 800.
+    assertThat(bulkWriter.successCount).isGreaterThan(500);
+  }
+
   /** Success counts restart with each call. */
   private void runWriters(int durationMillis, Writer... writers) {
     for (Writer writer : writers) {

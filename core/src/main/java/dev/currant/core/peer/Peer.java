@@ -153,7 +153,7 @@ public final class Peer {
 
   public PeerStatus createStatus(
       boolean idle,
-      boolean hasReads,
+      boolean hasReads, boolean pausesBulk,
       long holdMarginNanos,
       long ackDelayNanos,
       long readReplicaDelayNanos) {
@@ -161,7 +161,7 @@ public final class Peer {
         local.isVoting(),
         idle,
         hasReads,
-        local.environment.rowStore().needsBulkPause(),
+        pausesBulk,
         local.clock.getShardOffsetNanos(),
         local.clock.getWallOffsetNanos(),
         newestSendNanos,

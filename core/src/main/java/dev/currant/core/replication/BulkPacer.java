@@ -39,6 +39,7 @@ public final class BulkPacer {
 
   private final LocalReplica local;
   private final PeerSet peers;
+  private final GroupCommit commit;
   private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
   private final WindowedMaximum[] negatedDelayByPeer;
 
@@ -57,9 +58,10 @@ public final class BulkPacer {
   private long latestQueueNanos;
   private boolean limited;
 
-  public BulkPacer(LocalReplica local, PeerSet peers, LongSupplier readCountSupplier) {
+  public BulkPacer(LocalReplica local, PeerSet peers, GroupCommit commit, LongSupplier readCountSupplier) {
     this.local = local;
     this.peers = peers;
+    this.commit = commit;
     this.readCountSupplier = readCountSupplier;
     this.negatedDelayByPeer = new WindowedMaximum[local.config.replicaCount()];
     this.medianDelayByPeer = new RecentQuantile[local.config.replicaCount()];
@@ -98,6 +100,9 @@ public final class BulkPacer {
 
   /** {@code staged} says whether the peers already hold the rows. */
   boolean tryAdmitWrite(int sizeBytes, boolean staged, long nowNanos) {
+    if (commit.isBulkLimitExceeded()) {
+      return false;
+    }
     if (local.environment.rowStore().needsBulkPause()
         || hasPeerStatus(PeerStatus::pausesBulk, nowNanos)) {
       return pauseThrottle.tryAdmitWrite(sizeBytes, nowNanos);

@@ -9,6 +9,7 @@ import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,12 @@ public final class GroupCommit {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
 
   private static final long MAX_DEFERRED_BYTES = 64 << 10;
+
+  /** Each coordinator's bulk writes may lengthen a flush by this. See journal/promise-check.md. */
+  private static final long BULK_FLUSH_NANOS = 25 * Times.MILLISECOND;
+
+  /** The duration of a smaller flush shows the disk's latency, not its bandwidth. */
+  private static final long MIN_BULK_LIMIT_BYTES = 512 << 10;
 
   /** Slightly below 8 ms, so that the fourth poll of the default heartbeat meets it. */
   private static final long SPARSE_INTERVAL_NANOS = 7 * Times.MILLISECOND;
@@ -43,6 +50,8 @@ public final class GroupCommit {
 
   private List<Payload> queuedSavedRows = new ArrayList<>();
   private long queuedBytes;
+  private long bulkLimitBytes = MIN_BULK_LIMIT_BYTES;
+  private final WindowedMaximum negatedFlushDuration = new WindowedMaximum(30 * Times.SECOND);
   private long inFlightBytes;
   private boolean batchRequested = true;
   private long inFlightClock;
@@ -55,6 +64,11 @@ public final class GroupCommit {
   public GroupCommit(LocalReplica local, PeerSet peers) {
     this.local = local;
     this.peers = peers;
+  }
+
+  /** Returns whether more bulk writes would delay ordinary ones in the log. */
+  public boolean isBulkLimitExceeded() {
+    return queuedBytes > bulkLimitBytes;
   }
 
   /** Returns whether the disk is so far behind that no more entries should be accepted. */
@@ -199,8 +213,17 @@ public final class GroupCommit {
         : loggedPendingEntries.element().pendingBatchClock;
   }
 
+  /** The shortest recent flush is the disk's latency, which a smaller batch would not save. */
+  private void updateBulkLimit() {
+    negatedFlushDuration.addSample(-lastFlushDurationNanos, lastSubmitNanos);
+    long allowedNanos = BULK_FLUSH_NANOS - negatedFlushDuration.getMaximum(lastSubmitNanos);
+    bulkLimitBytes =
+        Math.max(MIN_BULK_LIMIT_BYTES, inFlightBytes * allowedNanos / Math.max(1, lastFlushDurationNanos));
+  }
+
   private void completeBatch(List<Flush> flushes, FlushListener listener) {
     lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
+    updateBulkLimit();
     checkInvariant(
         inFlightClock > highestWatermarkClock,
         "a vote has a higher clock than every earlier watermark",

@@ -32,13 +32,14 @@ class WriteAdmissionTest {
             TestReplicas.createEnvironment(null),
             TestReplicas.EMPTY_STATE);
     PeerSet peers = new PeerSet(local);
+    GroupCommit commit = new GroupCommit(local, peers);
     WriteAdmission admission =
         new WriteAdmission(
             local,
             peers,
             new EntryTable(3, 2),
-            new GroupCommit(local, peers),
-            new BulkPacer(local, peers, () -> 0),
+            commit,
+            new BulkPacer(local, peers, commit, () -> 0),
             new BatchQueue(local, peers),
             _ -> outcomes.add("admitted"));
     WriteRequest second = createBulkWrite("second", isBatch, 2 * SECOND);
