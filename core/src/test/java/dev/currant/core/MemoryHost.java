@@ -65,14 +65,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
-            clock,
-            random,
-            tasks::add,
-            transport,
-            (_, _, _) -> {},
-            this::appendBatch,
-            this,
-            this);
+            clock, random, tasks::add, transport, (_, _, _) -> {}, this::appendBatch, this, this);
     replica = new ReplicaNode(config, environment, new RecoveredState(0, 0, true, List.of()));
     reader = replica.createReader(tasks::add);
   }

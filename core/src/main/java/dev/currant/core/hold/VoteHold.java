@@ -117,6 +117,8 @@ public final class VoteHold {
   /** Returns the time before which a vote cast now for {@code payload} must not be counted. */
   public long computeMaturityNanos(Payload payload, long nowNanos) {
     long highestVersion = payload.getHighestVersion();
+    // Later statuses must cover the version. A relayed entry brings no status that raises the time.
+    local.clock.raiseShardOffset(highestVersion - (nowNanos + ORDER_HORIZON_NANOS));
     negatedShardOffset.addSample(-local.clock.getShardOffsetNanos(), nowNanos);
     long lowestShardOffset = -negatedShardOffset.getMaximum(nowNanos);
     long maturityNanos =

@@ -153,7 +153,8 @@ public final class Peer {
 
   public PeerStatus createStatus(
       boolean idle,
-      boolean hasReads, boolean pausesBulk,
+      boolean hasReads,
+      boolean pausesBulk,
       long holdMarginNanos,
       long ackDelayNanos,
       long readReplicaDelayNanos) {

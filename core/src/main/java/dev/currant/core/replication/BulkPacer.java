@@ -58,7 +58,8 @@ public final class BulkPacer {
   private long latestQueueNanos;
   private boolean limited;
 
-  public BulkPacer(LocalReplica local, PeerSet peers, GroupCommit commit, LongSupplier readCountSupplier) {
+  public BulkPacer(
+      LocalReplica local, PeerSet peers, GroupCommit commit, LongSupplier readCountSupplier) {
     this.local = local;
     this.peers = peers;
     this.commit = commit;

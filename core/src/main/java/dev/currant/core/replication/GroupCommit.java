@@ -218,7 +218,9 @@ public final class GroupCommit {
     negatedFlushDuration.addSample(-lastFlushDurationNanos, lastSubmitNanos);
     long allowedNanos = BULK_FLUSH_NANOS - negatedFlushDuration.getMaximum(lastSubmitNanos);
     bulkLimitBytes =
-        Math.max(MIN_BULK_LIMIT_BYTES, inFlightBytes * allowedNanos / Math.max(1, lastFlushDurationNanos));
+        Math.max(
+            MIN_BULK_LIMIT_BYTES,
+            inFlightBytes * allowedNanos / Math.max(1, lastFlushDurationNanos));
   }
 
   private void completeBatch(List<Flush> flushes, FlushListener listener) {
