@@ -84,7 +84,7 @@ About 150 commands and 19 command lines with bad input were tried. Every refusal
 | An `MSET` of 15 values of 1 MiB is within the limits, but fails with `UNKNOWN` on an idle cluster | documented |
 | A `CMGET` past the reply limit gets `ERR` per item when forwarded; `MGET` gets one `ERR` | documented |
 | After a pause `PING` says `LOADING`, but the node does not forward, and refuses writes for 100 ms | documented |
-| `follow_cold_keys` found 0 of 600 stale under every policy, so it does not reproduce the estimator's limit. Probably the steady followers keep the estimator cautious. | open |
+| `follow_cold_keys` found 0 of 600 stale under every policy, so it does not reproduce the estimator's limit. Probably the steady followers keep the estimator cautious. | [a new phase](missed-faults.md#the-promise-check) suspends them |
 
 ## All five scenarios at fb6eef5
 `TMPDIR=/dev/shm promise-check/run`, seed 1, with the test suite running beside it at low priority: 6.0 million reads. Every check of
@@ -346,7 +346,7 @@ with other work on the other 8. The lowest availability is that of any phase and
 Every other check passed in all ten runs: no lost write, wrong value, broken window or session, or late reply. No read at p >= 0.99 was stale.
 At p = 0.9, only `off` had stale reads: 256 of 89,088. Every negative control found violations.
 
-18. **`bulk` missed 99% of writes in two phases; the cause was not found.** `run_without_fault` had 98.95% (39 of 3,708 failed), and `erase_all_copies_but_one` 98.39% (87 of 5,417).
+18. **`bulk` missed 99% of writes in two phases; the cause was [found later](#bulk-writes-on-a-slow-log-finding-18).** `run_without_fault` had 98.95% (39 of 3,708 failed), and `erase_all_copies_but_one` 98.39% (87 of 5,417).
     Both are one episode: the requests were sent 4.5 to 8 s after the first phase began, and the first kill came at 15 s. Nearly all went to c0. They got `UNKNOWN` at their deadline, or
     `UNAVAILABLE` because a disk was too slow or stalled. All three nodes reported that, although their data was on tmpfs, and none logged anything then.
     The clients were stalled 12 times in the first 11 s, for 156 to 515 ms, and those of `five`, on other cores, 6 times in its simultaneous first phase.
@@ -387,3 +387,31 @@ failure of `bulk`, which is therefore unexplained rather than fixed. One diagnos
 | `upgrade` | 472082 | 786,963 | 102,810 | 100.00% |
 | `operations` | 818678 | 598,710 | 85,081 | 100.00% |
 | `replacement` | 942285 | 347,371 | 61,975 | 100.00% |
+
+## Bulk writes on a slow log (finding 18)
+The failed run left three clues: all nodes called their disk too slow or stalled, the data was on tmpfs, and the clients were not stalled when it began. The first phase alone was repeated at 72d2396, for 6 or 12 s.
+
+| guess | test | result |
+| --- | --- | --- |
+| Cold JVMs lack CPU | 18 runs on 5 to 20 cores, at load averages of 25 to 47 | One failed, with 96.5% of writes, but all by `UNKNOWN` in the first 3 s. **No run had a refusal for the disk,** even with 44 client stalls. |
+| The 512 MiB heap stalls allocations | GC logs of 10 of those runs | No allocation stall |
+| The log is slower than the load | A preloaded `pwrite` that limits the log thread to 25 MB/s | Refusals for a slow disk and `UNKNOWN`, in the first run |
+
+The bulk rate followed the peers' echoes and the row store, but not the log. Below the load's 58 MB/s, each flush therefore collected all that was in flight, up to 16 MiB, and an ordinary write waits for up to four flushes.
+So a slow log cost ordinary writes their deadlines, when it should only have slowed the load.
+
+Why tmpfs was that slow in the failed run is inferred, not shown. Until the log reaches its retention, every write touches new pages, which this virtual machine gets from its host on demand, and another cluster was starting.
+The three log threads took 0.18 to 0.72 cores of system time for the same load, but a probe of 6 GiB never fell below 1.5 GB/s overall.
+
+`GroupCommit` now pauses bulk writes while its queue exceeds what the last flush would write in 25 ms more than the shortest recent one, and tells the peers. With the log limited to 20 MB/s:
+
+| version | failed writes of about 7,000, per run | write p50, ms | bulk commands saved |
+| --- | --- | --- | --- |
+| Before; 12 idle cores, alternating with the next row | 127, 64, 301 | 684, 690, 696 | 1,188, 1,187, 1,202 |
+| **25 ms** | **0, 0, 0** | 257, 260, 244 | 1,202, 1,157, 1,174 |
+| 100 ms, on busy cores. Three coordinators each fill the limit. | 38, 14, 22 | | 1,100, 1,049, 1,144 |
+
+Those runs still let 3 MB/s through during the pause, as for a peer's stalled disk. `WriteOverloadTest` at 8 MB/s showed that this is too much for a node's own log, which now stops bulk writes entirely.
+With that, 3 million rows were imported at 310,000, 289,000 and 294,000 rows/s, against 296,000, 297,000 and 295,000 before (`benchmarks/import.sh`, alternating, three replicas on one disk and 12 cores).
+
+The run that failed by `UNKNOWN` is a different weakness, and remains. The warm-up sends no batches, and on five busy cores the threads that stage them were runnable for most of the first second.

@@ -50,7 +50,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
     }
     lines = [
         *describe_traffic(recording, groups, outcomes),
-        f"cold key bursts: {sum(map(index.is_stale, follower_reads))} of {len(follower_reads)} stale"
+        f"cold bursts: {sum(map(index.is_stale, follower_reads))} of {len(follower_reads)} stale"
         + ("" if ack_hold == "always" else " (documented limit; left out of the windows)"),
         f"negative controls: {control_counts}",
     ]
