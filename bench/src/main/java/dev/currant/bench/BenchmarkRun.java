@@ -68,8 +68,11 @@ public final class BenchmarkRun {
         MAX_BULK_KEYS_IN_FLIGHT_PER_CORE
             * Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
     // The tasks close first, so that no thread uses a closed client.
-    try (ClientSet clients = deployment.connectClients(allRegions, dataset, analyzer, false);
-        ClientSet bulkClients = deployment.connectClients(allRegions, dataset, analyzer, true);
+    try (ClientSet clients =
+            deployment.connectClients(allRegions, dataset, analyzer, scenario::configureClient);
+        ClientSet bulkClients =
+            deployment.connectClients(
+                allRegions, dataset, analyzer, builder -> builder.setHedgeBudgetRatio(0));
         tasks) {
       return runPhases(clients, new BulkOperations(bulkClients, tasks, maxKeysInFlight), startTime);
     }

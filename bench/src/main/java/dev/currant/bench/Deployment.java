@@ -5,6 +5,7 @@ import dev.currant.bench.load.Dataset;
 import dev.currant.bench.measure.Analyzer;
 import dev.currant.bench.scenario.Fault;
 import dev.currant.bench.scenario.Scenario;
+import dev.currant.client.ClientConfig;
 import dev.currant.cluster.ClusterSpec;
 import dev.currant.cluster.FileTrees;
 import dev.currant.cluster.LocalCluster;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,9 +85,12 @@ public final class Deployment implements AutoCloseable {
     return deployment;
   }
 
-  /** Connects the clients of measured requests, or those of bulk passes, which hedge nothing. */
+  /** Connects one client for each of {@code regionIndexes}. */
   public ClientSet connectClients(
-      List<Integer> regionIndexes, Dataset dataset, Analyzer analyzer, boolean isForBulk) {
+      List<Integer> regionIndexes,
+      Dataset dataset,
+      Analyzer analyzer,
+      UnaryOperator<ClientConfig.Builder> configuration) {
     // A process with a region to itself can carry more than one thread can send.
     int ioThreadCount =
         regionIndexes.size() > 1
@@ -96,10 +101,9 @@ public final class Deployment implements AutoCloseable {
         regionIndexes,
         dataset,
         analyzer,
-        builder -> {
-          credentials.configureClient(builder).setIoThreadCount(ioThreadCount);
-          return isForBulk ? builder.setHedgeBudgetRatio(0) : builder;
-        });
+        builder ->
+            configuration.apply(
+                credentials.configureClient(builder).setIoThreadCount(ioThreadCount)));
   }
 
   public Topology readTopology() {

@@ -94,6 +94,18 @@ final class BenchCommand implements Callable<Integer> {
       description = "The p of reads that set none of their own.")
   private @Nullable List<Double> confidences;
 
+  @Option(
+      names = "--near-cache-mb",
+      paramLabel = "MB",
+      description = "The size of each client's near cache; 0 for none.")
+  private @Nullable Integer nearCacheMegabytes;
+
+  @Option(
+      names = "--read-replicas",
+      paramLabel = "R",
+      description = "Read replicas per shard and region.")
+  private @Nullable Integer readReplicaCount;
+
   @Option(names = "--quorum", description = "Read the first traffic entry by quorum.")
   private @Nullable Boolean isQuorum;
 
@@ -228,6 +240,8 @@ final class BenchCommand implements Callable<Integer> {
             .setField(Overrides.Section.TOP_LEVEL, "duration_s", durationSeconds)
             .setField(Overrides.Section.TOP_LEVEL, "warm_up_s", warmUpSeconds)
             .setField(Overrides.Section.TOP_LEVEL, "confidence", confidences)
+            .setField(Overrides.Section.TOP_LEVEL, "near_cache_mb", nearCacheMegabytes)
+            .setField(Overrides.Section.CLUSTER, "read_replicas", readReplicaCount)
             .setField(Overrides.Section.CATALOG, "keys", keyCount)
             .setField(Overrides.Section.MAIN_TRAFFIC, "reads_per_s", readsPerSecond)
             .setField(Overrides.Section.MAIN_TRAFFIC, "writes_per_s", writesPerSecond)

@@ -1,6 +1,7 @@
 package dev.currant.client;
 
 import dev.currant.client.cache.NearCache;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -39,6 +40,9 @@ final class ClientContext {
     connectPacer = new ConnectPacer(topology.regions.size());
     duplicatorPermits =
         new Semaphore(config.duplicatesFailoverReads ? ReadDuplicator.MAX_SHARD_COUNT : 0);
-    firstAttemptLatch = new CountDownLatch(topology.shards.size() * topology.regions.size());
+    firstAttemptLatch =
+        new CountDownLatch(
+            topology.shards.size() * topology.regions.size()
+                + topology.readReplicas.stream().mapToInt(List::size).sum());
   }
 }

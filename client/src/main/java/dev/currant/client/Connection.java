@@ -243,7 +243,7 @@ final class Connection {
     } catch (NumberFormatException exception) {
       throw new ProtocolException("the clock in the HEALTH reply is not a decimal number");
     }
-    if (reply.shardClock().isPresent()) {
+    if (reply.shardClock().isPresent() && node.readReplicaAddress == null) {
       node.getWriteFence().recordProbe(probeQueuedNanos, nowNanos, reply.shardClock().getAsLong());
     }
     return reply.degraded() ? NodeState.DEGRADED : NodeState.READY;

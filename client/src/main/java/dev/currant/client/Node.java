@@ -30,6 +30,11 @@ final class Node extends TimerWheel.Timer {
 
   final int regionIndex;
 
+  /** Null for a voter, whose address follows the topology. */
+  final @Nullable NodeAddress readReplicaAddress;
+
+  final ReadLatency readLatency = new ReadLatency();
+
   private final ShardRouter router;
   private final EventLoop loop;
   private final ClientContext context;
@@ -44,7 +49,12 @@ final class Node extends TimerWheel.Timer {
   private boolean lastAttemptFailed;
   private boolean attemptReserved;
 
-  private Node(ShardRouter router, int regionIndex, int attemptBit) {
+  private Node(
+      ShardRouter router,
+      int regionIndex,
+      int attemptBit,
+      @Nullable NodeAddress readReplicaAddress) {
+    this.readReplicaAddress = readReplicaAddress;
     this.router = router;
     this.loop = router.loop;
     this.context = loop.context;
@@ -54,7 +64,15 @@ final class Node extends TimerWheel.Timer {
 
   /** Returns a node that connects in the next iteration of the router's loop. */
   static Node startNode(ShardRouter router, int regionIndex, int attemptBit) {
-    Node node = new Node(router, regionIndex, attemptBit);
+    return startNode(router, regionIndex, attemptBit, null);
+  }
+
+  static Node startNode(
+      ShardRouter router,
+      int regionIndex,
+      int attemptBit,
+      @Nullable NodeAddress readReplicaAddress) {
+    Node node = new Node(router, regionIndex, attemptBit, readReplicaAddress);
     router.loop.timers.scheduleTimer(node, 0);
     return node;
   }
@@ -314,6 +332,8 @@ final class Node extends TimerWheel.Timer {
   }
 
   private NodeAddress getAddress() {
-    return context.refresher.getNodeAddress(router.shardIndex, regionIndex);
+    return readReplicaAddress != null
+        ? readReplicaAddress
+        : context.refresher.getNodeAddress(router.shardIndex, regionIndex);
   }
 }

@@ -50,6 +50,17 @@ abstract class Request extends TimerWheel.Timer {
   /** By key, the version that a read must reach because it sends the aged token; else null. */
   long @Nullable [] minimumVersions;
 
+  /** When the read may go to a second copy in the client's region. */
+  long localHedgeNanos = MonotonicClock.NEVER;
+
+  /** The local copies whose attempts began at {@link #timingStartNanos} and are still timed. */
+  int timedMask;
+
+  long timingStartNanos;
+
+  /** The replicas whose answer has missed its minimum version. */
+  int behindMask;
+
   /**
    * Whether an answer has missed its minimum version, so that later attempts carry the whole token.
    */
@@ -175,8 +186,9 @@ abstract class Request extends TimerWheel.Timer {
 
   final void recordVersion(
       byte[] key, long version, byte @Nullable [] value, @Nullable LeaseRequest precedingRequest) {
-    if (router.tracker != null) {
-      router.tracker.recordVersion(key, version, value, precedingRequest);
+    VersionTracker tracker = router.tracker;
+    if (tracker != null) {
+      tracker.recordVersion(key, version, value, precedingRequest);
     }
   }
 }

@@ -31,7 +31,7 @@ final class SessionTokens {
     if (token != null) {
       return token;
     }
-    ShardToken created = new ShardToken(topology.createEmptyToken(), router.tracker);
+    ShardToken created = new ShardToken(topology.createEmptyToken(), router);
     ShardToken concurrent = shardTokens.compareAndExchange(router.shardIndex, null, created);
     return concurrent == null ? created : concurrent;
   }

@@ -8,6 +8,7 @@ import dev.currant.client.cache.VersionTracker;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ final class ShardRouter {
 
   /** How long writes wait for a suspected local node. Unlike reads, they cannot race. */
   private static final long WRITE_GRACE_NANOS = 20 * NANOS_PER_MILLI;
+
+  /**
+   * Copies in one region see a version within a few heartbeats; a fresh token costs a link delay.
+   */
+  private static final long MAX_VERSION_POLLING_NANOS = 20 * NANOS_PER_MILLI;
 
   private static final long RETRY_DELAY_NANOS = 50 * NANOS_PER_MILLI;
 
@@ -49,8 +55,8 @@ final class ShardRouter {
   final EventLoop loop;
   final WriteFence writeFence = new WriteFence();
 
-  /** Null if each session's token is checked in full. */
-  final @Nullable VersionTracker tracker;
+  /** Null without a near cache, until the shard has a read replica in the client's region. */
+  volatile @Nullable VersionTracker tracker;
 
   /** Holds the token of the reply that is being decoded. */
   final SessionToken replyToken;
@@ -59,6 +65,8 @@ final class ShardRouter {
   private final @Nullable SharedMisses sharedMisses;
   private final Node[] nodes;
   private final Node localNode;
+  private final LocalCopies localCopies;
+  private Topology appliedTopology;
   private final ReadDuplicator duplicator = new ReadDuplicator(this);
   private @Nullable Request oldestRequest;
   private @Nullable Request newestRequest;
@@ -84,6 +92,17 @@ final class ShardRouter {
       nodes[regionIndex] = Node.startNode(this, regionIndex, 1 << regionIndex);
     }
     this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
+    this.localCopies = new LocalCopies(this, localNode);
+    applyTopology(context.topology);
+  }
+
+  private void applyTopology(Topology topology) {
+    appliedTopology = topology;
+    List<Topology.NodeAddress> readReplicas = topology.readReplicas.get(shardIndex);
+    if (tracker == null && !readReplicas.isEmpty()) {
+      tracker = new VersionTracker(topology.createEmptyToken(), null, context.clock.getNanos());
+    }
+    localCopies.updateReadReplicas(readReplicas);
   }
 
   /** Returns null unless the near cache may answer a read with {@code options}. Thread-safe. */
@@ -101,12 +120,16 @@ final class ShardRouter {
   }
 
   void updateBacklog(Node node, long delayNanos) {
-    if ((delayNanos > 0 || backlog != null) && node.equals(selectNode(0))) {
+    if ((delayNanos > 0 || backlog != null) && node.equals(selectReadNode(0))) {
       backlog = delayNanos == 0 ? null : new Backlog(delayNanos, node.createBacklogError());
     }
   }
 
   void startRequest(Request request, long nowNanos) {
+    Topology topology = context.refresher.getTopology();
+    if (!topology.equals(appliedTopology)) {
+      applyTopology(topology);
+    }
     request.nextRequest = null;
     request.previousRequest = newestRequest;
     if (newestRequest != null) {
@@ -118,19 +141,24 @@ final class ShardRouter {
     if (request.isRead()) {
       hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + context.config.hedgeBudgetRatio);
     }
-    if (tracker != null) {
-      request.captureMinimumVersions(tracker);
+    VersionTracker currentTracker = tracker;
+    if (currentTracker != null) {
+      request.captureMinimumVersions(currentTracker);
     }
     // Another region grants no lease in time, so its answer could not be shared.
     boolean shared =
         sharedMisses != null
-            && localNode.isReady()
+            && localCopies.selectCopy(0) != null
             && request instanceof ReadRequest read
             && read.isCacheMiss
             && sharedMisses.tryShareRequest(read, nowNanos);
-    if (!shared) {
-      routeRequest(request, nowNanos);
+    if (shared) {
+      return;
     }
+    if (request.checksVersions()) {
+      localCopies.startRead(request, nowNanos);
+    }
+    routeRequest(request, nowNanos);
   }
 
   /** Sets the expiry of the attempt of {@code write} that is being sent. */
@@ -152,6 +180,8 @@ final class ShardRouter {
 
   /** Handles a node's reply, which was decoded into the request if {@code error} is null. */
   void handleReply(Request request, Node node, @Nullable CurrantException error, long nowNanos) {
+    localCopies.recordReply(
+        request, node, error == null || error.equals(OLDER_VERSION_ERROR), nowNanos);
     if (!endAttempt(request, node)) {
       return;
     }
@@ -160,8 +190,7 @@ final class ShardRouter {
       return;
     }
     if (error.equals(OLDER_VERSION_ERROR)) {
-      request.sendsCurrentToken = true;
-      routeRequest(request, nowNanos);
+      repeatOutdatedRead(request, node, nowNanos);
       return;
     }
     request.lastError = error;
@@ -172,6 +201,24 @@ final class ShardRouter {
         && !(request.isRead() && error.getCode() == ErrorCode.BUSY && hedgeRead(request))) {
       settleRequest(request, error, nowNanos);
     }
+  }
+
+  /**
+   * Asks the other local copies, then all of them every millisecond, and last with the whole token.
+   */
+  private void repeatOutdatedRead(Request request, Node node, long nowNanos) {
+    request.behindMask |= node.attemptBit;
+    Node other = localCopies.selectCopy(request.behindMask | request.refusedMask);
+    if (!node.isInClientRegion()
+        || nowNanos - request.getStartNanos() > MAX_VERSION_POLLING_NANOS) {
+      request.sendsCurrentToken = true;
+      routeRequest(request, nowNanos);
+      return;
+    }
+    if (other != null) {
+      ensureAttempt(request, other, nowNanos);
+    }
+    loop.timers.advanceTimer(request, nowNanos + NANOS_PER_MILLI / 2);
   }
 
   /** Handles an attempt that was sent on a connection that has failed. */
@@ -197,6 +244,9 @@ final class ShardRouter {
       settleRequest(request, createTimeoutError(request), nowNanos);
       return;
     }
+    if (nowNanos >= request.localHedgeNanos) {
+      localCopies.hedgeRead(request, nowNanos);
+    }
     if (!hasHealthyAttempt(request)) {
       request.refusedMask = 0;
     } else if (nowNanos >= request.hedgeNanos) {
@@ -214,6 +264,7 @@ final class ShardRouter {
       node.closeConnection();
     }
     duplicator.closeConnections();
+    localCopies.closeConnections();
     while (oldestRequest != null) {
       Request request = oldestRequest;
       finishRequest(
@@ -228,7 +279,7 @@ final class ShardRouter {
     }
     long retryNanos = NEVER;
     if (request.isRead() || request.attemptMask == 0) {
-      Node node = selectNode(request.refusedMask);
+      Node node = selectNode(request, request.refusedMask);
       if (!request.isRead() && nowNanos - WRITE_GRACE_NANOS < getLocalSuspectedNanos()) {
         retryNanos = localNode.getSuspectedNanos() + WRITE_GRACE_NANOS;
       } else if (node == null && request.refusedMask != 0) {
@@ -240,12 +291,15 @@ final class ShardRouter {
       }
     }
     loop.timers.advanceTimer(
-        request, Math.min(request.deadlineNanos, Math.min(retryNanos, request.hedgeNanos)));
+        request,
+        Math.min(
+            request.deadlineNanos,
+            Math.min(retryNanos, Math.min(request.hedgeNanos, request.localHedgeNanos))));
   }
 
   /** Ensures that {@code node} has an attempt, and that a read has a hedge time if it can. */
   private void ensureAttempt(Request request, Node node, long nowNanos) {
-    boolean remote = node.attemptBit != localNode.attemptBit;
+    boolean remote = !node.isInClientRegion();
     if ((request.attemptMask & node.attemptBit) == 0) {
       node.enqueueRequest(request);
       request.hedgeNanos = NEVER;
@@ -259,7 +313,7 @@ final class ShardRouter {
       }
     }
     if (request.isRead() && !request.hedgeDecided && request.hedgeNanos == NEVER) {
-      Node alternative = selectNode(node.attemptBit);
+      Node alternative = selectNode(node.attemptBit | (remote ? 0 : localNode.attemptBit));
       if (alternative != null) {
         long roundTripNanos =
             alternative.getRoundTripNanos() + (remote ? node.getRoundTripNanos() : 0);
@@ -270,7 +324,7 @@ final class ShardRouter {
 
   /** Starts an attempt at another replica if the budget allows, and returns whether it did. */
   private boolean hedgeRead(Request request) {
-    Node node = selectNode(request.attemptMask | request.refusedMask);
+    Node node = selectNode(request, request.attemptMask | request.refusedMask);
     request.hedgeDecided |= node != null;
     if (node == null || hedgeCredit < 1) {
       return false;
@@ -281,7 +335,19 @@ final class ShardRouter {
     return true;
   }
 
-  /** Returns the preferred one of the healthy replicas that are not in {@code excludedMask}. */
+  /** Only a read that checks its keys' versions may go to a read replica. */
+  private @Nullable Node selectNode(Request request, int excludedMask) {
+    return request.minimumVersions == null
+        ? selectNode(excludedMask)
+        : selectReadNode(excludedMask);
+  }
+
+  private @Nullable Node selectReadNode(int excludedMask) {
+    Node copy = localCopies.selectCopy(excludedMask);
+    return copy != null ? copy : selectNode(excludedMask);
+  }
+
+  /** Returns the preferred one of the healthy voters that are not in {@code excludedMask}. */
   private @Nullable Node selectNode(int excludedMask) {
     if (localNode.isReady() && (excludedMask & localNode.attemptBit) == 0) {
       return localNode;
@@ -314,7 +380,7 @@ final class ShardRouter {
   }
 
   private boolean hasHealthyAttempt(Request request) {
-    return selectNode(~request.attemptMask) != null;
+    return selectNode(request, ~request.attemptMask) != null;
   }
 
   /** Returns whether the request is still active. */

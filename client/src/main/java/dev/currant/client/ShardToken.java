@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardToken {
   private final SessionToken token;
-  private final @Nullable VersionTracker tracker;
+  private final ShardRouter router;
   private volatile long highestClock;
   private byte[] lastMergedText = new byte[0];
   private byte @Nullable [] mergedImportText;
   private byte @Nullable [] encodedText;
 
-  ShardToken(SessionToken emptyToken, @Nullable VersionTracker tracker) {
+  ShardToken(SessionToken emptyToken, ShardRouter router) {
     this.token = emptyToken;
-    this.tracker = tracker;
+    this.router = router;
   }
 
   /** Merges a token in text form. A repeat of the previous text costs only a comparison. */
@@ -42,6 +42,7 @@ final class ShardToken {
 
   /** Passes a reply's token to {@link VersionTracker#recordToken}, and returns its result. */
   boolean trackToken(SessionToken replyToken, int clockIndex, long nowNanos) {
+    VersionTracker tracker = router.tracker;
     return tracker != null && tracker.recordToken(replyToken, clockIndex, token, nowNanos);
   }
 
@@ -59,6 +60,7 @@ final class ShardToken {
       mergeText(importText, 0, importText.length);
       mergedImportText = importText;
     }
+    VersionTracker tracker = router.tracker;
     if (tracker != null) {
       SessionToken requestToken = token.copyToken();
       if (checksVersions) {
@@ -76,6 +78,7 @@ final class ShardToken {
 
   synchronized void mergeInto(SessionToken target) {
     target.mergeToken(token);
+    VersionTracker tracker = router.tracker;
     if (tracker != null) {
       tracker.mergeCurrentTokenInto(target);
     }

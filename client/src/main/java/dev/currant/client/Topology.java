@@ -14,7 +14,7 @@ import java.util.List;
  * published.
  */
 final class Topology {
-  record NodeAddress(String nodeId, InetSocketAddress socketAddress) {}
+  record NodeAddress(String nodeId, String region, InetSocketAddress socketAddress) {}
 
   final String clusterId;
   final long version;
@@ -23,6 +23,9 @@ final class Topology {
 
   /** Indexed by shard, then by region. */
   final List<List<NodeAddress>> shards = new ArrayList<>();
+
+  /** By shard: the read replicas in {@link #localRegion}. */
+  final List<List<NodeAddress>> readReplicas = new ArrayList<>();
 
   private final short[] shardIndexBySlot = new short[Slots.SLOT_COUNT];
 
@@ -39,9 +42,12 @@ final class Topology {
     checkField(regions.contains(localRegion), "no region named " + localRegion);
     Arrays.fill(shardIndexBySlot, (short) -1);
     for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
-      reader.expectArray(2);
+      int elementCount = reader.readArrayLength();
+      checkField(
+          elementCount == 2 || elementCount == 3, "a shard of " + elementCount + " elements");
       readSlotRanges(reader, shards.size());
-      shards.add(readReplicas(reader));
+      shards.add(readVoters(reader));
+      readReplicas.add(elementCount == 2 ? List.of() : readLocalReadReplicas(reader));
     }
     for (short shardIndex : shardIndexBySlot) {
       checkField(shardIndex >= 0, "a slot without a shard");
@@ -74,14 +80,19 @@ final class Topology {
    */
   void keepResolvedAddresses(Topology previous) {
     for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
-      List<NodeAddress> replicas = shards.get(shardIndex);
-      for (int regionIndex = 0; regionIndex < replicas.size(); regionIndex++) {
-        InetSocketAddress address = replicas.get(regionIndex).socketAddress();
-        NodeAddress known = previous.shards.get(shardIndex).get(regionIndex);
+      keepResolvedAddresses(shards.get(shardIndex), previous.shards.get(shardIndex));
+      keepResolvedAddresses(readReplicas.get(shardIndex), previous.readReplicas.get(shardIndex));
+    }
+  }
+
+  private static void keepResolvedAddresses(List<NodeAddress> nodes, List<NodeAddress> knownNodes) {
+    for (int index = 0; index < nodes.size(); index++) {
+      InetSocketAddress address = nodes.get(index).socketAddress();
+      for (NodeAddress known : knownNodes) {
         if (address.isUnresolved()
             && address.getHostString().equals(known.socketAddress().getHostString())
             && address.getPort() == known.socketAddress().getPort()) {
-          replicas.set(regionIndex, known);
+          nodes.set(index, known);
         }
       }
     }
@@ -97,19 +108,34 @@ final class Topology {
     }
   }
 
-  private List<NodeAddress> readReplicas(RespReader reader) throws ProtocolException {
+  private List<NodeAddress> readVoters(RespReader reader) throws ProtocolException {
     reader.expectArray(regions.size());
-    List<NodeAddress> replicas = new ArrayList<>();
+    List<NodeAddress> voters = new ArrayList<>();
     for (String region : regions) {
-      reader.expectArray(4);
-      String nodeId = reader.readText();
-      checkField(reader.readText().equals(region), "replicas out of region order");
-      String host = reader.readText();
-      long port = reader.readInteger();
-      checkField(port <= 65_535, "an invalid port");
-      replicas.add(new NodeAddress(nodeId, new InetSocketAddress(host, (int) port)));
+      NodeAddress voter = readNode(reader);
+      checkField(voter.region().equals(region), "replicas out of region order");
+      voters.add(voter);
     }
-    return replicas;
+    return voters;
+  }
+
+  private List<NodeAddress> readLocalReadReplicas(RespReader reader) throws ProtocolException {
+    List<NodeAddress> nodes = new ArrayList<>();
+    for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
+      nodes.add(readNode(reader));
+    }
+    nodes.removeIf(node -> !node.region().equals(localRegion));
+    return nodes;
+  }
+
+  private static NodeAddress readNode(RespReader reader) throws ProtocolException {
+    reader.expectArray(4);
+    String nodeId = reader.readText();
+    String region = reader.readText();
+    String host = reader.readText();
+    long port = reader.readInteger();
+    checkField(port <= 65_535, "an invalid port");
+    return new NodeAddress(nodeId, region, new InetSocketAddress(host, (int) port));
   }
 
   private static void checkField(boolean condition, String defect) throws ProtocolException {

@@ -92,19 +92,25 @@ final class TopologyFetcher {
           throw error;
         }
       }
-      socket
-          .getOutputStream()
-          .write(
-              region == null
-                  ? RespWriter.encodeCommand("TOPOLOGY")
-                  : RespWriter.encodeCommand("TOPOLOGY", region));
-      RespReader reader = awaitReply(socket, replies, deadlineNanos);
-      CurrantException error = reader.pollError();
-      if (error != null) {
-        throw error;
-      }
-      return new Topology(reader);
+      String localRegion =
+          region != null
+              ? region
+              : requestTopology(socket, replies, deadlineNanos, "TOPOLOGY").localRegion;
+      return requestTopology(
+          socket, replies, deadlineNanos, "TOPOLOGY", localRegion, "READREPLICAS");
     }
+  }
+
+  private Topology requestTopology(
+      Socket socket, ReplyBuffer replies, long deadlineNanos, String... command)
+      throws IOException {
+    socket.getOutputStream().write(RespWriter.encodeCommand(command));
+    RespReader reader = awaitReply(socket, replies, deadlineNanos);
+    CurrantException error = reader.pollError();
+    if (error != null) {
+      throw error;
+    }
+    return new Topology(reader);
   }
 
   private RespReader awaitReply(Socket socket, ReplyBuffer replies, long deadlineNanos)

@@ -12,15 +12,18 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Fetches the topology again while some node is unreachable or not serving, since it may have been
- * replaced. It has its own thread, so that name resolution never blocks an I/O thread.
+ * replaced, and otherwise every 10 seconds, which finds a new read replica. It has its own thread,
+ * so that name resolution never blocks an I/O thread.
  */
 final class TopologyRefresher implements Runnable {
   private static final System.Logger LOGGER = System.getLogger(TopologyRefresher.class.getName());
   private static final int MIN_DELAY_MILLIS = 500;
   private static final int MAX_DELAY_MILLIS = 2500;
+  private static final int PERIOD_MILLIS = 10_000;
   private static final int CANDIDATE_COUNT = 3;
 
   private final TopologyFetcher fetcher;
@@ -29,6 +32,7 @@ final class TopologyRefresher implements Runnable {
   private final Set<Node> requesters = ConcurrentHashMap.newKeySet();
   private volatile Topology topology;
   private long rejectedVersion = -1;
+  private long dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS);
 
   TopologyRefresher(TopologyFetcher fetcher, List<InetSocketAddress> seeds, Topology topology) {
     this.fetcher = fetcher;
@@ -39,6 +43,11 @@ final class TopologyRefresher implements Runnable {
   /** Thread-safe. */
   NodeAddress getNodeAddress(int shardIndex, int regionIndex) {
     return topology.shards.get(shardIndex).get(regionIndex);
+  }
+
+  /** Thread-safe. */
+  Topology getTopology() {
+    return topology;
   }
 
   /** Thread-safe. Requests that arrive before a refresh starts share it. */
@@ -57,11 +66,13 @@ final class TopologyRefresher implements Runnable {
   public void run() {
     try {
       while (true) {
-        refreshSignal.take();
+        boolean periodic =
+            refreshSignal.poll(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS) == null
+                || System.nanoTime() - dueNanos >= 0;
         Set<Node> earlierRequesters = new HashSet<>(requesters);
         // The random delay limits the rate, and spreads out clients that saw the same failure.
         Thread.sleep(ThreadLocalRandom.current().nextInt(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS));
-        if (!Collections.disjoint(earlierRequesters, requesters)) {
+        if (periodic || !Collections.disjoint(earlierRequesters, requesters)) {
           refreshSignal.clear();
           requesters.clear();
           refreshTopology();
@@ -73,6 +84,7 @@ final class TopologyRefresher implements Runnable {
   }
 
   private void refreshTopology() {
+    dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS);
     Topology current = topology;
     List<InetSocketAddress> candidates = new ArrayList<>();
     current.shards.forEach(shard -> shard.forEach(node -> candidates.add(node.socketAddress())));

@@ -26,6 +26,7 @@ final class FakeCluster implements AutoCloseable {
 
   final int regionCount;
   final List<FakeNode> nodes = new CopyOnWriteArrayList<>();
+  final List<FakeNode> readReplicas = new CopyOnWriteArrayList<>();
   volatile String password;
 
   private final int shardCount;
@@ -80,7 +81,7 @@ final class FakeCluster implements AutoCloseable {
   CurrantClient connectClient(ClientConfig.Builder config) throws InterruptedException {
     CurrantClient client = CurrantClient.connect(config.build());
     clients.add(client);
-    long nodeCount = (long) regionCount * shardCount;
+    long nodeCount = (long) (regionCount + readReplicas.size()) * shardCount;
     waitUntil(() -> client.getStatistics().openConnectionCount() == nodeCount);
     return client;
   }
@@ -95,17 +96,19 @@ final class FakeCluster implements AutoCloseable {
       String[] replicas = new String[regionCount];
       for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
         replicas[regionIndex] =
-            encodeArray(
-                encodeBulk("r" + regionIndex + "s" + shardIndex),
-                regions[regionIndex],
-                encodeBulk("127.0.0.1"),
-                ":" + getNode(regionIndex).getPort() + "\r\n");
+            encodeNode(
+                "r" + regionIndex + "s" + shardIndex, regions[regionIndex], getNode(regionIndex));
       }
       String range =
           encodeArray(
               ":" + shardIndex * Slots.SLOT_COUNT / shardCount + "\r\n",
               ":" + ((shardIndex + 1) * Slots.SLOT_COUNT / shardCount - 1) + "\r\n");
-      shards[shardIndex] = encodeArray(encodeArray(range), encodeArray(replicas));
+      String[] localReadReplicas =
+          readReplicas.stream()
+              .map(node -> encodeNode("read" + node.getPort(), regions[0], node))
+              .toArray(String[]::new);
+      shards[shardIndex] =
+          encodeArray(encodeArray(range), encodeArray(replicas), encodeArray(localReadReplicas));
     }
     return encodeArray(
         encodeBulk(CLUSTER_ID),
@@ -113,6 +116,19 @@ final class FakeCluster implements AutoCloseable {
         encodeBulk(viewerRegion),
         encodeArray(regions),
         encodeArray(shards));
+  }
+
+  /** Adds a read replica in r0. */
+  FakeNode addReadReplica() throws IOException {
+    FakeNode node = new FakeNode(this, 0);
+    nodes.add(node);
+    readReplicas.add(node);
+    return node;
+  }
+
+  private static String encodeNode(String nodeId, String encodedRegion, FakeNode node) {
+    return encodeArray(
+        encodeBulk(nodeId), encodedRegion, encodeBulk("127.0.0.1"), ":" + node.getPort() + "\r\n");
   }
 
   @Override

@@ -36,7 +36,7 @@ final class TopologyTest {
     RespReader reader = new RespReader();
     reader.startReply(reply, 0, reply.length);
     Topology topology = new Topology(reader);
-    topology.shards.get(0).set(0, new NodeAddress("a0", address));
+    topology.shards.get(0).set(0, new NodeAddress("a0", "r0", address));
     return topology;
   }
 }

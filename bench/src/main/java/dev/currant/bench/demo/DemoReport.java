@@ -21,7 +21,7 @@ record DemoReport(Measurements withoutHold, Measurements withHold) {
   private static final List<String> READERS =
       List.of(Demo.FIRST_REPLICA, Demo.QUORUM, Demo.DYNAMIC, Demo.RELAXED_DYNAMIC);
   private static final RequestSummary NO_REQUESTS =
-      new RequestSummary(0, 0, 0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
+      new RequestSummary(0, 0, 0, 0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
 
   private static final String LEGEND =
       """

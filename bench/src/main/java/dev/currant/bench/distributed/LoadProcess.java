@@ -112,7 +112,8 @@ public final class LoadProcess {
         new Dataset(salt, scenario.catalog(), deployment.readTopology().buildSlotTable(), writer);
     List<Integer> region = List.of(plan.getRegionIndex(writer.processIndex()));
     // No bulk pass overlaps the traffic, and a second client would double the connections.
-    try (ClientSet clients = deployment.connectClients(region, dataset, analyzer, false)) {
+    try (ClientSet clients =
+        deployment.connectClients(region, dataset, analyzer, scenario::configureClient)) {
       return runPhases(clients, new BulkOperations(clients, tasks, MAX_BULK_KEYS_IN_FLIGHT));
     }
   }

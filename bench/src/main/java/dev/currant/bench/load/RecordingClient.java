@@ -126,6 +126,7 @@ final class RecordingClient implements AutoCloseable {
                   1,
                   result == null ? 1 : 0,
                   0,
+                  0,
                   0));
           return version;
         });
@@ -164,6 +165,7 @@ final class RecordingClient implements AutoCloseable {
     int failedCount = 0;
     int estimateCount = 0;
     int quorumCount = 0;
+    int leaseCount = 0;
     for (int index = 0; index < items.length; index++) {
       ReadResult item = items[index];
       if (item == null) {
@@ -172,6 +174,7 @@ final class RecordingClient implements AutoCloseable {
       }
       estimateCount += item.getPath() == ReadPath.ESTIMATE ? 1 : 0;
       quorumCount += item.getPath() == ReadPath.QUORUM ? 1 : 0;
+      leaseCount += item.getPath() == ReadPath.LEASE ? 1 : 0;
       recorder.addRead(
           new ReadRecord(
               sentNanos,
@@ -198,7 +201,8 @@ final class RecordingClient implements AutoCloseable {
             items.length,
             failedCount,
             estimateCount,
-            quorumCount));
+            quorumCount,
+            leaseCount));
   }
 
   private @Nullable ReadResult[] unpackResult(

@@ -10,6 +10,7 @@ final class RequestCounter {
   private long failedItemCount;
   private long estimateItemCount;
   private long quorumItemCount;
+  private long leaseItemCount;
 
   void addSample(RequestSample sample) {
     if (sample.failedItemCount() == 0) {
@@ -21,6 +22,7 @@ final class RequestCounter {
     failedItemCount += sample.failedItemCount();
     estimateItemCount += sample.estimateItemCount();
     quorumItemCount += sample.quorumItemCount();
+    leaseItemCount += sample.leaseItemCount();
   }
 
   RequestCounts.Counter exportCounts() {
@@ -30,7 +32,8 @@ final class RequestCounter {
         itemCount,
         failedItemCount,
         estimateItemCount,
-        quorumItemCount);
+        quorumItemCount,
+        leaseItemCount);
   }
 
   static RequestCounter importCounts(RequestCounts.Counter counts) {
@@ -41,6 +44,7 @@ final class RequestCounter {
     counter.failedItemCount = counts.failedItemCount();
     counter.estimateItemCount = counts.estimateItemCount();
     counter.quorumItemCount = counts.quorumItemCount();
+    counter.leaseItemCount = counts.leaseItemCount();
     return counter;
   }
 
@@ -51,6 +55,7 @@ final class RequestCounter {
     failedItemCount += other.failedItemCount;
     estimateItemCount += other.estimateItemCount;
     quorumItemCount += other.quorumItemCount;
+    leaseItemCount += other.leaseItemCount;
   }
 
   RequestSummary buildSummary() {
@@ -61,6 +66,7 @@ final class RequestCounter {
         failedItemCount,
         estimateItemCount,
         quorumItemCount,
+        leaseItemCount,
         computePercentileMillis(50),
         computePercentileMillis(99),
         computePercentileMillis(99.9),

@@ -19,7 +19,8 @@ public record RequestCounts(List<Row> rows, List<Interval> intervals, String sen
       long itemCount,
       long failedItemCount,
       long estimateItemCount,
-      long quorumItemCount) {}
+      long quorumItemCount,
+      long leaseItemCount) {}
 
   /** The requests of one row of the report. */
   public record Row(RequestGroup group, Counter counter) {}

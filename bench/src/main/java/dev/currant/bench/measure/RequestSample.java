@@ -21,7 +21,8 @@ public record RequestSample(
     int itemCount,
     int failedItemCount,
     int estimateItemCount,
-    int quorumItemCount) {
+    int quorumItemCount,
+    int leaseItemCount) {
   public static final int UNMEASURED = -1;
 
   private static final int FIXED_WORD_COUNT = 5;
@@ -33,7 +34,8 @@ public record RequestSample(
   void packSample(LongArrayList words) {
     long[] shardWords = shards.toLongArray();
     words.add(
-        (long) trafficIndex << 32
+        (long) trafficIndex << 48
+            | (long) leaseItemCount << 32
             | (long) shardWords.length << 16
             | (long) regionIndex << 1
             | (isWrite ? 1 : 0));
@@ -58,7 +60,7 @@ public record RequestSample(
     long counts = words.getLong(offset + 4);
     int shardWordCount = countPackedWords(words, offset) - FIXED_WORD_COUNT;
     return new RequestSample(
-        (int) (header >> 32),
+        (int) (header >> 48),
         (char) header >> 1,
         (header & 1) != 0,
         words.getLong(offset + 1),
@@ -69,6 +71,7 @@ public record RequestSample(
         (char) (counts >> 48),
         (char) (counts >> 32),
         (char) (counts >> 16),
-        (char) counts);
+        (char) counts,
+        (char) (header >> 32));
   }
 }

@@ -16,6 +16,7 @@ public record RequestSummary(
     long failedItemCount,
     long estimateItemCount,
     long quorumItemCount,
+    long leaseItemCount,
     double p50Millis,
     double p99Millis,
     double p999Millis,
@@ -45,6 +46,6 @@ public record RequestSummary(
   }
 
   public long countWatermarkItems() {
-    return countSuccessfulItems() - estimateItemCount - quorumItemCount;
+    return countSuccessfulItems() - estimateItemCount - quorumItemCount - leaseItemCount;
   }
 }

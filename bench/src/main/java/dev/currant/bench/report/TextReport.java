@@ -91,7 +91,8 @@ public final class TextReport {
             "p99.9",
             "watermark",
             "estimate",
-            "quorum");
+            "quorum",
+            "lease");
     TextTable writes =
         new TextTable(
             3, "condition", "traffic", "region", "requests", "errors", "p50", "p99", "p99.9");
@@ -123,7 +124,8 @@ public final class TextReport {
             summary.p999Millis(),
             TextTable.formatPercent(summary.countWatermarkItems(), itemCount),
             TextTable.formatPercent(summary.estimateItemCount(), itemCount),
-            TextTable.formatPercent(summary.quorumItemCount(), itemCount));
+            TextTable.formatPercent(summary.quorumItemCount(), itemCount),
+            TextTable.formatPercent(summary.leaseItemCount(), itemCount));
       }
     }
     reads.printTable(output, "Reads (ms from the scheduled send; paths as shares of items)");

@@ -1,5 +1,6 @@
 package dev.currant.bench.scenario;
 
+import dev.currant.client.ClientConfig;
 import dev.currant.cluster.ClusterSpec;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
  * @param cluster the cluster to start, or the geometry and settings of an existing one
  * @param durationSeconds the least length of the measurement, which also lasts until every fault
  *     and bulk load has ended
+ * @param nearCacheMegabytes the size of each measured client's near cache, or 0
  * @param limits the limits that are in force
  */
 public record Scenario(
@@ -24,6 +26,7 @@ public record Scenario(
     List<Traffic> traffic,
     List<Fault> faults,
     boolean comparesReplicas,
+    int nearCacheMegabytes,
     Map<Limit, Double> limits) {
 
   /** Follows the ports of a default {@code cluster start}, so that both can run at once. */
@@ -42,6 +45,11 @@ public record Scenario(
         .<IntPredicate>map(sale -> sale::containsKey)
         .reduce(IntPredicate::or)
         .orElse(_ -> false);
+  }
+
+  /** Applies the settings of the clients that send measured requests. */
+  public ClientConfig.Builder configureClient(ClientConfig.Builder builder) {
+    return builder.setNearCacheBytes((long) nearCacheMegabytes << 20);
   }
 
   public int getWriteQuorum() {

@@ -61,6 +61,7 @@ public final class ScenarioParser {
             List.of(),
             List.of(),
             root.getBoolean("compare_replicas", false),
+            root.getInteger("near_cache_mb", 0, 0, 1 << 20),
             parseLimits(
                 overrides.applyOverrides(Overrides.Section.LIMITS, root.getMapping("limits"))));
     TrafficParser trafficParser =
@@ -79,6 +80,7 @@ public final class ScenarioParser {
         trafficParser.parseEntries(trafficFields),
         faults,
         base.comparesReplicas(),
+        base.nearCacheMegabytes(),
         base.limits());
   }
 
@@ -127,6 +129,7 @@ public final class ScenarioParser {
                     "rtt_ms", spec.links().stream().map(LinkSettings::rttMs).toList(), 0, 10_000))
             .withLinks(link -> parseImpairments(fields, link))
             .withShardCount(fields.getInteger("shards", 2, 1, Slots.SLOT_COUNT))
+            .withReadReplicaCount(fields.getInteger("read_replicas", 0, 0, 2))
             .withBasePort(fields.getInteger("base_port", Scenario.DEFAULT_BASE_PORT, 1, 65_535))
             .withSettings(settings.getAllTexts());
     fields.rejectUnknownFields();

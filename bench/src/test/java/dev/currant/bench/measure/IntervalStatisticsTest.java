@@ -62,6 +62,7 @@ class IntervalStatisticsTest {
             10,
             0,
             2,
-            1));
+            1,
+            0));
   }
 }

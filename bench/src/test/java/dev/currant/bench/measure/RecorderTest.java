@@ -16,7 +16,7 @@ class RecorderTest {
     shards.set(1);
     shards.set(332);
     var sample =
-        new RequestSample(3, 2, true, -5, sentNanos, sentNanos + 1, shards, 10_000, 3, 2, 1);
+        new RequestSample(3, 2, true, -5, sentNanos, sentNanos + 1, shards, 10_000, 3, 2, 1, 4);
     recorder.finishRequest(sample);
     Recorder.Batch batch = recorder.swapBatch(new Recorder.Batch());
     assertThat(batch.inFlightCount).isZero();

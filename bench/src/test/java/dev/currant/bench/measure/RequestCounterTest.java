@@ -24,6 +24,7 @@ class RequestCounterTest {
               20,
               millis <= 2 ? 1 : 0,
               0,
+              0,
               0));
     }
     RequestSummary summary = counter.buildSummary();

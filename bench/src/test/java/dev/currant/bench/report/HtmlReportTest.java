@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class HtmlReportTest {
   private static final String MARKUP = "</script><!--<img src=x> {a|b} $1 /* insert data */ é";
   private static final List<Double> TIMES = List.of(0.0, 0.5, 1.0, 1.5);
-  private static final RequestSummary SUMMARY = new RequestSummary(9, 0, 9, 0, 2, 1, 1, 2, 3, 4);
+  private static final RequestSummary SUMMARY = new RequestSummary(9, 0, 9, 0, 2, 1, 0, 1, 2, 3, 4);
   private static final double INFINITY = Double.POSITIVE_INFINITY;
 
   /** An SVG path that ECharts draws for a line of data, with at least one segment. */
@@ -132,7 +132,7 @@ class HtmlReportTest {
   }
 
   private static TimeSeries createSeries() {
-    var failed = new RequestSummary(9, 9, 9, 9, 0, 0, INFINITY, INFINITY, INFINITY, INFINITY);
+    var failed = new RequestSummary(9, 9, 9, 9, 0, 0, 0, INFINITY, INFINITY, INFINITY, INFINITY);
     var summaries = new TreeMap<>(Map.of(0, SUMMARY, 1, SUMMARY, 2, failed, 3, SUMMARY));
     List<RequestSeries> requests = new ArrayList<>();
     for (int regionIndex = 0; regionIndex < 3; regionIndex++) {

@@ -66,7 +66,7 @@ class LimitCheckerTest {
         new RequestRow(
             new RequestGroup("standard", false, 2, condition, windowIndex),
             new RequestSummary(
-                10_000, failedCount, 10_000, failedCount, 0, 0, 1, p99Millis, 100, 100)));
+                10_000, failedCount, 10_000, failedCount, 0, 0, 0, 1, p99Millis, 100, 100)));
   }
 
   private List<String> findMissedLimits(String limits) {
