@@ -44,6 +44,16 @@ class TrafficScenarioTest {
     assertThat(result.staleFromSavePercent()).isGreaterThan(1);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"VOTER_FROZEN", "VOTER_DEAD"})
+  void readReplicasKeepTheSaleKeyFastThroughAnOutage(TrafficScenario scenario) {
+    TrafficResult result = runAndCheck(scenario, AckHold.ALWAYS, 1);
+
+    assertThat(result.slowSaleReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
+    assertThat(result.saleP99Millis()).isLessThan(3);
+    assertThat(Math.max(result.writeP50Millis(), result.farWriteP50Millis())).isLessThan(90);
+  }
+
   @Test
   void suddenFollowersStopEstimatesWithinTheBudget() {
     TrafficResult result = runAndCheck(TrafficScenario.FOLLOWERS_1000, AckHold.OFF, 10);

@@ -41,7 +41,8 @@ public final class Gate {
     this.table = table;
     this.estimator = estimator;
     this.clockConfirmation = new ClockConfirmation(peers.getClocks());
-    this.watermarkExpiry = new WatermarkExpiry(peers, local.config.replicaCount());
+    this.watermarkExpiry =
+        new WatermarkExpiry(peers, table.readReplicaGates, local.config.replicaCount());
     this.heldKeys = heldKeys;
     this.snapshot = createSnapshot(local.getNowNanos());
   }

@@ -2,6 +2,7 @@ package dev.currant.core.gate;
 
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.ReadReplicaGates;
 import dev.currant.core.time.Times;
 import java.util.Arrays;
 
@@ -15,6 +16,7 @@ import java.util.Arrays;
  */
 final class WatermarkExpiry {
   private final PeerSet peers;
+  private final ReadReplicaGates readReplicaGates;
 
   /** By replica index. The horizon keeps a watermark's effect after its peer is reset. */
   private final long[] latestSafeUntilNanos;
@@ -23,8 +25,9 @@ final class WatermarkExpiry {
   private long expiryNanos = Times.DISTANT_PAST;
   private long confirmedNanos = Times.DISTANT_PAST;
 
-  WatermarkExpiry(PeerSet peers, int replicaCount) {
+  WatermarkExpiry(PeerSet peers, ReadReplicaGates readReplicaGates, int replicaCount) {
     this.peers = peers;
+    this.readReplicaGates = readReplicaGates;
     this.latestSafeUntilNanos = new long[replicaCount];
     Arrays.fill(latestSafeUntilNanos, Times.DISTANT_PAST);
   }
@@ -46,6 +49,7 @@ final class WatermarkExpiry {
               latestSafeUntilNanos[peer.index], peer.getHeldSafeUntilNanos(holdSequence, nowNanos));
       if (isNewCandidate && peer.clock.getConfirmedNanos() < candidateNanos) {
         expiryNanos = Math.max(expiryNanos, latestSafeUntilNanos[peer.index]);
+        expiryNanos = Math.max(expiryNanos, readReplicaGates.getLatestFirmNanos(peer.index));
       }
     }
     if (Math.min(nowNanos, horizonNanos) > expiryNanos) {

@@ -19,6 +19,12 @@ public final class ReadReplicaHold {
   /** A vote waits for one heartbeat, and the entry about as long for the receiver's flush. */
   private static final int RELAY_HEARTBEAT_COUNT = 2;
 
+  /**
+   * The most that leases add to the hold. Half of it applies while a voter is unreachable, as every
+   * write may then need the farthest vote.
+   */
+  private static final long MAX_LEASE_HOLD_NANOS = 12 * Times.MILLISECOND;
+
   private final LocalReplica local;
   private final PeerSet peers;
 
@@ -44,7 +50,7 @@ public final class ReadReplicaHold {
         || local.config.getRequiredPeerCount() == 0) {
       return 0;
     }
-    boolean degraded = peers.countReachableVoters(nowNanos) < local.config.replicaCount() - 1;
+    boolean degraded = isDegraded(nowNanos);
     long delayNanos = 0;
     for (Peer peer : peers.getReadReplicas()) {
       PeerStatus status = peer.getStatus();
@@ -52,10 +58,21 @@ public final class ReadReplicaHold {
         delayNanos =
             Math.max(
                 delayNanos,
-                degraded ? status.requestedHoldNanos() : status.readReplicaDelayNanos());
+                degraded ? limitRequestedHold(status, nowNanos) : status.readReplicaDelayNanos());
       }
     }
     return Math.min(delayNanos, local.config.maxHoldNanos());
+  }
+
+  /** Returns as much of a read replica's requested hold as this voter grants. */
+  long limitRequestedHold(PeerStatus status, long nowNanos) {
+    return Math.min(
+        status.requestedHoldNanos(),
+        status.readReplicaDelayNanos() + MAX_LEASE_HOLD_NANOS / (isDegraded(nowNanos) ? 2 : 1));
+  }
+
+  private boolean isDegraded(long nowNanos) {
+    return peers.countReachableVoters(nowNanos) < local.config.replicaCount() - 1;
   }
 
   /** Makes and records a promise that ends no earlier than {@code endNanos}. */

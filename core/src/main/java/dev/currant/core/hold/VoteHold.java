@@ -165,7 +165,11 @@ public final class VoteHold {
     if (status == null || !peer.isReachable(nowNanos) || !needsWatermarks(peer)) {
       return 0;
     }
-    return Math.clamp(status.requestedHoldNanos(), 0, local.config.maxHoldNanos());
+    long requestedNanos =
+        peer.isReadReplica()
+            ? readReplicas.limitRequestedHold(status, nowNanos)
+            : status.requestedHoldNanos();
+    return Math.clamp(requestedNanos, 0, local.config.maxHoldNanos());
   }
 
   /** A vote that {@code peer} relies on must first cross a link to or from a third replica. */

@@ -55,6 +55,9 @@ public final class InFlightEntry {
    */
   long gateNanos = Times.DISTANT_FUTURE;
 
+  /** On a read replica, whether a stream has carried the entry, and not only a quorum reply. */
+  boolean streamed;
+
   /** On a read replica, the vote that bounds the entry's acknowledgement, if one does. */
   ReadReplicaGates.@Nullable FirstVote firstVote;
 

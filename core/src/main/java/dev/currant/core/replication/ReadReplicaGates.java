@@ -36,6 +36,7 @@ public final class ReadReplicaGates {
 
     long validSincePeerNanos;
     long offsetNanos;
+    long latestFirmNanos = DISTANT_PAST;
     long oneVoteNanos = DISTANT_PAST;
     long twoVotesNanos = DISTANT_PAST;
 
@@ -73,6 +74,11 @@ public final class ReadReplicaGates {
     }
   }
 
+  /** Returns the latest local time until which a vote of one voter has delayed a gate. */
+  public long getLatestFirmNanos(int voterIndex) {
+    return gatesByVoter[voterIndex].latestFirmNanos;
+  }
+
   /** Withdraws every bound until the next update, after the local clock may have stopped. */
   public void withdrawGates() {
     for (VoterGates gates : gatesByVoter) {
@@ -81,12 +87,14 @@ public final class ReadReplicaGates {
     }
   }
 
-  /** {@code record} must be the first that mentions the entry. */
+  /** {@code record} must be the entry's first in any stream. */
   void addEntry(InFlightEntry inFlight, Peer voter, EntryRecord record) {
     VoterGates gates = gatesByVoter[voter.index];
-    if (record.isTimedVote() && !record.saved() && gates.isCurrent(voter)) {
+    if (record.isTimedVote() && gates.isCurrent(voter)) {
       inFlight.firstVote = new FirstVote(voter.index, record.firmNanos(), inFlight);
       gates.votes.add(inFlight.firstVote);
+      gates.latestFirmNanos =
+          Math.max(gates.latestFirmNanos, record.firmNanos() - gates.offsetNanos);
       voteCount++;
     }
   }

@@ -84,7 +84,7 @@ public final class Replicator {
       if (payload == null) {
         return;
       }
-      inFlight = addEntry(peer, record, payload, nowNanos);
+      inFlight = addEntry(record, payload, nowNanos);
     }
     if (record.voted()) {
       inFlight.voterMask |= 1 << peer.index;
@@ -118,11 +118,9 @@ public final class Replicator {
   }
 
   /** A read replica has no vote to make durable, so it logs an entry only once that is saved. */
-  private InFlightEntry addEntry(Peer peer, EntryRecord record, Payload payload, long nowNanos) {
+  private InFlightEntry addEntry(EntryRecord record, Payload payload, long nowNanos) {
     if (local.config.isReadReplica()) {
-      InFlightEntry inFlight = table.addGatingPending(payload, Times.DISTANT_PAST, nowNanos);
-      table.readReplicaGates.addEntry(inFlight, peer, record);
-      return inFlight;
+      return table.addGatingPending(payload, Times.DISTANT_PAST, nowNanos);
     }
     InFlightEntry inFlight = table.addGatingPending(payload, horizonSupplier.getAsLong(), nowNanos);
     long ageNanos = local.clock.getLastClock() - record.version();

@@ -13,6 +13,7 @@ import dev.currant.core.wire.StagedRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ public final class StagedBatches {
   private final PeerSet peers;
   private final EntryTable table;
   private final Replicator replicator;
+  private final @Nullable StreamFollower follower;
   private final long maxBytes;
   private final Long2ObjectLinkedOpenHashMap<Staged> stagedById =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -53,6 +55,8 @@ public final class StagedBatches {
     this.peers = peers;
     this.table = table;
     this.replicator = replicator;
+    this.follower =
+        local.config.isReadReplica() ? new StreamFollower(local, table, replicator) : null;
     this.maxBytes = local.config.streamBufferBytes();
   }
 
@@ -74,7 +78,11 @@ public final class StagedBatches {
         resolvedIds.removeFirstLong();
       }
     }
-    replicator.receiveRecord(peer, record, nowNanos);
+    if (follower != null) {
+      follower.receiveRecord(peer, record, nowNanos);
+    } else {
+      replicator.receiveRecord(peer, record, nowNanos);
+    }
   }
 
   /**

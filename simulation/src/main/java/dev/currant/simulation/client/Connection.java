@@ -24,6 +24,11 @@ public final class Connection {
     return handler.isClosed();
   }
 
+  /** Gives the node a sample of the client's clock, as a request does. */
+  public void sendClock(long clientClockNanos) {
+    handler.receiveClock(clientClockNanos, clockTracker);
+  }
+
   public void sendRequest(EventQueue events, long delayNanos, Request request) {
     scheduleArrival(events, delayNanos, () -> handler.receiveRequest(request, clockTracker));
   }

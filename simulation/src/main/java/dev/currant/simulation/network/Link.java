@@ -12,6 +12,10 @@ public final class Link {
   /** Loss on top of the scenario's, in packets per thousand. */
   public long extraLossPermille;
 
+  // The datagrams sent so far, lost ones included.
+  public long packetCount;
+  public long byteCount;
+
   // The current or next loss burst.
   long burstStartNanos;
   long burstEndNanos;

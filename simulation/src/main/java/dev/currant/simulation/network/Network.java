@@ -46,6 +46,8 @@ public final class Network {
           "replica %d sent %d bytes to replica %d".formatted(fromIndex, length, toIndex));
     }
     context.trace().recordValue(length);
+    links[fromIndex][toIndex].packetCount++;
+    links[fromIndex][toIndex].byteCount += length;
     if (drawLoss(links[fromIndex][toIndex])) {
       return;
     }

@@ -94,6 +94,14 @@ public final class RequestHandler {
     thread.execute(() -> leaseRequests.add(answer));
   }
 
+  public void receiveClock(long clientClockNanos, ClientClockTracker clockTracker) {
+    thread.execute(
+        () -> {
+          reader.beginBatch();
+          clockTracker.measureLostNanos(clientClockNanos);
+        });
+  }
+
   void resetConnections() {
     openExchanges.forEach(Exchange::resetConnection);
     openExchanges.clear();

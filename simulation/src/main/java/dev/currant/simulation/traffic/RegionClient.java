@@ -3,8 +3,11 @@ package dev.currant.simulation.traffic;
 import dev.currant.client.cache.VersionTracker;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.client.Connection;
+import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Shard;
+import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.runtime.MachineClock;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +17,18 @@ import org.jspecify.annotations.Nullable;
  * sends an aged token with its reads, as the Java client does.
  */
 final class RegionClient {
+  private static final long PROBE_INTERVAL_NANOS = 50 * Durations.MILLISECOND;
+
+  /**
+   * A node answers a new connection by quorum until a round trip to a peer has confirmed its clock.
+   */
+  private static final int WARM_UP_PROBE_COUNT = 12;
+
   private final Shard shard;
   private final int regionIndex;
   private final boolean hasReadReplicas;
   private final @Nullable Connection[] connections;
+  private final int[] probeCounts;
   private final SessionToken emptyToken;
   private final VersionTracker tracker;
 
@@ -27,7 +38,11 @@ final class RegionClient {
     this.hasReadReplicas = shard.getNodes().size() > shard.getVoters().size();
     this.connections = new Connection[shard.getNodes().size()];
     this.emptyToken = new SessionToken("simulation", shard.getVoters().size());
+    this.probeCounts = new int[connections.length];
     this.tracker = new VersionTracker(emptyToken, null, 0);
+    if (hasReadReplicas) {
+      probeNodesPeriodically();
+    }
   }
 
   void sendCall(TrafficCall call) {
@@ -41,18 +56,11 @@ final class RegionClient {
       }
       call.sessionClock = token.getHighestForeignClock(call.nodeIndex);
     }
-    Connection connection = connections[call.nodeIndex];
-    if (connection == null || connection.isClosed()) {
-      connection =
-          new Connection(
-              Objects.requireNonNull(shard.getNode(call.nodeIndex).getProcess())
-                  .drawRequestHandler());
-      connections[call.nodeIndex] = connection;
-    }
-    connection.sendRequest(
-        shard.getContext().events(),
-        shard.getNetwork().drawDelayNanos(regionIndex, call.nodeIndex),
-        call);
+    openConnection(call.nodeIndex)
+        .sendRequest(
+            shard.getContext().events(),
+            shard.getNetwork().drawDelayNanos(regionIndex, call.nodeIndex),
+            call);
   }
 
   void recordReply(TrafficCall call) {
@@ -63,9 +71,35 @@ final class RegionClient {
     }
   }
 
+  private void probeNodesPeriodically() {
+    for (Node node : shard.getNodes()) {
+      if (isHealthy(node.getIndex())) {
+        openConnection(node.getIndex())
+            .sendClock(MachineClock.EPOCH_NANOS + shard.getContext().getNowNanos());
+        probeCounts[node.getIndex()]++;
+      } else if (!node.isServing()) {
+        probeCounts[node.getIndex()] = 0;
+      }
+    }
+    shard.getContext().events().scheduleAfter(PROBE_INTERVAL_NANOS, this::probeNodesPeriodically);
+  }
+
+  private Connection openConnection(int nodeIndex) {
+    Connection connection = connections[nodeIndex];
+    if (connection == null || connection.isClosed()) {
+      connection =
+          new Connection(
+              Objects.requireNonNull(shard.getNode(nodeIndex).getProcess()).drawRequestHandler());
+      connections[nodeIndex] = connection;
+    }
+    return connection;
+  }
+
   private int selectNode(boolean isWrite) {
     int voterCount = shard.getVoters().size();
-    if (!isWrite && isHealthy(voterCount + regionIndex)) {
+    if (!isWrite
+        && isHealthy(voterCount + regionIndex)
+        && probeCounts[voterCount + regionIndex] >= WARM_UP_PROBE_COUNT) {
       return voterCount + regionIndex;
     }
     return isHealthy(regionIndex) ? regionIndex : (regionIndex + 1) % voterCount;
