@@ -17,6 +17,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The near cache](near-cache.md)
 - [Ordering rules as structure and assertions](ordering-invariants.md)
 - [The fault simulation, and the bugs that it found](fault-simulation.md)
+- [Twenty faults that the checks missed](missed-faults.md)
 - [Failover of forwarded requests](forwarding.md)
 - [Checking a history while it is recorded](history-checker.md)
 - [The flash sale's latency](flash-sale.md)
