@@ -1,10 +1,12 @@
 package dev.currant.cli;
 
+import dev.currant.client.CurrantClient;
 import dev.currant.transfer.format.BackupWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
@@ -25,6 +27,10 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return ExportCommand.exportRows(command, connection, file, BackupWriter::new);
+    try (CurrantClient client = connection.connectClient()) {
+      ExportCommand.exportRows(
+          command, client, StandardStreams.resolveOutput(file), BackupWriter::new);
+    }
+    return ExitCode.OK;
   }
 }

@@ -15,7 +15,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "export", description = "Writes every key and value to a CSV or JSON Lines file.")
+@Command(
+    name = "export",
+    description =
+        "Writes every key and value, or the changes since a cursor, to a CSV or JSON Lines file.")
 final class ExportCommand implements Callable<Integer> {
   @Spec private CommandSpec command = CommandSpec.create();
 
@@ -26,29 +29,66 @@ final class ExportCommand implements Callable<Integer> {
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
-  @Option(names = "--format", paramLabel = "FORMAT", description = ImportCommand.FORMAT_DESCRIPTION)
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = TextFileCommand.FORMAT_DESCRIPTION)
   private @Nullable FileFormat format;
+
+  @Option(
+      names = "--since",
+      paramLabel = "CURSOR",
+      description =
+          "Writes only the keys that were written or deleted since this cursor, with their versions.")
+  private @Nullable String sinceCursor;
+
+  @Option(
+      names = "--cursor-file",
+      paramLabel = "FILE",
+      description = "Gets the cursor for the next --since, once the export is complete.")
+  private @Nullable Path cursorFile;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     FileFormat fileFormat = format == null ? FileFormat.inferFormat(file) : format;
-    return exportRows(command, connection, file, fileFormat::createWriter);
-  }
-
-  static int exportRows(
-      CommandSpec command,
-      ConnectionOptions connection,
-      Path fileArgument,
-      Exporter.WriterFactory factory)
-      throws IOException, InterruptedException {
-    Path file = StandardStreams.resolveOutput(fileArgument);
+    Path output = StandardStreams.resolveOutput(file);
+    Path cursorOutput = cursorFile == null ? null : StandardStreams.resolveOutput(cursorFile);
+    if (cursorOutput != null
+        && cursorOutput.toAbsolutePath().normalize().equals(output.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException("--cursor-file must differ from " + file);
+    }
     try (CurrantClient client = connection.connectClient()) {
-      long rowCount =
-          Exporter.exportRows(client, file, factory, ConnectionOptions.createDisplay(command));
-      // A pipe may be standard output, which must carry only the rows.
-      (Exporter.isStream(file) ? command.commandLine().getErr() : command.commandLine().getOut())
-          .printf("wrote %d rows to %s%n", rowCount, file);
+      String nextCursor;
+      if (sinceCursor == null) {
+        nextCursor = cursorOutput == null ? "" : Exporter.fetchCursor(client);
+        exportRows(command, client, output, fileFormat::createWriter);
+      } else {
+        Exporter.ChangeSummary summary =
+            Exporter.exportChanges(client, sinceCursor, output, fileFormat);
+        nextCursor = summary.nextCursor();
+        printResult(command, output, "wrote " + summary.rowCount() + " changes to " + output);
+      }
+      if (cursorOutput != null) {
+        Exporter.writeCursor(cursorOutput, nextCursor);
+      } else if (sinceCursor != null) {
+        printResult(command, output, "next cursor: " + nextCursor);
+      }
     }
     return ExitCode.OK;
+  }
+
+  static void exportRows(
+      CommandSpec command, CurrantClient client, Path output, Exporter.WriterFactory factory)
+      throws IOException, InterruptedException {
+    long rowCount =
+        Exporter.exportRows(client, output, factory, ConnectionOptions.createDisplay(command));
+    printResult(command, output, "wrote " + rowCount + " rows to " + output);
+  }
+
+  /** A pipe may be standard output, which must carry only the rows. */
+  private static void printResult(CommandSpec command, Path output, String message)
+      throws IOException {
+    (Exporter.isStream(output) ? command.commandLine().getErr() : command.commandLine().getOut())
+        .println(message);
   }
 }

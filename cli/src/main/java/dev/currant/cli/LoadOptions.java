@@ -4,13 +4,14 @@ import dev.currant.client.CurrantClient;
 import dev.currant.transfer.CheckpointFile;
 import dev.currant.transfer.Importer;
 import dev.currant.transfer.ProgressDisplay;
+import dev.currant.transfer.WriteMode;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that {@code import} and {@code restore} share. */
+/** The options that {@code import}, {@code delete} and {@code restore} share. */
 final class LoadOptions {
   @Option(
       names = "--rate",
@@ -54,14 +55,14 @@ final class LoadOptions {
   }
 
   Importer.Summary loadRows(
-      CurrantClient client, @Nullable CheckpointFile checkpoint, RowReader reader)
+      CurrantClient client, WriteMode mode, @Nullable CheckpointFile checkpoint, RowReader reader)
       throws IOException, InterruptedException {
     if (maxRowsPerSecond < 0) {
       throw new IllegalArgumentException(
           "--rate is " + maxRowsPerSecond + "; it must not be negative");
     }
     try {
-      return new Importer(client, checkpoint, maxRowsPerSecond).importRows(reader);
+      return new Importer(client, mode, checkpoint, maxRowsPerSecond).importRows(reader);
     } catch (IOException exception) {
       throw new IOException(
           exception.getMessage()

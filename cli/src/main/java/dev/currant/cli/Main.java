@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       ClusterCommand.class,
       ImportCommand.class,
+      DeleteCommand.class,
       ExportCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

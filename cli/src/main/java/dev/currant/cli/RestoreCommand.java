@@ -4,6 +4,7 @@ import dev.currant.client.CurrantClient;
 import dev.currant.transfer.Backups;
 import dev.currant.transfer.CheckpointFile;
 import dev.currant.transfer.ProgressDisplay;
+import dev.currant.transfer.WriteMode;
 import dev.currant.transfer.format.BackupReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,7 +70,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
     CheckpointFile checkpoint = load.openCheckpoint(client, file, INTERPRETATION, display);
     try (InputStream input = display.openFile("restoring", file)) {
-      load.loadRows(client, checkpoint, new BackupReader(input));
+      load.loadRows(client, WriteMode.REPLACE, checkpoint, new BackupReader(input));
     }
     long rowCount = Backups.compareCluster(client, file, display);
     checkpoint.deleteCheckpoint();

@@ -60,8 +60,12 @@ final class BulkBatcher {
       return null;
     }
     List<BulkRow> rows = new ArrayList<>(Math.min(MAX_BATCH_ROWS, waitingRows.size()));
+    BulkRow.Kind kind = waitingRows.element().kind;
     int sizeBytes = 0;
-    while (!waitingRows.isEmpty() && rows.size() < MAX_BATCH_ROWS && sizeBytes < MAX_BATCH_BYTES) {
+    while (!waitingRows.isEmpty()
+        && rows.size() < MAX_BATCH_ROWS
+        && sizeBytes < MAX_BATCH_BYTES
+        && waitingRows.element().kind == kind) {
       sizeBytes += waitingRows.element().getSizeBytes();
       rows.add(waitingRows.remove());
     }

@@ -6,11 +6,13 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A CMSET for rows of one shard with distinct keys. Its future never fails. */
+/** A CMSET or CMDEL for rows of one shard with distinct keys. Its future never fails. */
 final class BulkRequest extends Request {
   private static final RequestOptions OPTIONS =
       RequestOptions.DEFAULT.withDeadline(BulkWriter.WRITE_DEADLINE).withBulk(true);
   private static final byte[] CMSET = RespWriter.encodeArguments("CMSET");
+  private static final byte[] CMDEL = RespWriter.encodeArguments("CMDEL");
+  private static final byte[] BACKFILL = RespWriter.encodeArguments("BACKFILL");
 
   final List<BulkRow> rows;
 
@@ -42,16 +44,26 @@ final class BulkRequest extends Request {
 
   @Override
   int getArgumentCount() {
-    return 2 + 2 * rows.size();
+    return switch (rows.get(0).kind) {
+      case WRITE -> 2 + 2 * rows.size();
+      case BACKFILL -> 3 + 2 * rows.size();
+      case DELETE -> 2 + rows.size();
+    };
   }
 
   @Override
   void encodeCommand(RespWriter writer) {
-    writer.writeEncoded(CMSET);
+    BulkRow.Kind kind = rows.get(0).kind;
+    writer.writeEncoded(kind == BulkRow.Kind.DELETE ? CMDEL : CMSET);
     writer.writeArgument(rows.size());
     for (BulkRow row : rows) {
       writer.writeArgument(row.key);
-      writer.writeArgument(row.value);
+      if (kind != BulkRow.Kind.DELETE) {
+        writer.writeArgument(row.value);
+      }
+    }
+    if (kind == BulkRow.Kind.BACKFILL) {
+      writer.writeEncoded(BACKFILL);
     }
   }
 

@@ -6,6 +6,14 @@ import org.jspecify.annotations.Nullable;
 final class BulkRow {
   private static final byte[] RELEASED = new byte[0];
 
+  /** The rows of one request have one kind. */
+  enum Kind {
+    WRITE,
+    BACKFILL,
+    DELETE
+  }
+
+  final Kind kind;
   final long index;
   final long keyHash;
   byte[] key;
@@ -15,7 +23,8 @@ final class BulkRow {
   @Nullable CurrantException lastError;
   boolean finished;
 
-  BulkRow(long index, long keyHash, byte[] key, byte[] value) {
+  BulkRow(Kind kind, long index, long keyHash, byte[] key, byte[] value) {
+    this.kind = kind;
     this.index = index;
     this.keyHash = keyHash;
     this.key = key;

@@ -13,7 +13,7 @@ public interface BulkWriter extends AutoCloseable {
   /** Receives the rows that were not confirmed, on the thread that calls the writer. */
   @FunctionalInterface
   interface FailureListener {
-    /** Reports one row. {@code rowIndex} counts calls of {@link #writeRow} from zero. */
+    /** Reports one row. {@code rowIndex} counts the writer's rows from zero. */
     void handleFailure(long rowIndex, byte[] key, byte[] value, CurrantException error);
   }
 
@@ -23,6 +23,15 @@ public interface BulkWriter extends AutoCloseable {
    * @throws IllegalArgumentException if {@code key} or {@code value} is null
    */
   void writeRow(byte[] key, byte[] value) throws InterruptedException;
+
+  /**
+   * As {@link #writeRow}, but the row loses to every write and delete of its key, earlier or later,
+   * that is not a backfill too.
+   */
+  void backfillRow(byte[] key, byte[] value) throws InterruptedException;
+
+  /** As {@link #writeRow}, but deletes the key. A failure is reported with an empty value. */
+  void deleteRow(byte[] key) throws InterruptedException;
 
   /** Blocks until every row so far is saved or reported. */
   void flushRows() throws InterruptedException;

@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
@@ -117,6 +118,21 @@ final class ClientSession implements Session {
     }
     ShardRouter router = routers.get(topology.getShardIndex((int) (cursor >>> Integer.SIZE)));
     return submitRequest(new ScanRequest(router, tokens, options, cursor, rowLimit));
+  }
+
+  CompletableFuture<ChangePage> readChangesAsync(
+      String cursor, int rowLimit, RequestOptions options) {
+    ChangeCursor.Range range;
+    try {
+      range =
+          ChangeCursor.parseCursor(cursor, topology.clusterId, topology::getShardIndex)
+              .getCurrentRange();
+    } catch (IllegalArgumentException exception) {
+      return CompletableFuture.failedFuture(
+          CurrantException.createForCode(ErrorCode.ERR, String.valueOf(exception.getMessage())));
+    }
+    ShardRouter router = routers.get(topology.getShardIndex(range.firstSlot()));
+    return submitRequest(new ChangesRequest(router, tokens, options, cursor, rowLimit));
   }
 
   /** A scan waits until its replica is current, so its token covers the whole shard. */

@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.protocol.ChangeCursor;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -47,6 +48,30 @@ public interface CurrantClient extends Commands, AutoCloseable {
    * was acknowledged before the call.
    */
   long fetchVersionBound(RequestOptions options);
+
+  /**
+   * Returns a cursor whose changes include every write that is sent after this call, and every one
+   * that a later scan through this client misses.
+   */
+  default String fetchChangeCursor(RequestOptions options) {
+    ChangePage page = readChanges(ChangeCursor.NOW, 1, options);
+    while (!page.caughtUp()) {
+      page = readChanges(page.nextCursor(), 1, options);
+    }
+    return page.nextCursor();
+  }
+
+  /**
+   * Reads up to {@code rowLimit} of the keys that were written or deleted since {@code cursor}.
+   * Each appears at least once, with its current value. An invalid or expired cursor fails the call
+   * with {@link CurrantException.InvalidRequestException}; after any other failure, repeat it.
+   */
+  CompletableFuture<ChangePage> readChangesAsync(
+      String cursor, int rowLimit, RequestOptions options);
+
+  default ChangePage readChanges(String cursor, int rowLimit, RequestOptions options) {
+    return Blocking.awaitResult(() -> readChangesAsync(cursor, rowLimit, options));
+  }
 
   String getClusterId();
 

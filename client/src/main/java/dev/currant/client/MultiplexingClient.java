@@ -112,6 +112,12 @@ final class MultiplexingClient implements CurrantClient {
   }
 
   @Override
+  public CompletableFuture<ChangePage> readChangesAsync(
+      String cursor, int rowLimit, RequestOptions options) {
+    return defaultSession.readChangesAsync(cursor, rowLimit, options);
+  }
+
+  @Override
   public long fetchVersionBound(RequestOptions options) {
     return new ClientSession(context.topology, routers).fetchVersionBound(options);
   }

@@ -111,6 +111,11 @@ abstract class Request extends TimerWheel.Timer {
     return false;
   }
 
+  /** Returns the error to act on after {@code node} replied with {@code error}. */
+  CurrantException interpretError(CurrantException error, Node node) {
+    return error;
+  }
+
   /** Completes the call with {@code error}, or with the decoded reply if that is null. */
   abstract void completeCall(@Nullable CurrantException error);
 

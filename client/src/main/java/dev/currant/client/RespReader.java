@@ -138,7 +138,7 @@ final class RespReader {
     }
   }
 
-  private byte @Nullable [] readValue() throws ProtocolException {
+  byte @Nullable [] readValue() throws ProtocolException {
     if (peekType() == '$' && buffer[position + 1] == '-') {
       readLine();
       return null;

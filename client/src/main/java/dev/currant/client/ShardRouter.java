@@ -8,6 +8,7 @@ import dev.currant.client.cache.VersionTracker;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
@@ -169,6 +170,10 @@ final class ShardRouter {
     write.beforeClock = writeFence.convertToShardClock(write.expiryNanos);
   }
 
+  boolean includesAllNodes(int attemptMask) {
+    return Arrays.stream(nodes).allMatch(node -> (attemptMask & node.attemptBit) != 0);
+  }
+
   /** Applies a change of a node's health to the active requests. */
   void rerouteRequests() {
     backlog = null;
@@ -193,6 +198,7 @@ final class ShardRouter {
       repeatOutdatedRead(request, node, nowNanos);
       return;
     }
+    error = request.interpretError(error, node);
     request.lastError = error;
     request.refusedMask |= node.attemptBit;
     if (error.getCode() == ErrorCode.UNAVAILABLE) {

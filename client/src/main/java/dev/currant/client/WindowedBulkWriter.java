@@ -89,10 +89,24 @@ final class WindowedBulkWriter implements BulkWriter {
 
   @Override
   public void writeRow(byte[] key, byte[] value) throws InterruptedException {
+    addRow(BulkRow.Kind.WRITE, key, value);
+  }
+
+  @Override
+  public void backfillRow(byte[] key, byte[] value) throws InterruptedException {
+    addRow(BulkRow.Kind.BACKFILL, key, value);
+  }
+
+  @Override
+  public void deleteRow(byte[] key) throws InterruptedException {
+    addRow(BulkRow.Kind.DELETE, key, new byte[0]);
+  }
+
+  private void addRow(BulkRow.Kind kind, byte[] key, byte[] value) throws InterruptedException {
     Blocking.checkBlockingAllowed();
     if (key == null || value == null) {
       throw new IllegalArgumentException(
-          key == null ? "key must not be null" : "value must not be null; delete removes a key");
+          key == null ? "key must not be null" : "value must not be null; deleteRow removes a key");
     }
     CurrantException sizeError = ClientSession.checkWriteSize(key, value);
     if (sizeError != null) {
@@ -112,7 +126,7 @@ final class WindowedBulkWriter implements BulkWriter {
         || !unfinishedKeys.addHash(keyHash)) {
       awaitProgress();
     }
-    BulkRow row = new BulkRow(nextRowIndex++, keyHash, key, value);
+    BulkRow row = new BulkRow(kind, nextRowIndex++, keyHash, key, value);
     recentRows.add(row);
     unfinishedRowCount++;
     unfinishedBytes += row.getSizeBytes();

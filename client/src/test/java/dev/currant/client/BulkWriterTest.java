@@ -145,7 +145,7 @@ class BulkWriterTest {
       BlockingQueue<BulkRequest> completions = new LinkedBlockingQueue<>();
       BulkBatcher batcher =
           ((ClientSession) client.createSession()).createBatchers(completions::add).get(0);
-      BulkRow row = new BulkRow(0, 0, new byte[1], new byte[1]);
+      BulkRow row = new BulkRow(BulkRow.Kind.WRITE, 0, 0, new byte[1], new byte[1]);
       cluster.getNode(0).handler = BulkWriterTest::replyAfterBacklogLatency;
       batcher.addRow(row);
       assertThat(completions.take().errors).containsOnlyNulls();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} that both the server and the simulation run. */
@@ -158,6 +159,11 @@ public final class ReplicaNode implements Replica {
   @Override
   public boolean isOverloadedByWrites() {
     return parts.writes.isOverloaded();
+  }
+
+  @Override
+  public void flushVisibleRows(LongConsumer listener) {
+    local.executeUnlessStopped(() -> parts.commit.awaitNextBatch(listener));
   }
 
   @Override

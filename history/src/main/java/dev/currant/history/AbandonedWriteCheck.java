@@ -1,5 +1,6 @@
 package dev.currant.history;
 
+import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,10 +16,10 @@ final class AbandonedWriteCheck {
 
   private static final class AbandonedWrite {
     final WriteRecord record;
-    long revealedVersion;
+    long revealedStamp;
 
-    /** The lowest version among the session's later acknowledged writes of the key. */
-    long successorVersion = NO_SUCCESSOR;
+    /** The lowest stamp among the session's later acknowledged writes of the key. */
+    long successorStamp = NO_SUCCESSOR;
 
     AbandonedWrite(WriteRecord record) {
       this.record = record;
@@ -42,7 +43,8 @@ final class AbandonedWriteCheck {
       }
     } else if (write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED) {
       for (AbandonedWrite earlier : openWrites.getOrDefault(write.packSessionAndKey(), List.of())) {
-        earlier.successorVersion = Math.min(earlier.successorVersion, write.version());
+        earlier.successorStamp =
+            Math.min(earlier.successorStamp, Versions.getStamp(write.version()));
       }
     }
   }
@@ -66,22 +68,22 @@ final class AbandonedWriteCheck {
   void addRevealedVersion(ReadRecord read) {
     AbandonedWrite write = writesById.get(read.writeId());
     if (write != null) {
-      write.revealedVersion = read.version();
+      write.revealedStamp = Versions.getStamp(read.version());
     } else {
       tombstoneVersionsByKey
           .computeIfAbsent(read.keyIndex(), _ -> new ArrayList<>())
-          .add(read.version());
+          .add(Versions.getStamp(read.version()));
     }
   }
 
   void reportViolations(VerdictBuilder verdict) {
     deletesByKey.forEach(this::attributeTombstones);
     for (AbandonedWrite write : writesById.values()) {
-      verdict.countChecks(write.successorVersion == NO_SUCCESSOR ? 0 : 1);
-      if (write.revealedVersion > write.successorVersion) {
+      verdict.countChecks(write.successorStamp == NO_SUCCESSOR ? 0 : 1);
+      if (write.revealedStamp > write.successorStamp) {
         verdict.addViolation(
-            "an abandoned write got version %d, above version %d of its session's later write"
-                .formatted(write.revealedVersion, write.successorVersion),
+            "an abandoned write got stamp %d, above stamp %d of its session's later write"
+                .formatted(write.revealedStamp, write.successorStamp),
             write.record);
       }
     }
@@ -91,9 +93,9 @@ final class AbandonedWriteCheck {
   private void attributeTombstones(int keyIndex, List<AbandonedWrite> deletes) {
     List<Long> versions = tombstoneVersionsByKey.getOrDefault(keyIndex, new ArrayList<>());
     versions.sort(Comparator.reverseOrder());
-    deletes.sort(Comparator.comparingLong(delete -> -delete.successorVersion));
+    deletes.sort(Comparator.comparingLong(delete -> -delete.successorStamp));
     for (int index = 0; index < versions.size(); index++) {
-      deletes.get(index).revealedVersion = versions.get(index);
+      deletes.get(index).revealedStamp = versions.get(index);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.currant.history;
 
+import dev.currant.protocol.Versions;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -131,7 +132,9 @@ final class DurabilityCheck {
 
   private void checkVersionOrder(Operation operation, long floorVersion) {
     verdict.countCheck();
-    if (checksVersionOrder && operation.version() <= floorVersion) {
+    boolean mustLose =
+        Versions.isBackfill(operation.version()) && !Versions.isBackfill(floorVersion);
+    if (checksVersionOrder && !mustLose && operation.version() <= floorVersion) {
       verdict.addViolation(
           "a write sent after the acknowledgement of version " + floorVersion + " is not higher",
           operation);

@@ -10,5 +10,12 @@ public final class ErrorDetails {
 
   public static final String FOREIGN_TOKEN = "session token belongs to another cluster";
 
+  /** Follows {@code UNAVAILABLE} in one replica's reply to {@code CHANGES}. */
+  public static final String CURSOR_BEFORE_LOG = "this replica's log starts after the cursor";
+
+  /** Follows {@code ERR} once every replica has replied {@link #CURSOR_BEFORE_LOG}. */
+  public static final String CURSOR_EXPIRED =
+      "the cursor has expired: no replica's log reaches back to it; start again with a full export";
+
   private ErrorDetails() {}
 }

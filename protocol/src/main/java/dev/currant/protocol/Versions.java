@@ -12,7 +12,26 @@ public final class Versions {
 
   public static final long REPLICA_INDEX_MASK = 7;
 
+  /**
+   * September 2020. No hybrid clock starts lower. A backfilled row's version is its stamp less this
+   * value, and so is unique and below every other write's until 2071. See journal/backfill.md.
+   */
+  public static final long FIRST_LIVE_VERSION = 1_600_000_000_000_000_000L;
+
   private Versions() {}
+
+  public static boolean isBackfill(long version) {
+    return version != NEVER_WRITTEN && version < FIRST_LIVE_VERSION;
+  }
+
+  public static long computeBackfillVersion(long stamp) {
+    return stamp - FIRST_LIVE_VERSION;
+  }
+
+  /** Returns when {@code version} was stamped. Compare this with clocks, never a version itself. */
+  public static long getStamp(long version) {
+    return isBackfill(version) ? version + FIRST_LIVE_VERSION : version;
+  }
 
   public static int getCoordinatorIndex(long version) {
     return (int) (version & REPLICA_INDEX_MASK);

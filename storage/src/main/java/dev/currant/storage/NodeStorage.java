@@ -7,6 +7,7 @@ import dev.currant.core.spi.ReplicaLog;
 import dev.currant.core.spi.RowStore;
 import dev.currant.storage.cache.RowPrefetcher;
 import dev.currant.storage.io.StorageThreads;
+import dev.currant.storage.log.ChangeReader;
 import dev.currant.storage.log.CompletenessMarker;
 import dev.currant.storage.log.FileFlusher;
 import dev.currant.storage.log.LogRecovery;
@@ -43,6 +44,7 @@ public final class NodeStorage implements AutoCloseable {
   private final RecoveredState recoveredState;
   private final WriteAheadLog log;
   private final PeerServices peerServices;
+  private final ChangeReader changeReader;
 
   NodeStorage(
       StorageOptions options,
@@ -77,6 +79,7 @@ public final class NodeStorage implements AutoCloseable {
           addResource(
               new PeerServices(
                   rowStore, log, directory.getImportDirectory(), options.repairRowsPerSecond()));
+      changeReader = new ChangeReader(log, rowStore, peerServices.getImportProgress());
       failures.attachLog(log);
       log.startThreads();
       rowStore.startWarmingCache();
@@ -157,6 +160,10 @@ public final class NodeStorage implements AutoCloseable {
 
   public RowScanner getScanner() {
     return rowStore.getScanner();
+  }
+
+  public ChangeReader getChangeReader() {
+    return changeReader;
   }
 
   /** Reads every row. Replicas with the same keys, versions and values return the same text. */

@@ -1,5 +1,6 @@
 package dev.currant.storage;
 
+import dev.currant.protocol.Versions;
 import dev.currant.storage.peer.PeerNetwork;
 import dev.currant.storage.peer.PeerSockets;
 import java.io.FilterInputStream;
@@ -18,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class TestShard implements AutoCloseable, PeerSockets {
   static final long FINGERPRINT = 42;
 
-  final AtomicLong clock = new AtomicLong(1_000_000_000_000L);
+  final AtomicLong clock = new AtomicLong(Versions.FIRST_LIVE_VERSION);
   final AtomicLong receivableBytes = new AtomicLong(Long.MAX_VALUE);
   final List<TestNode> nodes = new ArrayList<>();
   final List<InetSocketAddress> addresses = new ArrayList<>();

@@ -1,6 +1,7 @@
 package dev.currant.transfer;
 
 import dev.currant.client.BatchResult;
+import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
@@ -77,10 +78,23 @@ final class ClusterReader {
   }
 
   ScanPage readPage(long cursor) throws IOException, InterruptedException {
+    return retryAsyncCall(() -> client.scanAsync(cursor, PAGE_ROW_COUNT, OPTIONS));
+  }
+
+  String fetchChangeCursor() throws IOException, InterruptedException {
+    return retryCall(() -> client.fetchChangeCursor(OPTIONS));
+  }
+
+  ChangePage readChanges(String cursor) throws IOException, InterruptedException {
+    return retryAsyncCall(() -> client.readChangesAsync(cursor, PAGE_ROW_COUNT, OPTIONS));
+  }
+
+  private static <T> T retryAsyncCall(Supplier<CompletableFuture<T>> call)
+      throws IOException, InterruptedException {
     return retryCall(
         () -> {
           try {
-            return client.scanAsync(cursor, PAGE_ROW_COUNT, OPTIONS).join();
+            return call.get().join();
           } catch (CompletionException exception) {
             throw exception.getCause() instanceof CurrantException error ? error : exception;
           }

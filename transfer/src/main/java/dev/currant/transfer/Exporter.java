@@ -1,16 +1,21 @@
 package dev.currant.transfer;
 
+import dev.currant.client.Change;
+import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.ScanPage;
 import dev.currant.protocol.Slots;
+import dev.currant.transfer.format.ChangeWriter;
+import dev.currant.transfer.format.FileFormat;
 import dev.currant.transfer.format.RowWriter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import me.tongfei.progressbar.ProgressBar;
 
-/** Writes every row of a cluster to a file, for an export or a backup. */
+/** Writes all rows of a cluster, or the changed ones, to a file. */
 public final class Exporter {
   @FunctionalInterface
   public interface WriterFactory {
@@ -47,5 +52,45 @@ public final class Exporter {
       file.commitFile();
     }
     return rowCount.get();
+  }
+
+  /** The outcome of {@link #exportChanges}. */
+  public record ChangeSummary(long rowCount, String nextCursor) {}
+
+  /** Writes the rows that changed from {@code cursor} until the call. */
+  public static ChangeSummary exportChanges(
+      CurrantClient client, String cursor, Path path, FileFormat format)
+      throws IOException, InterruptedException {
+    ClusterReader reader = new ClusterReader(client);
+    ChangePage page = reader.readChanges(cursor);
+    long rowCount = 0;
+    try (AtomicOutputFile file = new AtomicOutputFile(path)) {
+      ChangeWriter writer = format.createChangeWriter(file.getStream());
+      while (true) {
+        for (Change change : page.changes()) {
+          writer.writeChange(change.key(), change.value(), change.version());
+        }
+        rowCount += page.changes().size();
+        if (page.caughtUp()) {
+          break;
+        }
+        page = reader.readChanges(page.nextCursor());
+      }
+      writer.finishFile();
+      file.commitFile();
+    }
+    return new ChangeSummary(rowCount, page.nextCursor());
+  }
+
+  /** Returns a cursor whose changes complete a later export through {@code client}. */
+  public static String fetchCursor(CurrantClient client) throws IOException, InterruptedException {
+    return new ClusterReader(client).fetchChangeCursor();
+  }
+
+  public static void writeCursor(Path path, String cursor) throws IOException {
+    try (AtomicOutputFile file = new AtomicOutputFile(path)) {
+      file.getStream().write((cursor + "\n").getBytes(StandardCharsets.US_ASCII));
+      file.commitFile();
+    }
   }
 }

@@ -13,13 +13,16 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One run of an import or restore: resumes from the checkpoint, and keeps it current. */
+/**
+ * One run of an import, restore or bulk deletion: resumes from the checkpoint, and keeps it
+ * current.
+ */
 public final class Importer {
   /** The rows that may be sent between two checkpoints. A rerun reads their keys before writing. */
   private static final int RESERVED_ROW_COUNT = 100_000;
 
   /** Part of a checkpoint's meaning: its row counts leave out rows replaced within a batch. */
-  private static final int BATCH_ROW_COUNT = 32_768;
+  static final int BATCH_ROW_COUNT = 32_768;
 
   private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -49,10 +52,13 @@ public final class Importer {
    * @param maxRowsPerSecond 0 for no limit
    */
   public Importer(
-      CurrantClient client, @Nullable CheckpointFile checkpointFile, long maxRowsPerSecond)
+      CurrantClient client,
+      WriteMode mode,
+      @Nullable CheckpointFile checkpointFile,
+      long maxRowsPerSecond)
       throws IOException, InterruptedException {
     this(
-        new RowSender(client, BulkWriter.WRITE_DEADLINE),
+        new RowSender(client, mode, BulkWriter.WRITE_DEADLINE),
         checkpointFile,
         maxRowsPerSecond,
         BATCH_ROW_COUNT);

@@ -31,6 +31,7 @@ public final class ProgressDisplay implements InputListener {
   private final PrintWriter output;
   private final boolean terminal;
   private final AtomicLong badRowCount = new AtomicLong();
+  private volatile String rowVerb = "imported";
 
   public ProgressDisplay(PrintWriter output, boolean terminal) {
     this.output = output;
@@ -66,6 +67,11 @@ public final class ProgressDisplay implements InputListener {
     output.flush();
   }
 
+  /** Sets the past participle that says what a bad row misses. */
+  public void setRowVerb(String rowVerb) {
+    this.rowVerb = rowVerb;
+  }
+
   public long getBadRowCount() {
     return badRowCount.get();
   }
@@ -73,7 +79,7 @@ public final class ProgressDisplay implements InputListener {
   @Override
   public void reportBadRow(long lineNumber, String cause) {
     badRowCount.incrementAndGet();
-    printMessage("line " + lineNumber + ": not imported: " + cause);
+    printMessage("line " + lineNumber + ": not " + rowVerb + ": " + cause);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Versions;
 import dev.currant.transfer.format.Row;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ final class RowSender {
 
   private final ClusterReader reader;
   private final BulkWriter writer;
+  private final WriteMode mode;
   private final Duration writeDeadline;
   private final List<Row> unknownRows = new ArrayList<>();
 
@@ -38,10 +40,12 @@ final class RowSender {
   private long attemptCount;
   private long supersededRowCount;
 
-  RowSender(CurrantClient client, Duration writeDeadline) throws IOException, InterruptedException {
+  RowSender(CurrantClient client, WriteMode mode, Duration writeDeadline)
+      throws IOException, InterruptedException {
     this.reader = new ClusterReader(client);
     this.initialVersionBound = reader.fetchVersionBound();
     this.writer = client.createBulkWriter(this::recordFailure);
+    this.mode = mode;
     this.writeDeadline = writeDeadline;
   }
 
@@ -97,7 +101,7 @@ final class RowSender {
       if (importedKeys.contains(key) || requiresWrite(row, current, versionBound)) {
         sendRow(row);
         importedKeys.add(key);
-      } else if (Arrays.equals(current.getValue(), row.value())) {
+      } else if (isApplied(row, current)) {
         importedKeys.add(key);
       }
       recordUnconfirmedAttempt(row);
@@ -136,7 +140,7 @@ final class RowSender {
    * Decides on a row that may have been sent before, and counts it if a later write replaced it.
    */
   private boolean requiresWrite(Row row, ReadResult current, long versionBound) {
-    if (Arrays.equals(current.getValue(), row.value())) {
+    if (isApplied(row, current)) {
       return false;
     }
     boolean superseded = current.getVersion() > versionBound;
@@ -144,8 +148,17 @@ final class RowSender {
     return !superseded;
   }
 
+  private boolean isApplied(Row row, ReadResult current) {
+    return current.getVersion() != Versions.NEVER_WRITTEN
+        && Arrays.equals(current.getValue(), mode == WriteMode.DELETE ? null : row.value());
+  }
+
   private void startAttempt(Row row) throws InterruptedException {
-    writer.writeRow(row.key(), row.value());
+    switch (mode) {
+      case REPLACE -> writer.writeRow(row.key(), row.value());
+      case BACKFILL -> writer.backfillRow(row.key(), row.value());
+      case DELETE -> writer.deleteRow(row.key());
+    }
     attemptCount++;
   }
 

@@ -126,7 +126,8 @@ class ImporterTest {
         Stream.of(values)
             .map(value -> new Row(value.substring(0, 1).getBytes(UTF_8), value.getBytes(UTF_8)))
             .iterator();
-    return new Importer(new RowSender(client, WRITE_DEADLINE), checkpoint, 0, batchRowCount)
+    return new Importer(
+            new RowSender(client, WriteMode.REPLACE, WRITE_DEADLINE), checkpoint, 0, batchRowCount)
         .importRows(() -> rows.hasNext() ? rows.next() : null);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,13 @@ public interface Replica {
    * were read or its write was acknowledged.
    */
   long getSessionClock();
+
+  /**
+   * Calls {@code listener} on the replica thread, with the clock of a durable log batch by which
+   * every entry that is visible now is logged as saved. Thread-safe. A stopped replica calls
+   * nothing.
+   */
+  void flushVisibleRows(LongConsumer listener);
 
   /**
    * Returns the clock from which senders compute {@link RequestOptions#beforeClock}. Thread-safe.

@@ -16,6 +16,9 @@ public final class RequestOptions {
   /** Whether the write yields to reads and to other writes. Writes only. */
   public boolean bulk;
 
+  /** Whether the write gets a version below that of every write without this option. */
+  public boolean backfill;
+
   /** The time limit, from the moment at which the replica is handed the request. */
   public long timeoutNanos = 1_000_000_000;
 
@@ -42,6 +45,7 @@ public final class RequestOptions {
     copy.confidence = confidence;
     copy.quorum = quorum;
     copy.bulk = bulk;
+    copy.backfill = backfill;
     copy.timeoutNanos = timeoutNanos;
     copy.sessionClock = sessionClock;
     copy.lostNanos = lostNanos;

@@ -91,8 +91,9 @@ public final class Estimator implements RowStore.HistoryUpdater {
     newWriteCount++;
     // All ones for a write coordinated here, which makes its lag negative without a branch.
     long localMask = ((Versions.getCoordinatorIndex(version) ^ replicaIndex) - 1L) >> 63;
-    long lagNanos = Math.max(0, clock - version) | localMask;
-    return WriteHistory.appendWrite(previousVersion, previousHistory, version, lagNanos);
+    long lagNanos = Math.max(0, clock - Versions.getStamp(version)) | localMask;
+    return WriteHistory.appendWrite(
+        Versions.getStamp(previousVersion), previousHistory, Versions.getStamp(version), lagNanos);
   }
 
   /**

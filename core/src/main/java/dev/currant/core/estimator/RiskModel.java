@@ -2,6 +2,7 @@ package dev.currant.core.estimator;
 
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
+import dev.currant.protocol.Versions;
 
 /**
  * What a {@link RowScorer} knows of the traffic. Immutable: the replica thread publishes a new
@@ -79,7 +80,7 @@ public final class RiskModel {
   /** Returns the key's write rate per second, or 0 if it has fewer than two known writes. */
   public static double computeWriteRate(Row row, long watermarkClock) {
     return WriteHistory.computeRate(
-        row.writeHistory, WriteHistory.toSeconds(watermarkClock - row.version));
+        row.writeHistory, WriteHistory.toSeconds(watermarkClock - Versions.getStamp(row.version)));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.currant.core.estimator;
 
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
+import dev.currant.protocol.Versions;
 
 /**
  * Applies a {@link RiskModel} to the rows of reads that share a time, a gap and a confidence, as
@@ -58,7 +59,7 @@ public final class RowScorer {
     if (isCappedAtAnyGap(model, row, readClock, confidence)) {
       return 0;
     }
-    float silence = WriteHistory.toSeconds(readClock - gapNanos - row.version);
+    float silence = WriteHistory.toSeconds(readClock - gapNanos - Versions.getStamp(row.version));
     float rate = WriteHistory.computeRate(row.writeHistory, silence);
     long markAgeNanos = ReadMark.getDistanceNanos(row.readMark, readClock);
     long limitNanos = Math.min(Math.min(gapNanos, model.getMaxGapNanos()), markAgeNanos / 2);
@@ -89,7 +90,7 @@ public final class RowScorer {
    * its class. Silence counts only up to the watermark, since a lagging replica sees false calm.
    */
   public double computeRisk(Row row) {
-    float silence = WriteHistory.toSeconds(clock - gapNanos - row.version);
+    float silence = WriteHistory.toSeconds(clock - gapNanos - Versions.getStamp(row.version));
     float rate = WriteHistory.computeRate(row.writeHistory, silence);
     int riskClass = WriteHistory.findClass(row.version, rate, silence);
     float ownRisk = rate * exposureSeconds;
@@ -109,7 +110,7 @@ public final class RowScorer {
 
   /** Returns the class in which calibration counts a read of {@code row}. */
   public int findRiskClass(Row row) {
-    float silence = WriteHistory.toSeconds(clock - row.version);
+    float silence = WriteHistory.toSeconds(clock - Versions.getStamp(row.version));
     return WriteHistory.findClass(
         row.version, WriteHistory.computeRate(row.writeHistory, silence), silence);
   }
@@ -122,7 +123,9 @@ public final class RowScorer {
     evidence.countCandidate(findRiskClass(row));
     long slackNanos = Math.min(Math.max(0, -gapNanos), model.getMaxGapNanos());
     long sinceArrivalNanos =
-        clock - WriteHistory.getArrivalClock(row.version, row.writeHistory) - slackNanos;
+        clock
+            - WriteHistory.getArrivalClock(Versions.getStamp(row.version), row.writeHistory)
+            - slackNanos;
     if (sinceArrivalNanos <= GapBuckets.MAX_NANOS) {
       // Behind a longer gap this read would have seen the row as it was before the write.
       evidence.countReplay(

@@ -101,7 +101,7 @@ public final class Gate {
               horizonNanos,
               peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), DISTANT_FUTURE));
       streamClock = Math.max(streamClock, peers.getStreamClock());
-      local.raiseVisibleThrough(Math.min(streamClock, table.getLowestPendingVersion() - 1));
+      local.raiseVisibleThrough(Math.min(streamClock, table.getLowestPendingStamp() - 1));
       table.setUnvotedGateNanos(findEarliestSafeUntil(nowNanos));
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
       watermarkExpiry.updateExpiry(

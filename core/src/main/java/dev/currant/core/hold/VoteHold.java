@@ -116,15 +116,14 @@ public final class VoteHold {
 
   /** Returns the time before which a vote cast now for {@code payload} must not be counted. */
   public long computeMaturityNanos(Payload payload, long nowNanos) {
-    long highestVersion = payload.getHighestVersion();
+    long highestStamp = Versions.getStamp(payload.getHighestVersion());
     // Later statuses must cover the version. A relayed entry brings no status that raises the time.
-    local.clock.raiseShardOffset(highestVersion - (nowNanos + ORDER_HORIZON_NANOS));
+    local.clock.raiseShardOffset(highestStamp - (nowNanos + ORDER_HORIZON_NANOS));
     negatedShardOffset.addSample(-local.clock.getShardOffsetNanos(), nowNanos);
     long lowestShardOffset = -negatedShardOffset.getMaximum(nowNanos);
-    long maturityNanos =
-        Math.min(nowNanos + ORDER_HORIZON_NANOS, highestVersion - lowestShardOffset);
+    long maturityNanos = Math.min(nowNanos + ORDER_HORIZON_NANOS, highestStamp - lowestShardOffset);
     for (int index = 0; index < promises.length; index++) {
-      if (index != Versions.getCoordinatorIndex(highestVersion)) {
+      if (index != Versions.getCoordinatorIndex(highestStamp)) {
         HoldPromise promise = promises[index];
         boolean held = promisedKeys[index].containsAnyKey(payload);
         maturityNanos =

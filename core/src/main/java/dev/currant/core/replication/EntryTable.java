@@ -70,31 +70,34 @@ public final class EntryTable {
 
   /**
    * Returns the highest pending entry of {@code key} that can have been acknowledged before {@code
-   * cutoffNanos} or whose version is at most {@code maxVersion}, or null.
+   * cutoffNanos} or whose stamp is at most {@code maxStamp}, or null.
    */
-  public @Nullable InFlightEntry findHighestPending(byte[] key, long cutoffNanos, long maxVersion) {
-    boolean versionReached = maxVersion >= getLowestPendingVersion();
+  public @Nullable InFlightEntry findHighestPending(byte[] key, long cutoffNanos, long maxStamp) {
+    boolean stampReached = maxStamp >= getLowestPendingStamp();
     boolean gateReached = getEarliestGateNanos() < cutoffNanos;
-    InFlightEntry own = versionReached ? ownByKey.findHighest(key, maxVersion, _ -> true) : null;
+    InFlightEntry own =
+        stampReached
+            ? ownByKey.findHighest(key, maxStamp, inFlight -> inFlight.getStamp() <= maxStamp)
+            : null;
     InFlightEntry gating =
-        versionReached || gateReached
+        stampReached || gateReached
             ? gatingByKey.findHighest(
                 key,
-                gateReached ? Long.MAX_VALUE : maxVersion,
-                inFlight -> isRequired(inFlight, cutoffNanos, maxVersion))
+                gateReached ? Long.MAX_VALUE : maxStamp,
+                inFlight -> isRequired(inFlight, cutoffNanos, maxStamp))
             : null;
     return PendingByKey.selectHigher(key, own, gating);
   }
 
   /** As {@link #findHighestPending}, but returns every such entry, of any key. */
-  public List<InFlightEntry> listRequiredPending(long cutoffNanos, long maxVersion) {
+  public List<InFlightEntry> listRequiredPending(long cutoffNanos, long maxStamp) {
     return listPendingEntries().stream()
-        .filter(inFlight -> isRequired(inFlight, cutoffNanos, maxVersion))
+        .filter(inFlight -> isRequired(inFlight, cutoffNanos, maxStamp))
         .toList();
   }
 
-  private boolean isRequired(InFlightEntry inFlight, long cutoffNanos, long maxVersion) {
-    return inFlight.version <= maxVersion || getGateNanos(inFlight) < cutoffNanos;
+  private boolean isRequired(InFlightEntry inFlight, long cutoffNanos, long maxStamp) {
+    return inFlight.getStamp() <= maxStamp || getGateNanos(inFlight) < cutoffNanos;
   }
 
   /** Returns whether an entry of another coordinator is pending in {@code slot}. Thread-safe. */
@@ -167,15 +170,15 @@ public final class EntryTable {
     unvotedGateNanos = gateNanos;
   }
 
-  public long getLowestPendingVersion() {
-    return pendingByVersion.getLowestVersion();
+  public long getLowestPendingStamp() {
+    return pendingByVersion.getLowestStamp();
   }
 
   public int getPendingCount() {
     return pendingByVersion.getEntryCount();
   }
 
-  /** Returns a copy, in order of version. */
+  /** Returns a copy, in order of stamp. */
   List<InFlightEntry> listPendingEntries() {
     return pendingByVersion.listEntries();
   }

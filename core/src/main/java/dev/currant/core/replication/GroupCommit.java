@@ -13,6 +13,7 @@ import dev.currant.core.time.WindowedMaximum;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Collects entries while one batch is being flushed, and submits them as the next. Owned by the
@@ -49,6 +50,8 @@ public final class GroupCommit {
   private final ArrayDeque<InFlightEntry> loggedPendingEntries = new ArrayDeque<>();
 
   private List<Payload> queuedSavedRows = new ArrayList<>();
+  private final List<LongConsumer> queuedBatchListeners = new ArrayList<>();
+  private final List<LongConsumer> inFlightBatchListeners = new ArrayList<>();
   private long queuedBytes;
   private long bulkLimitBytes = MIN_BULK_LIMIT_BYTES;
   private final WindowedMaximum negatedFlushDuration = new WindowedMaximum(30 * Times.SECOND);
@@ -124,6 +127,12 @@ public final class GroupCommit {
     this.sparse = sparse;
   }
 
+  /** Passes the next batch's clock to {@code listener} once that batch is durable and installed. */
+  public void awaitNextBatch(LongConsumer listener) {
+    queuedBatchListeners.add(listener);
+    requestBatch();
+  }
+
   /** Submits the next batch even if it is empty. */
   void requestBatch() {
     batchRequested = true;
@@ -169,6 +178,8 @@ public final class GroupCommit {
       (flush.saved() ? savedRows : pendingRows).add(inFlight.getPayload());
       flushes.add(flush);
     }
+    inFlightBatchListeners.addAll(queuedBatchListeners);
+    queuedBatchListeners.clear();
     queuedEntries.clear();
     queuedSavedRows = new ArrayList<>();
     inFlightBytes = queuedBytes;
@@ -241,6 +252,8 @@ public final class GroupCommit {
       listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
     }
     durableClock = inFlightClock;
+    inFlightBatchListeners.forEach(batchListener -> batchListener.accept(durableClock));
+    inFlightBatchListeners.clear();
     inFlightClock = 0;
     inFlightBytes = 0;
   }

@@ -5,6 +5,7 @@ import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -77,6 +78,10 @@ public final class InFlightEntry {
 
   public long getVersion() {
     return version;
+  }
+
+  long getStamp() {
+    return Versions.getStamp(version);
   }
 
   /** Runs {@code action} once the entry is visible, which may be at once. */

@@ -8,13 +8,13 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Pending entries in order of version. One coordinator's versions nearly always arrive in order, so
+ * Pending entries in order of stamp. One coordinator's versions nearly always arrive in order, so
  * only the exceptions pay for a tree. Owned by the replica thread.
  */
 final class PendingByVersion {
   private final PendingQueue[] orderedByCoordinator =
       new PendingQueue[(int) Versions.REPLICA_INDEX_MASK + 1];
-  private final long[] highestVersionByCoordinator = new long[orderedByCoordinator.length];
+  private final long[] highestStampByCoordinator = new long[orderedByCoordinator.length];
   private final TreeMap<Long, InFlightEntry> lateEntries = new TreeMap<>();
   private int entryCount;
 
@@ -24,12 +24,12 @@ final class PendingByVersion {
 
   void addEntry(InFlightEntry inFlight) {
     entryCount++;
-    int coordinatorIndex = Versions.getCoordinatorIndex(inFlight.version);
-    if (inFlight.version > highestVersionByCoordinator[coordinatorIndex]) {
-      highestVersionByCoordinator[coordinatorIndex] = inFlight.version;
+    int coordinatorIndex = Versions.getCoordinatorIndex(inFlight.getStamp());
+    if (inFlight.getStamp() > highestStampByCoordinator[coordinatorIndex]) {
+      highestStampByCoordinator[coordinatorIndex] = inFlight.getStamp();
       orderedByCoordinator[coordinatorIndex].addEntry(inFlight);
     } else {
-      lateEntries.put(inFlight.version, inFlight);
+      lateEntries.put(inFlight.getStamp(), inFlight);
     }
   }
 
@@ -37,7 +37,7 @@ final class PendingByVersion {
   void removeEntry(InFlightEntry inFlight) {
     entryCount--;
     if (!lateEntries.isEmpty()) {
-      lateEntries.remove(inFlight.version);
+      lateEntries.remove(inFlight.getStamp());
     }
   }
 
@@ -46,22 +46,22 @@ final class PendingByVersion {
   }
 
   /** Returns {@link Long#MAX_VALUE} if no entry is pending. */
-  long getLowestVersion() {
-    long lowestVersion = lateEntries.isEmpty() ? Long.MAX_VALUE : lateEntries.firstKey();
+  long getLowestStamp() {
+    long lowestStamp = lateEntries.isEmpty() ? Long.MAX_VALUE : lateEntries.firstKey();
     for (PendingQueue queue : orderedByCoordinator) {
       InFlightEntry first = queue.peekFirst();
       if (first != null) {
-        lowestVersion = Math.min(lowestVersion, first.version);
+        lowestStamp = Math.min(lowestStamp, first.getStamp());
       }
     }
-    return lowestVersion;
+    return lowestStamp;
   }
 
   List<InFlightEntry> listEntries() {
     return Stream.concat(
             Arrays.stream(orderedByCoordinator).flatMap(PendingQueue::streamEntries),
             lateEntries.values().stream())
-        .sorted(Comparator.comparingLong(InFlightEntry::getVersion))
+        .sorted(Comparator.comparingLong(InFlightEntry::getStamp))
         .toList();
   }
 }

@@ -123,7 +123,7 @@ public final class Replicator {
       return table.addGatingPending(payload, Times.DISTANT_PAST, nowNanos);
     }
     InFlightEntry inFlight = table.addGatingPending(payload, horizonSupplier.getAsLong(), nowNanos);
-    long ageNanos = local.clock.getLastClock() - record.version();
+    long ageNanos = local.clock.getLastClock() - inFlight.getStamp();
     inFlight.needsVote = !record.saved() || ageNanos < EntryTable.RETENTION_NANOS;
     commit.enqueueEntry(inFlight);
     return inFlight;

@@ -16,6 +16,7 @@ import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -278,15 +279,16 @@ public final class WriteCoordinator {
 
   private void stampWrite(WriteRequest write, long floor, long nowNanos) {
     write.stamped = true;
-    long version = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
-    Payload payload = write.createPayload(version);
-    if (payload.getHighestVersion() >= write.beforeClock) {
+    long stamp = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
+    Payload payload = write.createPayload(stamp);
+    long highestStamp = Versions.getStamp(payload.getHighestVersion());
+    if (highestStamp >= write.beforeClock) {
       write.reportFailure(
           ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_WRITE_PREFIX + local.clock.readClock());
-    } else if (version < write.afterClock) {
+    } else if (stamp < write.afterClock) {
       write.reportFailure(ErrorCode.UNAVAILABLE, "the shard's clock is behind the write's AFTER");
     } else {
-      local.clock.observeClock(payload.getHighestVersion() & ~REPLICA_INDEX_MASK);
+      local.clock.observeClock(highestStamp & ~REPLICA_INDEX_MASK);
       replicator.replicateWrite(payload, write, nowNanos);
     }
   }

@@ -7,6 +7,7 @@ import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +34,7 @@ final class WriteRequest {
 
   final int sizeBytes;
   final boolean bulk;
+  private final boolean backfill;
   final long submitNanos;
   final long deadlineNanos;
   final long sessionClock;
@@ -64,6 +66,7 @@ final class WriteRequest {
     this.content = content;
     this.rowCount = content instanceof Batch batch ? batch.rows.getRowCount() : 1;
     this.bulk = options.bulk || content instanceof Batch;
+    this.backfill = options.backfill;
     this.submitNanos = submitNanos;
     this.deadlineNanos = submitNanos + options.timeoutNanos;
     this.sessionClock = options.sessionClock;
@@ -90,7 +93,8 @@ final class WriteRequest {
   }
 
   /** Moves the content into the result. */
-  Payload createPayload(long version) {
+  Payload createPayload(long stamp) {
+    long version = backfill ? Versions.computeBackfillVersion(stamp) : stamp;
     Content rows = Objects.requireNonNull(content, "the content was released");
     content = null;
     return switch (rows) {

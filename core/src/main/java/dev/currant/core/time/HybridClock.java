@@ -33,7 +33,8 @@ public final class HybridClock {
     this.source = source;
     this.lastSlewNanos = source.getMonotonicNanos();
     this.wallOffsetNanos = source.getWallNanos() - lastSlewNanos;
-    this.lastClock = new AtomicLong(durableClock + RESERVATION_NANOS);
+    this.lastClock =
+        new AtomicLong(Math.max(durableClock, Versions.FIRST_LIVE_VERSION) + RESERVATION_NANOS);
     this.shardOffsetNanos = new AtomicLong(lastClock.get() - lastSlewNanos);
   }
 

@@ -20,6 +20,7 @@ enum CommandType {
   LEASE(-1, Access.READ, 0, 0, 0),
   SCAN(-2, Access.READ, 0, 0, 0),
   CSCAN(-2, Access.READ, 0, 0, 0),
+  CHANGES(-2, Access.READ, 0, 0, 0),
   SET(-3, Access.WRITE, 1, 1, 1),
   MSET(-3, Access.WRITE, 1, -1, 2),
   DEL(-2, Access.WRITE, 1, -1, 1),
@@ -28,6 +29,7 @@ enum CommandType {
   CDEL(-2, Access.WRITE, 1, 1, 1),
   /** Reports its first key only, like {@link #CMGET}. */
   CMSET(-4, Access.WRITE, 2, 2, 1),
+  CMDEL(-3, Access.WRITE, 2, 2, 1),
   TAG(-3),
   PING(-1),
   HEALTH(-1),

@@ -1,10 +1,14 @@
 package dev.currant.server.command;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.request.BatchWriteRequest;
 import dev.currant.server.request.BlockingTasks;
+import dev.currant.server.request.ChangesRequest;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.ExplainRequest;
 import dev.currant.server.request.KeyCountRequest;
@@ -85,6 +89,9 @@ final class KeyCommands {
         LeaseCommand.executeLease(session, dispatcher.getServingView(), settings.options, writer);
         return null;
       }
+      case CHANGES -> {
+        return createChangesRequest(session);
+      }
       case CEXPLAIN -> {
         KeyLimits.getKeyLength(arguments, 1);
         optionParser.parseOptions(session, 2, false);
@@ -111,8 +118,9 @@ final class KeyCommands {
             || type == CommandType.CMSET;
     int step = hasValues ? 2 : 1;
     int firstIndex = type.firstKeyIndex;
+    boolean hasCount = type == CommandType.CMSET || type == CommandType.CMDEL;
     int endIndex =
-        type == CommandType.CMSET
+        hasCount
             ? firstIndex + step * parseKeyCount(step)
             : versioned ? firstIndex + step : arguments.getCount();
     if (type == CommandType.SET && endIndex > 3) {
@@ -123,22 +131,25 @@ final class KeyCommands {
     }
     KeyLimits.checkKeyCount((endIndex - firstIndex) / step);
     optionParser.parseOptions(session, endIndex, true);
+    if (settings.options.backfill && !hasValues) {
+      throw new CommandException("a delete cannot have the option BACKFILL");
+    }
     for (int index = firstIndex; index < endIndex; index += step) {
       KeyLimits.getKeyLength(arguments, index);
     }
     refuseExcessWrite(session);
-    if (type == CommandType.CMSET && settings.tagged && settings.options.bulk) {
+    if (hasCount && settings.tagged && settings.options.bulk) {
       BatchWriteRequest batched =
           new BatchWriteRequest(
               session.connection.getReplies(), dispatcher, session.keyOrder, settings);
-      if (batched.tryAddRows(arguments, firstIndex, endIndex)) {
+      if (batched.tryAddRows(arguments, firstIndex, endIndex, hasValues)) {
         return batched;
       }
     }
     WriteRequest.Format format =
         switch (type) {
           case CSET, CDEL -> WriteRequest.Format.VERSION;
-          case CMSET -> WriteRequest.Format.VERSION_PER_KEY;
+          case CMSET, CMDEL -> WriteRequest.Format.VERSION_PER_KEY;
           case SET, MSET -> WriteRequest.Format.STATUS;
           default -> WriteRequest.Format.EXISTING_COUNT;
         };
@@ -171,6 +182,33 @@ final class KeyCommands {
               .formatted(keyCount, arguments.getCount() - 2));
     }
     return keyCount;
+  }
+
+  private PendingReply createChangesRequest(ClientSession session) {
+    ChangeCursor cursor;
+    try {
+      cursor = dispatcher.parseChangeCursor(new String(arguments.copyBytes(1), US_ASCII));
+    } catch (IllegalArgumentException exception) {
+      throw new CommandException(String.valueOf(exception.getMessage()));
+    }
+    long rowLimit = DEFAULT_SCAN_ROW_COUNT;
+    for (int index = 2; index < arguments.getCount(); ) {
+      if (arguments.getText(index).equalsIgnoreCase("COUNT")) {
+        optionParser.requireValue(index);
+        rowLimit = arguments.parseInteger(index + 1, "COUNT", 1, Long.MAX_VALUE);
+        index += 2;
+      } else {
+        index = optionParser.parseOption(session, index, "COUNT, ");
+      }
+    }
+    optionParser.chargeQueuedTime(false);
+    return new ChangesRequest(
+        session.connection.getReplies(),
+        dispatcher,
+        blockingTasks,
+        settings,
+        cursor,
+        (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT));
   }
 
   private PendingReply createScan(ClientSession session, boolean withToken) {

@@ -28,7 +28,8 @@ final class OptionParser {
     MAXVALUE,
     LOCAL,
     MONOTONIC,
-    BULK
+    BULK,
+    BACKFILL
   }
 
   private static final NameTable<Option> OPTION_NAMES = new NameTable<>(Option.values());
@@ -102,7 +103,8 @@ final class OptionParser {
         option != Option.QUORUM
             && option != Option.LOCAL
             && option != Option.MONOTONIC
-            && option != Option.BULK;
+            && option != Option.BULK
+            && option != Option.BACKFILL;
     if (takesValue) {
       requireValue(index);
     }
@@ -110,6 +112,7 @@ final class OptionParser {
       case QUORUM -> settings.options.quorum = true;
       case LOCAL -> settings.local = true;
       case MONOTONIC -> settings.monotonic = true;
+      case BACKFILL -> settings.options.backfill = true;
       case BULK -> settings.options.bulk = true;
       case CONFIDENCE -> parseConfidence(index + 1);
       case SESSION -> parseToken(index + 1);

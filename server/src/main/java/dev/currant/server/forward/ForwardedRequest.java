@@ -36,6 +36,9 @@ public final class ForwardedRequest {
 
   int awaitedLinks;
 
+  /** The nodes that refused a {@code CHANGES} because their log starts after its cursor. */
+  int expiredCursorCount;
+
   long sentNanos;
 
   /** For a write: until when its last attempt may be stamped, in local time and the shard's. */

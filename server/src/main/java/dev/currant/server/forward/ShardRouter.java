@@ -105,7 +105,11 @@ final class ShardRouter implements Link.Listener {
       return;
     }
     Reply refusal = request.findRefusal(reply);
-    if (refusal != null) {
+    if (refusal != null
+        && refusal.getText().equals(ErrorDetails.CURSOR_BEFORE_LOG)
+        && ++request.expiredCursorCount == links.size()) {
+      completeRequest(request, Reply.createError(ErrorCode.ERR, ErrorDetails.CURSOR_EXPIRED));
+    } else if (refusal != null) {
       request.lastRefusal = "; %s replied: %s".formatted(link.nodeId, refusal.getText());
       stopAwaiting(request, link);
       long nowNanos = System.nanoTime();

@@ -16,8 +16,9 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A tagged {@code CMSET} with {@code BULK} whose keys this node stores. The local replica
- * coordinates its rows in batches; those that it refuses are attempted singly, like any write.
+ * A tagged {@code CMSET} or {@code CMDEL} with {@code BULK} whose keys this node stores. The local
+ * replica coordinates its rows in batches; those that it refuses are attempted singly, like any
+ * write.
  */
 public final class BatchWriteRequest extends KeyRequest {
   private static final byte[] NO_KEY = {};
@@ -31,33 +32,36 @@ public final class BatchWriteRequest extends KeyRequest {
     this.dispatcher = dispatcher;
   }
 
-  /** Copies the pairs of key and value, or returns false if another shard stores a key. */
-  public boolean tryAddRows(Arguments arguments, int firstIndex, int endIndex) {
-    Batch batch = addBatch(arguments, firstIndex, endIndex);
+  /** Copies the rows, or returns false if another shard stores a key. */
+  public boolean tryAddRows(Arguments arguments, int firstIndex, int endIndex, boolean hasValues) {
+    int step = hasValues ? 2 : 1;
+    Batch batch = addBatch(arguments, firstIndex, endIndex, step);
     byte[] buffer = arguments.getBuffer();
-    for (int index = firstIndex; index < endIndex; index += 2) {
+    for (int index = firstIndex; index < endIndex; index += step) {
       int keyOffset = arguments.getOffset(index);
       int keyLength = arguments.getLength(index);
       int slot = Slots.computeSlot(buffer, keyOffset, keyLength);
       if (!dispatcher.ownsSlot(slot)) {
         return false;
       }
-      int valueOffset = arguments.getOffset(index + 1);
-      int valueLength = arguments.getLength(index + 1);
+      int valueOffset = hasValues ? arguments.getOffset(index + 1) : 0;
+      int valueLength = hasValues ? arguments.getLength(index + 1) : RowBatch.TOMBSTONE_LENGTH;
       while (!batch.rows.tryAddRow(
           buffer, keyOffset, keyLength, buffer, valueOffset, valueLength, slot)) {
-        batch = addBatch(arguments, index, endIndex);
+        batch = addBatch(arguments, index, endIndex, step);
       }
     }
     return true;
   }
 
-  private Batch addBatch(Arguments arguments, int firstIndex, int endIndex) {
+  private Batch addBatch(Arguments arguments, int firstIndex, int endIndex, int step) {
     int expectedBytes = 0;
-    int batchEndIndex = Math.min(endIndex, firstIndex + 2 * RowBatch.MAX_ROW_COUNT);
-    for (int index = firstIndex; index < batchEndIndex; index += 2) {
+    int batchEndIndex = Math.min(endIndex, firstIndex + step * RowBatch.MAX_ROW_COUNT);
+    for (int index = firstIndex; index < batchEndIndex; index += step) {
       expectedBytes +=
-          RowBatch.ROW_HEADER_BYTES + arguments.getLength(index) + arguments.getLength(index + 1);
+          RowBatch.ROW_HEADER_BYTES
+              + arguments.getLength(index)
+              + (step == 1 ? 0 : arguments.getLength(index + 1));
     }
     Batch batch = new Batch(new RowBatch(expectedBytes));
     batches.add(batch);

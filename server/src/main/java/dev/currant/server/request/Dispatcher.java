@@ -5,6 +5,7 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
+import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
@@ -45,6 +46,7 @@ public final class Dispatcher {
   /** Any other region if this node replaced one, else -1. */
   private final int fenceRegionIndex;
 
+  private final String clusterId;
   private final String nodeId;
   private final List<String> regionNodeIds;
 
@@ -73,6 +75,7 @@ public final class Dispatcher {
         config.getNode().joinedVersion() > 0 && !isReadReplica
             ? (memberId + 1) % config.getReplicaConfig().replicaCount()
             : -1;
+    this.clusterId = config.getTopology().clusterId();
     this.nodeId = config.getNode().id();
     this.regionNodeIds =
         config.getTopology().getRegionNodes(config.getNode().region()).stream()
@@ -159,6 +162,15 @@ public final class Dispatcher {
       long lastClock = coordinator.instance().replica().getSessionClock();
       writeFence.recordAbandonedWrite((lastClock | Versions.REPLICA_INDEX_MASK) + 1);
     }
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code text} is no cursor of this cluster. */
+  public ChangeCursor parseChangeCursor(String text) {
+    return ChangeCursor.parseCursor(text, clusterId, this::getShardIndex);
   }
 
   RemoteCalls getRemoteCalls() {

@@ -116,6 +116,9 @@ final class RemoteCalls {
   }
 
   private void addWriteOptions(RequestOptions options) {
+    if (options.backfill) {
+      addArgument("BACKFILL");
+    }
     if (options.bulk) {
       addArgument("BULK");
     }
@@ -246,7 +249,7 @@ final class RemoteCalls {
         : Outcome.createRead(version, value.isNil() ? null : value.getBytes(), billionths, path);
   }
 
-  private static long parseVersion(Reply reply) {
+  static long parseVersion(Reply reply) {
     return HexFormat.fromHexDigitsToLong(reply.getText());
   }
 

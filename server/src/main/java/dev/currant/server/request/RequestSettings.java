@@ -59,6 +59,7 @@ public final class RequestSettings {
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
     options.bulk = false;
+    options.backfill = false;
     options.timeoutNanos = DEFAULT_TIMEOUT_NANOS;
     options.lostNanos = 0;
     options.afterClock = WriteFence.NO_AFTER_CLOCK;
@@ -75,6 +76,7 @@ public final class RequestSettings {
     options.confidence = source.options.confidence;
     options.quorum = source.options.quorum;
     options.bulk = source.options.bulk;
+    options.backfill = source.options.backfill;
     options.timeoutNanos = source.options.timeoutNanos;
     options.lostNanos = source.options.lostNanos;
     options.afterClock = source.options.afterClock;

@@ -1,10 +1,7 @@
 package dev.currant.server.request;
 
-import dev.currant.core.api.RequestCallback;
 import dev.currant.core.spi.Entry;
-import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
-import dev.currant.server.forward.ForwardedRequest;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
 import dev.currant.storage.rows.RowScanner;
@@ -17,9 +14,8 @@ import java.util.List;
  * One page of a scan of the whole cluster. A cursor is {@code slot << 32 | key hash} and is valid
  * on every node; a page never crosses a shard boundary. Owned by the connection's I/O thread.
  */
-public final class ScanRequest extends BarrierReply {
+public final class ScanRequest extends ShardPageRequest {
   public static final long END_CURSOR = (long) Slots.SLOT_COUNT << Integer.SIZE;
-  private static final int ESTIMATED_KEY_BYTES = 128;
 
   /** What to scan. The pattern is a {@link GlobPattern}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
@@ -34,13 +30,8 @@ public final class ScanRequest extends BarrierReply {
   /** The elements are keys, or alternating keys and values. */
   private record Page(long nextCursor, List<byte[]> elements) {}
 
-  private final Dispatcher dispatcher;
-  private final BlockingTasks blockingTasks;
-  private final RequestSettings settings;
   private final Query query;
   private final long cursor;
-  private final int slot;
-  private long deadlineNanos;
 
   public ScanRequest(
       ReplyQueue queue,
@@ -48,13 +39,10 @@ public final class ScanRequest extends BarrierReply {
       BlockingTasks blockingTasks,
       RequestSettings settings,
       Query query) {
-    super(queue);
-    this.dispatcher = dispatcher;
-    this.blockingTasks = blockingTasks;
-    this.settings = settings.copySettings();
+    long startCursor = skipExcludedSlots(query.cursor(), query, dispatcher);
+    super(queue, dispatcher, blockingTasks, settings, (int) (startCursor >>> Integer.SIZE));
     this.query = query;
-    this.cursor = skipExcludedSlots(query.cursor());
-    this.slot = (int) (cursor >>> Integer.SIZE);
+    this.cursor = startCursor;
   }
 
   @Override
@@ -67,41 +55,14 @@ public final class ScanRequest extends BarrierReply {
   protected void startRequest() {
     if (cursor == END_CURSOR) {
       completePage(new Page(0, List.of()));
-      return;
+    } else {
+      super.startRequest();
     }
-    long nowNanos = System.nanoTime();
-    deadlineNanos = settings.computeDeadlineNanos(nowNanos);
-    dispatcher.beginBatch();
-    LocalReplicaView replica = dispatcher.getServingView();
-    if (replica == null || !dispatcher.ownsSlot(slot)) {
-      handleFailure(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));
-      return;
-    }
-    replica
-        .reader()
-        .awaitCurrentShard(
-            dispatcher.copyOptions(settings, deadlineNanos - nowNanos),
-            new RequestCallback<>() {
-              @Override
-              public void onSuccess(Long sessionClock) {
-                scanLocalRows(replica);
-              }
-
-              @Override
-              public void onFailure(ErrorCode code, String message) {
-                handleFailure(code, message);
-              }
-            });
   }
 
-  private void scanLocalRows(LocalReplicaView replica) {
-    blockingTasks.runTask(
-        () -> readPage(replica),
-        page -> {
-          dispatcher.mergeSessionClock(settings.token, replica);
-          completePage(page);
-        },
-        this::handleFailure);
+  @Override
+  void readLocalPage(LocalReplicaView replica) {
+    readRows(replica, () -> readPage(replica), this::completePage);
   }
 
   /** Runs on a worker thread. */
@@ -124,12 +85,8 @@ public final class ScanRequest extends BarrierReply {
     return new Page(page.nextCursor() % END_CURSOR, elements);
   }
 
-  private void handleFailure(ErrorCode code, String detail) {
-    if (code != ErrorCode.UNAVAILABLE || settings.local) {
-      completeError(code, detail);
-      return;
-    }
-    RemoteCalls calls = dispatcher.getRemoteCalls();
+  @Override
+  void addForwardedArguments(RemoteCalls calls) {
     calls.addArgument("CSCAN");
     calls.addArgument(Long.toString(cursor));
     calls.addArgument("COUNT");
@@ -139,31 +96,16 @@ public final class ScanRequest extends BarrierReply {
     if (query.withValues()) {
       calls.addArgument("WITHVALUES");
     }
-    calls.sendCommand(
-        dispatcher.getShardIndex(slot),
-        settings,
-        ForwardedRequest.Kind.READ,
-        deadlineNanos,
-        this::receiveReply);
   }
 
-  private void receiveReply(Reply reply) {
-    ErrorCode errorCode = reply.getErrorCode();
-    if (errorCode != null) {
-      completeError(errorCode, reply.getText());
-      return;
-    }
-    try {
-      RemoteCalls.mergeReplyToken(settings.token, reply);
-      List<byte[]> elements =
-          reply.getElement(1).getElements().stream().map(Reply::getBytes).toList();
-      completePage(new Page(Long.parseLong(reply.getElement(0).getText()), elements));
-    } catch (IllegalArgumentException exception) {
-      completeError(ErrorCode.UNAVAILABLE, RemoteCalls.describeInvalidReply(exception));
-    }
+  @Override
+  void completeForwardedPage(Reply reply) {
+    List<byte[]> elements =
+        reply.getElement(1).getElements().stream().map(Reply::getBytes).toList();
+    completePage(new Page(Long.parseLong(reply.getElement(0).getText()), elements));
   }
 
-  private long skipExcludedSlots(long startCursor) {
+  private static long skipExcludedSlots(long startCursor, Query query, Dispatcher dispatcher) {
     int nextSlot = (int) (startCursor >>> Integer.SIZE);
     while (query.ownShardOnly() && nextSlot < Slots.SLOT_COUNT && !dispatcher.ownsSlot(nextSlot)) {
       nextSlot++;
@@ -176,7 +118,9 @@ public final class ScanRequest extends BarrierReply {
         writer -> {
           writer.writeArrayHeader(query.withToken() ? 3 : 2);
           writer.writeBulkNumber(
-              page.nextCursor() == 0 ? 0 : skipExcludedSlots(page.nextCursor()) % END_CURSOR);
+              page.nextCursor() == 0
+                  ? 0
+                  : skipExcludedSlots(page.nextCursor(), query, dispatcher) % END_CURSOR);
           writer.writeArrayHeader(page.elements().size());
           page.elements().forEach(writer::writeBulk);
           if (query.withToken()) {

@@ -6,6 +6,8 @@ import dev.currant.history.Operation;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Versions;
+import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.runtime.Durations;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ final class Call extends RecordedCall {
 
   long timeoutNanos = DEFAULT_TIMEOUT_NANOS;
   int batchId = NO_BATCH;
+  boolean isBackfill;
   Consumer<Call> completionListener = _ -> {};
 
   // Clients.sendCall sets these.
@@ -65,6 +68,7 @@ final class Call extends RecordedCall {
   public void copyOptionsTo(RequestOptions options) {
     options.confidence = confidence;
     options.quorum = mode != ReadRecord.Mode.DYNAMIC;
+    options.backfill = isBackfill;
     options.timeoutNanos = timeoutNanos;
     options.sessionClock = foreignSessionClock;
   }
@@ -79,6 +83,10 @@ final class Call extends RecordedCall {
 
   @Override
   public void replyToWrite(long version, long sessionClock) {
+    if (Versions.isBackfill(version) != isBackfill) {
+      throw new Violation(
+          "BACKFILL", "a write with backfill=" + isBackfill + " got version " + version);
+    }
     this.version = version;
     replySessionClock = sessionClock;
     clients.transmitReply(this);
@@ -101,7 +109,7 @@ final class Call extends RecordedCall {
     return String.format(
         Locale.ROOT,
         "%s of key %d, region %d to node %d, session %s, sent at %.3f ms: %s",
-        isWrite ? "write" : mode + " read at p=" + confidence,
+        isBackfill ? "backfill" : isWrite ? "write" : mode + " read at p=" + confidence,
         keyIndex,
         regionIndex,
         nodeIndex,

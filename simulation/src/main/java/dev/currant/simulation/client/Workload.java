@@ -21,6 +21,12 @@ public final class Workload {
   private static final double SHORT_TIMEOUT_PROBABILITY = 0.01;
   private static final double BATCH_PROBABILITY = 0.15;
   private static final int MAX_BATCH_ROW_COUNT = 5;
+  private static final double BACKFILL_PROBABILITY = 0.03;
+
+  /**
+   * One in this many keys gets almost only backfills, since one other write would hide them all.
+   */
+  private static final int BACKFILLED_KEY_INTERVAL = 4;
 
   /** The other requests go to a node that is down, paused or catching up all the same. */
   private static final double FAILOVER_PROBABILITY = 0.6;
@@ -87,6 +93,7 @@ public final class Workload {
   /** Sends one write, or a batch in which a key can occur twice. */
   private void sendWrites(KeyDistribution keys, TrafficPhase phase) {
     Call first = createRoutedCall(true, keys.drawKeyIndex(random));
+    first.isBackfill = isBackfilledKey(first.keyIndex) != context.drawBoolean(BACKFILL_PROBABILITY);
     List<Call> calls = new ArrayList<>(List.of(first));
     if (context.drawBoolean(BATCH_PROBABILITY)) {
       first.batchId = ++lastBatchId;
@@ -96,11 +103,18 @@ public final class Workload {
         call.session = first.session;
         call.timeoutNanos = first.timeoutNanos;
         call.batchId = first.batchId;
-        calls.add(call);
+        call.isBackfill = first.isBackfill;
+        if (call.isBackfill || !isBackfilledKey(call.keyIndex)) {
+          calls.add(call);
+        }
       }
     }
     calls.forEach(call -> followOutcome(call, phase));
     clients.sendCalls(calls);
+  }
+
+  private static boolean isBackfilledKey(int keyIndex) {
+    return keyIndex % BACKFILLED_KEY_INTERVAL == 2;
   }
 
   private void followOutcome(Call call, TrafficPhase phase) {
@@ -145,6 +159,7 @@ public final class Workload {
   private void followWrite(Call write) {
     boolean isWrite = context.drawBoolean(0.2);
     Call call = new Call(clients, isWrite, write.keyIndex, drawOtherRegion(write.nodeIndex));
+    call.isBackfill = isWrite && write.isBackfill;
     if (!isWrite && context.drawBoolean(0.3)) {
       drawReadOptions(call);
     }

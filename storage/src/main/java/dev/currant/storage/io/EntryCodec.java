@@ -76,7 +76,7 @@ public final class EntryCodec {
     return entries;
   }
 
-  private static Entry readEntry(ByteBuffer source) throws CorruptDataException {
+  public static Entry readEntry(ByteBuffer source) throws CorruptDataException {
     if (source.remaining() < HEADER_BYTES) {
       throw new CorruptDataException("entry header has only " + source.remaining() + " bytes");
     }

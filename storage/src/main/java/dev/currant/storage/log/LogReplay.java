@@ -6,12 +6,21 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The batches that were durable at one moment, for a peer that catches up. One thread owns it. */
+/**
+ * The batches that were durable at one moment, for a catch-up or a reader of changes. One thread
+ * owns it.
+ */
 public final class LogReplay {
   /** Receives batches in order. */
   public interface BatchVisitor {
     /** Must not retain {@code savedEntries}, which holds encoded entries. */
     void visitBatch(long clock, ByteBuffer savedEntries) throws IOException;
+  }
+
+  /** Receives records in order. */
+  interface RecordVisitor {
+    /** Returns whether to continue. {@code offset} is the record's in its segment. */
+    boolean visitRecord(LogRecord record, long offset) throws IOException;
   }
 
   private final LogIndex index;
@@ -50,30 +59,51 @@ public final class LogReplay {
 
   /** Fails if retention deletes a segment before it is read. */
   public void visitBatches(long sinceClock, BatchVisitor visitor) throws IOException {
-    List<LogIndex.SizedSegment> segments = view.getSegmentsAfter(sinceClock);
+    visitRecords(
+        sinceClock + 1,
+        0,
+        (record, _) -> {
+          visitor.visitBatch(record.getHeader().clock(), record.getSavedEntries());
+          return true;
+        });
+  }
+
+  /**
+   * {@code offsetHint} saves reading a segment's start, if the batch of {@code firstClock} is
+   * there.
+   */
+  void visitRecords(long firstClock, long offsetHint, RecordVisitor visitor) throws IOException {
+    List<LogIndex.SizedSegment> segments = view.getSegmentsAfter(firstClock - 1);
     for (int position = 0; position < segments.size(); position++) {
       long lastClock =
           position + 1 < segments.size()
               ? segments.get(position + 1).segment().previousClock()
               : view.durableBatch().clock();
-      visitSegment(segments.get(position).segment(), sinceClock, lastClock, visitor);
+      if (!visitSegment(
+          segments.get(position).segment(), firstClock, offsetHint, lastClock, visitor)) {
+        return;
+      }
     }
   }
 
-  private void visitSegment(Segment segment, long sinceClock, long lastClock, BatchVisitor visitor)
+  private boolean visitSegment(
+      Segment segment, long firstClock, long offsetHint, long lastClock, RecordVisitor visitor)
       throws IOException {
     try (SegmentReader reader = new SegmentReader(segment.path())) {
+      reader.trySeekRecord(segment.salt(), offsetHint, firstClock);
       for (long clock = segment.previousClock(); clock < lastClock; ) {
+        long offset = reader.getOffset();
         LogRecord record = reader.readRecord(segment.salt());
         if (record == null) {
           throw explainInvalidRecord(segment, clock);
         }
         clock = record.getHeader().clock();
-        if (clock > sinceClock) {
-          visitor.visitBatch(clock, record.getSavedEntries());
+        if (clock >= firstClock && !visitor.visitRecord(record, offset)) {
+          return false;
         }
       }
     }
+    return true;
   }
 
   private IOException explainInvalidRecord(Segment segment, long clock) {

@@ -53,6 +53,18 @@ final class SegmentReader implements AutoCloseable {
     return record;
   }
 
+  long getOffset() {
+    return offset;
+  }
+
+  /** Moves to {@code recordOffset} if the record with {@code clock} starts there. */
+  void trySeekRecord(long salt, long recordOffset, long clock) throws IOException {
+    long previousOffset = offset;
+    offset = Math.max(0, recordOffset);
+    LogRecord record = readRecord(salt);
+    offset = record != null && record.getHeader().clock() == clock ? recordOffset : previousOffset;
+  }
+
   /** Skips invalid bytes, and returns the first valid record after them, if any. */
   @Nullable LogRecord searchRecord(long salt) throws IOException {
     while (offset + LogRecord.HEADER_BYTES <= fileBytes) {

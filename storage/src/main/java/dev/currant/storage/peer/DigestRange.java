@@ -1,6 +1,7 @@
 package dev.currant.storage.peer;
 
 import dev.currant.protocol.KeyHash;
+import dev.currant.protocol.Versions;
 import java.nio.ByteBuffer;
 
 /**
@@ -25,5 +26,9 @@ record DigestRange(long startPosition, long endPosition, long settledClock, long
         .putLong(endPosition)
         .putLong(settledClock)
         .putLong(hashSeed);
+  }
+
+  boolean isSettled(long version) {
+    return Versions.getStamp(version) <= settledClock;
   }
 }

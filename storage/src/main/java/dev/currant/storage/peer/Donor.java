@@ -152,7 +152,7 @@ final class Donor {
         range,
         row -> {
           long keyHash = row.hashKey(range.hashSeed());
-          if (row.getVersion() > range.settledClock()) {
+          if (!range.isSettled(row.getVersion())) {
             unsettledKeys.add(keyHash);
           } else if (!excludedKeys.contains(keyHash)) {
             digest[0] += DigestRange.hashVersion(keyHash, row.getVersion());
@@ -177,7 +177,7 @@ final class Donor {
         range,
         row -> {
           long version = row.getVersion();
-          if (version <= range.settledClock()
+          if (range.isSettled(version)
               && version > peerVersions.get(row.hashKey(range.hashSeed()))) {
             Entry entry = row.toEntry();
             EntryCodec.writeEntry(entry, sender.reserveRow(EntryCodec.computeSize(List.of(entry))));

@@ -128,7 +128,7 @@ final class DriftRepair implements AutoCloseable {
     Long2LongMap settledVersions = new Long2LongOpenHashMap();
     LongArrayList unsettledKeys = new LongArrayList();
     for (Long2LongMap.Entry row : local.versions.long2LongEntrySet()) {
-      if (row.getLongValue() > local.range.settledClock()) {
+      if (!local.range.isSettled(row.getLongValue())) {
         unsettledKeys.add(row.getLongKey());
       } else {
         settledVersions.put(row.getLongKey(), row.getLongValue());

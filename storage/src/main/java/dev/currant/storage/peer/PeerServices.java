@@ -106,4 +106,8 @@ public final class PeerServices implements AutoCloseable {
       threads.awaitThreads();
     }
   }
+
+  public ImportProgress getImportProgress() {
+    return target.importProgress();
+  }
 }

@@ -122,6 +122,11 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     cache.writeReadMark(row, readMark);
   }
 
+  /** Returns the visible row without adding it to the cache. Waits for the disk. */
+  public Entry peekRow(byte[] key) throws IOException {
+    return loader.peekRow(key);
+  }
+
   public RowPrefetcher createPrefetcher() {
     return cache.createPrefetcher();
   }

@@ -80,14 +80,9 @@ final class RowLoader implements AutoCloseable {
     if (cache.readRowLocked(key, row)) {
       return row;
     }
-    int slot = Slots.computeSlot(key);
     long sequence = cache.getChangeSequence();
-    // In this order, a row that moves to the database between the two reads is seen.
-    Entry unwritten = unwrittenRows.findRow(key);
-    Entry stored = database.readRow(slot, key);
+    Entry entry = readStoredRow(key);
     diskReadCount.increment();
-    Entry entry =
-        unwritten != null && unwritten.getVersion() > stored.getVersion() ? unwritten : stored;
     cache.fillRow(entry, sequence);
     // A cached row takes precedence, so that no later read returns a lower version.
     if (!cache.readRowLocked(key, row)) {
@@ -102,5 +97,20 @@ final class RowLoader implements AutoCloseable {
       }
     }
     return row;
+  }
+
+  /** Returns the visible row without adding it to the cache. Waits for the disk. */
+  Entry peekRow(byte[] key) throws IOException {
+    Row row = new Row();
+    return cache.readRowLocked(key, row)
+        ? new Entry(key, row.copyValue(), row.version)
+        : readStoredRow(key);
+  }
+
+  private Entry readStoredRow(byte[] key) throws IOException {
+    // In this order, a row that moves to the database between the two reads is seen.
+    Entry unwritten = unwrittenRows.findRow(key);
+    Entry stored = database.readRow(Slots.computeSlot(key), key);
+    return unwritten != null && unwritten.getVersion() > stored.getVersion() ? unwritten : stored;
   }
 }

@@ -17,6 +17,9 @@ public final class Cells {
   static final String KEY_FIELD = "key";
   static final String VALUE_FIELD = "value";
   static final String ENCODING_FIELD = "encoding";
+  static final String VERSION_FIELD = "version";
+  static final String DELETED_FIELD = "deleted";
+  static final byte[] EMPTY_VALUE = {};
   static final String BASE64_ENCODING = "base64";
 
   static final int BYTE_ORDER_MARK_BYTES = 3;

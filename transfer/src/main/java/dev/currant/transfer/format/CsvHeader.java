@@ -65,11 +65,7 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
     throw new IllegalArgumentException(
         "no header with %s in the first %d lines, of which the first is %s. The file must be UTF-8 CSV, separated by commas, semicolons or tabs; see also --key-column and --format"
             .formatted(
-                options.keyColumn() == null
-                    ? "the columns key and value"
-                    : "the column "
-                        + Cells.quoteText(options.keyColumn())
-                        + " and at least one other",
+                describeRequiredColumns(options),
                 MAX_LINE_NUMBER,
                 titlesByLineNumber.values().stream().findFirst().orElse("blank")));
   }
@@ -84,8 +80,7 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
 
   /** Returns whether this is the header that {@link CsvRowWriter} writes. */
   boolean isExportHeader() {
-    return separator == ','
-        && names.equals(List.of(Cells.KEY_FIELD, Cells.VALUE_FIELD, Cells.ENCODING_FIELD));
+    return separator == ',' && names.equals(CsvRowWriter.ROW_COLUMNS);
   }
 
   /** Returns whether {@code line}, with its quotes taken as text, has one cell per column. */
@@ -126,14 +121,29 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
     return -1;
   }
 
+  private static String describeRequiredColumns(ReadOptions options) {
+    String keyColumn = "the column " + Cells.quoteText(options.getKeyFieldName());
+    if (options.keysOnly()) {
+      return keyColumn + " (--lines reads a plain list of keys)";
+    }
+    return options.keyColumn() == null
+        ? "the columns key and value"
+        : keyColumn + " and at least one other";
+  }
+
   private boolean hasRequiredColumns(ReadOptions options) {
-    return findColumn(options.getKeyFieldName()) >= 0
-        && (options.keyColumn() == null
+    boolean hasValue =
+        options.keyColumn() == null
             ? findColumn(Cells.VALUE_FIELD) >= 0
-            : names.stream().filter(name -> !name.isEmpty()).count() > 1);
+            : names.stream().filter(name -> !name.isEmpty()).count() > 1;
+    return findColumn(options.getKeyFieldName()) >= 0 && (hasValue || options.keysOnly());
   }
 
   private void checkNames() {
+    if (names.equals(CsvRowWriter.CHANGE_COLUMNS)) {
+      throw new IllegalArgumentException(
+          "the file is from 'export --since', and mixes writes with deletes");
+    }
     Set<String> seenNames = new HashSet<>();
     for (String name : names) {
       if (name.indexOf('\ufffd') >= 0) {

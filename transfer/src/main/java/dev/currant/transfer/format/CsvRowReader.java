@@ -22,6 +22,7 @@ final class CsvRowReader implements RowReader {
   private final CsvCells record;
   private final Iterator<CsvCells> records;
   private final int keyIndex;
+  private final boolean keysOnly;
   private final boolean isQuotingDetected;
 
   /** -1 if the value is a JSON object of the other columns. */
@@ -35,6 +36,7 @@ final class CsvRowReader implements RowReader {
 
   CsvRowReader(InputStream input, ReadOptions options, InputListener listener) throws IOException {
     this.listener = listener;
+    keysOnly = options.keysOnly();
     CsvHeader foundHeader = CsvHeader.findHeader(input, options, listener);
     header = Objects.requireNonNullElse(foundHeader, new CsvHeader(1, ',', List.of()));
     record = new CsvCells(options.trimsCells());
@@ -63,7 +65,7 @@ final class CsvRowReader implements RowReader {
         continue;
       }
       lastRequiredIndex = index;
-      if (valueIndex >= 0 && index != keyIndex && index != valueIndex) {
+      if (!options.keysOnly() && valueIndex >= 0 && index != keyIndex && index != valueIndex) {
         listener.reportWarning(
             header.lineNumber(),
             "the column "
@@ -94,7 +96,11 @@ final class CsvRowReader implements RowReader {
   private void reportSuspectKey(byte[] key) {
     if (key.length == TOTAL_KEY.length() && new String(key, UTF_8).equalsIgnoreCase(TOTAL_KEY)) {
       listener.reportWarning(
-          getLineNumber(), "imported, but the key " + Cells.quoteBytes(key) + " suggests a sum");
+          getLineNumber(),
+          (keysOnly ? "deleted" : "imported")
+              + ", but the key "
+              + Cells.quoteBytes(key)
+              + " suggests a sum");
     }
   }
 
@@ -159,8 +165,15 @@ final class CsvRowReader implements RowReader {
     }
     return Cells.createRow(
         cells.get(keyIndex),
-        valueIndex >= 0 ? cells.get(valueIndex) : createJsonObject(),
+        createValue(),
         encodingIndex >= 0 && encodingIndex < cells.size() ? record.getText(encodingIndex) : "");
+  }
+
+  private byte[] createValue() {
+    if (keysOnly) {
+      return Cells.EMPTY_VALUE;
+    }
+    return valueIndex >= 0 ? record.cells.get(valueIndex) : createJsonObject();
   }
 
   private void checkCell(int index) throws BadRowException {

@@ -4,18 +4,31 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
+import dev.currant.protocol.Versions;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Writes RFC 4180 CSV in which no cell is a spreadsheet formula. */
-final class CsvRowWriter implements RowWriter {
+final class CsvRowWriter implements RowWriter, ChangeWriter {
+  static final List<String> ROW_COLUMNS =
+      List.of(Cells.KEY_FIELD, Cells.VALUE_FIELD, Cells.ENCODING_FIELD);
+  static final List<String> CHANGE_COLUMNS =
+      List.of(
+          Cells.KEY_FIELD,
+          Cells.VALUE_FIELD,
+          Cells.ENCODING_FIELD,
+          Cells.VERSION_FIELD,
+          Cells.DELETED_FIELD);
+
   private static final String FORMULA_CHARACTERS = "=+-@";
   private static final Pattern SIGNED_NUMBER = Pattern.compile("[+-][0-9]+(\\.[0-9]+)?");
 
   private final CsvWriter writer;
 
-  CsvRowWriter(OutputStream output) {
+  CsvRowWriter(OutputStream output, List<String> columns) {
     QuoteStrategy quotePadding =
         new QuoteStrategy() {
           @Override
@@ -26,17 +39,30 @@ final class CsvRowWriter implements RowWriter {
         };
     // One character per byte, as in CsvCells: the cells are already UTF-8.
     writer = CsvWriter.builder().quoteStrategy(quotePadding).build(output, ISO_8859_1);
-    writer.writeRecord(Cells.KEY_FIELD, Cells.VALUE_FIELD, Cells.ENCODING_FIELD);
+    writer.writeRecord(columns);
   }
 
   @Override
   public void writeRow(byte[] key, byte[] value) {
+    startRecord(key, value).endRecord();
+  }
+
+  @Override
+  public void writeChange(byte[] key, byte @Nullable [] value, long version) {
+    startRecord(key, value == null ? Cells.EMPTY_VALUE : value)
+        .writeField(Versions.formatVersion(version))
+        .writeField(Boolean.toString(value == null))
+        .endRecord();
+  }
+
+  private CsvWriter.CsvWriterRecord startRecord(byte[] key, byte[] value) {
     boolean plainKey = key.length > 0 && isSafeText(key);
     boolean plainValue = isSafeText(value);
-    writer.writeRecord(
-        new String(plainKey ? key : Cells.encodeBase64(key), ISO_8859_1),
-        new String(plainValue ? value : Cells.encodeBase64(value), ISO_8859_1),
-        plainKey && plainValue ? "" : Cells.BASE64_ENCODING);
+    return writer
+        .writeRecord()
+        .writeField(new String(plainKey ? key : Cells.encodeBase64(key), ISO_8859_1))
+        .writeField(new String(plainValue ? value : Cells.encodeBase64(value), ISO_8859_1))
+        .writeField(plainKey && plainValue ? "" : Cells.BASE64_ENCODING);
   }
 
   @Override

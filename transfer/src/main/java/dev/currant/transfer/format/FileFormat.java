@@ -22,21 +22,33 @@ public enum FileFormat {
 
   public RowReader createReader(InputStream input, ReadOptions options, InputListener listener)
       throws IOException {
-    InputStream text = new BufferedInputStream(input);
-    byte[] sample = CsvHeader.peekSample(text);
-    int start = Cells.hasByteOrderMark(sample) ? Cells.BYTE_ORDER_MARK_BYTES : 0;
-    text.skipNBytes(start);
-    String prefix = new String(sample, start, sample.length - start, ISO_8859_1);
-    UnsupportedFormat.checkPrefix(prefix);
+    InputStream text = openText(input);
     if (this == CSV) {
       return new CsvRowReader(text, options, listener);
     }
-    return JsonStreamReader.matchesPrefix(prefix)
+    return JsonStreamReader.matchesPrefix(new String(CsvHeader.peekSample(text), ISO_8859_1))
         ? new JsonStreamReader(text, options, listener)
         : new JsonLinesReader(text, options, listener);
   }
 
+  /** Refuses the formats that are not UTF-8 text, and skips a byte-order mark. */
+  static InputStream openText(InputStream input) throws IOException {
+    InputStream text = new BufferedInputStream(input);
+    byte[] sample = CsvHeader.peekSample(text);
+    UnsupportedFormat.checkPrefix(new String(sample, ISO_8859_1));
+    text.skipNBytes(Cells.hasByteOrderMark(sample) ? Cells.BYTE_ORDER_MARK_BYTES : 0);
+    return text;
+  }
+
+  public ChangeWriter createChangeWriter(OutputStream output) {
+    return this == CSV
+        ? new CsvRowWriter(output, CsvRowWriter.CHANGE_COLUMNS)
+        : new JsonLinesWriter(output);
+  }
+
   public RowWriter createWriter(OutputStream output) {
-    return this == CSV ? new CsvRowWriter(output) : new JsonLinesWriter(output);
+    return this == CSV
+        ? new CsvRowWriter(output, CsvRowWriter.ROW_COLUMNS)
+        : new JsonLinesWriter(output);
   }
 }

@@ -1,14 +1,16 @@
 package dev.currant.transfer.format;
 
+import dev.currant.protocol.Versions;
 import java.io.IOException;
 import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
 /** Writes one JSON object per line, with the key and the value as strings. */
-final class JsonLinesWriter implements RowWriter {
+final class JsonLinesWriter implements RowWriter, ChangeWriter {
   private final JsonGenerator generator;
 
   JsonLinesWriter(OutputStream output) {
@@ -25,14 +27,28 @@ final class JsonLinesWriter implements RowWriter {
 
   @Override
   public void writeRow(byte[] key, byte[] value) throws IOException {
+    writeChange(key, value, Versions.NEVER_WRITTEN);
+  }
+
+  /** Leaves out a {@code version} of {@link Versions#NEVER_WRITTEN}. */
+  @Override
+  public void writeChange(byte[] key, byte @Nullable [] value, long version) throws IOException {
     boolean plainKey = key.length > 0 && Cells.isPlainText(key);
-    boolean plainValue = Cells.isPlainText(value);
+    boolean plainValue = value == null || Cells.isPlainText(value);
     try {
       generator.writeStartObject();
       writeField(Cells.KEY_FIELD, plainKey ? key : Cells.encodeBase64(key));
-      writeField(Cells.VALUE_FIELD, plainValue ? value : Cells.encodeBase64(value));
+      if (value == null) {
+        generator.writeNullProperty(Cells.VALUE_FIELD);
+      } else {
+        writeField(Cells.VALUE_FIELD, plainValue ? value : Cells.encodeBase64(value));
+      }
       if (!plainKey || !plainValue) {
         generator.writeStringProperty(Cells.ENCODING_FIELD, Cells.BASE64_ENCODING);
+      }
+      if (version != Versions.NEVER_WRITTEN) {
+        generator.writeStringProperty(Cells.VERSION_FIELD, Versions.formatVersion(version));
+        generator.writeBooleanProperty(Cells.DELETED_FIELD, value == null);
       }
       generator.writeEndObject();
       generator.writeRaw('\n');

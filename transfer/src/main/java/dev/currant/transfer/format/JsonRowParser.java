@@ -42,13 +42,19 @@ final class JsonRowParser {
       JsonToken token = parser.nextToken();
       if (Cells.matchesName(name, Cells.KEY_FIELD)) {
         key = readKey(parser, key);
-      } else if (Cells.matchesName(name, Cells.VALUE_FIELD)) {
+      } else if (Cells.matchesName(name, Cells.VALUE_FIELD) && !options.keysOnly()) {
         value = readField(parser, Cells.VALUE_FIELD, value);
       } else if (Cells.matchesName(name, Cells.ENCODING_FIELD) && token.isScalarValue()) {
         encoding = token == JsonToken.VALUE_NULL ? "" : parser.getString();
+      } else if (options.keysOnly()
+          && name.equals(Cells.DELETED_FIELD)
+          && token == JsonToken.VALUE_FALSE) {
+        throw new BadRowException("the field 'deleted' is false");
       } else {
         parser.skipChildren();
-        if (reportedFieldNames.size() < MAX_REPORTED_FIELD_COUNT && reportedFieldNames.add(name)) {
+        if (!options.keysOnly()
+            && reportedFieldNames.size() < MAX_REPORTED_FIELD_COUNT
+            && reportedFieldNames.add(name)) {
           listener.reportWarning(
               lineNumber,
               "the field "
@@ -58,7 +64,9 @@ final class JsonRowParser {
       }
     }
     return Cells.createRow(
-        requireField(key, Cells.KEY_FIELD), requireField(value, Cells.VALUE_FIELD), encoding);
+        requireField(key, Cells.KEY_FIELD),
+        options.keysOnly() ? Cells.EMPTY_VALUE : requireField(value, Cells.VALUE_FIELD),
+        encoding);
   }
 
   private Row parseKeyAndObject(JsonParser parser) throws BadRowException {
@@ -78,7 +86,9 @@ final class JsonRowParser {
       generator.writeEndObject();
     }
     return Cells.createRow(
-        requireField(key, options.getKeyFieldName()), jsonBytes.toByteArray(), "");
+        requireField(key, options.getKeyFieldName()),
+        options.keysOnly() ? Cells.EMPTY_VALUE : jsonBytes.toByteArray(),
+        "");
   }
 
   private byte[] readKey(JsonParser parser, byte @Nullable [] earlierKey) throws BadRowException {

@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
  * @param keyColumn if not null, this field is the key and the others become a JSON object
  * @param trimsCells whether white space around unquoted CSV cells is removed
  * @param quoting null to detect it, and to stop where it is ambiguous
+ * @param keysOnly whether only the keys are read; every value is then empty
  */
 public record ReadOptions(
-    @Nullable String keyColumn, boolean trimsCells, @Nullable Quoting quoting) {
+    @Nullable String keyColumn, boolean trimsCells, @Nullable Quoting quoting, boolean keysOnly) {
+  ReadOptions(@Nullable String keyColumn, boolean trimsCells, @Nullable Quoting quoting) {
+    this(keyColumn, trimsCells, quoting, false);
+  }
+
   String getKeyFieldName() {
     return keyColumn == null ? Cells.KEY_FIELD : keyColumn;
   }

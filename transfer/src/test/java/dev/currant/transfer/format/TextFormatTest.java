@@ -32,6 +32,18 @@ class TextFormatTest {
 
   private final List<String> badRows = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
+  private final InputListener listener =
+      new InputListener() {
+        @Override
+        public void reportBadRow(long lineNumber, String cause) {
+          badRows.add(lineNumber + ": " + cause);
+        }
+
+        @Override
+        public void reportWarning(long lineNumber, String message) {
+          warnings.add(lineNumber + ": " + message);
+        }
+      };
 
   @ParameterizedTest
   @ValueSource(
@@ -230,6 +242,32 @@ class TextFormatTest {
   }
 
   @Test
+  void readsKeysWithoutValues() throws IOException {
+    ReadOptions options = new ReadOptions(null, false, null, true);
+    assertThat(readText(FileFormat.CSV, "Key\na\n\"b,c\"\n", options))
+        .containsExactly("a=", "b,c=");
+    assertThat(readText(FileFormat.CSV, "key,value,encoding\nbase64:YQ==,1,base64\n", options))
+        .containsExactly("a=");
+    assertThat(
+            readText(
+                FileFormat.JSONL,
+                "{\"key\":1,\"value\":null}\n{\"key\":2,\"deleted\":false}",
+                options))
+        .containsExactly("1=");
+    assertThat(readKeyList("\ufeff{shop}:1\r\n\r\nb,c\r\nd \r\n", false))
+        .containsExactly("{shop}:1=", "b,c=");
+    assertMessages(badRows, "2: the field 'deleted' is false", "4: the key 'd '");
+    assertThat(warnings).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Key", "id,title", "\"a\"", "{\"key\":1}"})
+  void refusesKeyListThatMayBeAnotherFormat(String line) throws IOException {
+    assertThatThrownBy(() -> readKeyList(line, false)).hasMessageContainingAll("line 1", "--lines");
+    assertThat(readKeyList(line, true)).containsExactly(line + "=");
+  }
+
+  @Test
   void refusesAmbiguousHeaders() {
     assertThatThrownBy(() -> readText(FileFormat.CSV, "a,1\u001b\nb,2\n", DEFAULT_OPTIONS))
         .hasMessageContainingAll("no header with the columns key and value", "'a,1'");
@@ -377,19 +415,16 @@ class TextFormatTest {
 
   private List<Row> readRows(FileFormat format, byte[] file, ReadOptions options)
       throws IOException {
-    InputListener listener =
-        new InputListener() {
-          @Override
-          public void reportBadRow(long lineNumber, String cause) {
-            badRows.add(lineNumber + ": " + cause);
-          }
+    return readRows(format.createReader(new ByteArrayInputStream(file), options, listener));
+  }
 
-          @Override
-          public void reportWarning(long lineNumber, String message) {
-            warnings.add(lineNumber + ": " + message);
-          }
-        };
-    RowReader reader = format.createReader(new ByteArrayInputStream(file), options, listener);
+  private Stream<String> readKeyList(String text, boolean isFormatKnown) throws IOException {
+    ByteArrayInputStream input = new ByteArrayInputStream(text.getBytes(UTF_8));
+    return readRows(new KeyListReader(input, isFormatKnown, false, listener)).stream()
+        .map(TextFormatTest::formatRow);
+  }
+
+  private static List<Row> readRows(RowReader reader) throws IOException {
     List<Row> rows = new ArrayList<>();
     for (Row row = reader.readRow(); row != null; row = reader.readRow()) {
       rows.add(row);

@@ -1,0 +1,132 @@
+package dev.currant.cli;
+
+import dev.currant.client.CurrantClient;
+import dev.currant.transfer.CheckpointFile;
+import dev.currant.transfer.Importer;
+import dev.currant.transfer.ProgressDisplay;
+import dev.currant.transfer.RepeatedKeyFinder;
+import dev.currant.transfer.WriteMode;
+import dev.currant.transfer.format.FileFormat;
+import dev.currant.transfer.format.Quoting;
+import dev.currant.transfer.format.ReadOptions;
+import dev.currant.transfer.format.RowReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** A command that applies each row of a text file to the cluster. */
+abstract class TextFileCommand implements Callable<Integer> {
+  static final String FORMAT_DESCRIPTION =
+      "csv or jsonl. Default: jsonl for a name that ends in .jsonl, .ndjson or .json, else csv.";
+
+  @Spec CommandSpec command = CommandSpec.create();
+
+  @Parameters(paramLabel = "FILE", description = "UTF-8 text. - is standard input.")
+  Path file = Path.of("");
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--format", paramLabel = "FORMAT", description = FORMAT_DESCRIPTION)
+  @Nullable FileFormat format;
+
+  @Option(names = "--trim", description = "Removes white space around unquoted CSV cells.")
+  boolean trim;
+
+  @Option(
+      names = "--quoting",
+      paramLabel = "STYLE",
+      description =
+          "How CSV cells are quoted: double (RFC 4180), backslash or none. Default: detected; an ambiguous line stops the run.")
+  private @Nullable Quoting quoting;
+
+  @Mixin private LoadOptions load = new LoadOptions();
+
+  private long startOffset;
+
+  record LoadResult(
+      Importer.Summary summary, RepeatedKeyFinder.Report repeatedKeys, double elapsedSeconds) {}
+
+  FileFormat getFormat() {
+    return format == null ? FileFormat.inferFormat(file) : format;
+  }
+
+  ReadOptions createReadOptions(@Nullable String keyColumn, boolean keysOnly) {
+    if (keyColumn != null && keyColumn.isBlank()) {
+      throw new IllegalArgumentException("--key-column must not be blank");
+    }
+    return new ReadOptions(keyColumn, trim, quoting, keysOnly);
+  }
+
+  /** {@code interpretation} describes the options that turn the file into {@code rows}. */
+  LoadResult loadRows(
+      RowReader rows, WriteMode mode, String interpretation, ProgressDisplay display)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Path input = StandardStreams.resolveInput(file);
+    try (CurrantClient client = connection.connectClient();
+        RepeatedKeyFinder reader = new RepeatedKeyFinder(rows, load.findDirectory())) {
+      CheckpointFile checkpoint =
+          Files.isRegularFile(input)
+              ? load.openCheckpoint(
+                  client, input, mode + " " + interpretation + " from " + startOffset, display)
+              : null;
+      Importer.Summary summary = load.loadRows(client, mode, checkpoint, reader);
+      RepeatedKeyFinder.Report repeatedKeys = reader.findRepeatedKeys();
+      if (checkpoint != null) {
+        checkpoint.deleteCheckpoint();
+      }
+      return new LoadResult(summary, repeatedKeys, (System.nanoTime() - startNanos) / 1e9);
+    }
+  }
+
+  InputStream openInput(String taskName, ProgressDisplay display) throws IOException {
+    Path input = StandardStreams.resolveInput(file);
+    startOffset = Files.isRegularFile(input) ? ProgressDisplay.getStartOffset(input) : 0;
+    return display.openFile(taskName, input);
+  }
+
+  /** {@code verb} is a past participle. */
+  void printSummary(String verb, LoadResult result) {
+    Importer.Summary summary = result.summary();
+    PrintWriter output = command.commandLine().getOut();
+    output.printf(
+        Locale.ROOT,
+        "%s %d rows in %.1f s (%.0f rows/s)%n",
+        verb,
+        summary.rowCount(),
+        result.elapsedSeconds(),
+        (summary.rowCount() - summary.resumedRowCount()) / result.elapsedSeconds());
+    if (summary.resumedRowCount() > 0) {
+      output.printf("%d of them were saved by the interrupted run%n", summary.resumedRowCount());
+    }
+    if (summary.supersededRowCount() > 0) {
+      output.printf(
+          "%d of them were not sent again, because their keys hold a later write%n",
+          summary.supersededRowCount());
+    }
+  }
+
+  /** Warns of a file without rows, and throws if it had bad ones. */
+  void checkInput(String verb, long rowCount, ProgressDisplay display) {
+    if (rowCount == 0) {
+      display.printMessage("warning: " + file + " has no valid row");
+    }
+    if (display.getBadRowCount() > 0) {
+      throw new IllegalArgumentException(
+          display.getBadRowCount()
+              + " bad rows were not "
+              + verb
+              + "; their lines are listed above");
+    }
+  }
+}

@@ -1,0 +1,38 @@
+# The changes feed
+
+**Problem.** The only way to feed a search index was to compare full exports.
+
+| Option | Verdict |
+| --- | --- |
+| Scan for versions above the cursor | Costs the catalog's size. It also misses rows: an entry can be saved long after its stamp, and a backfill has a low version. |
+| An index by time in RocksDB | Doubles the writes of every cluster, also without a reader. |
+| A log offset as the cursor | Means nothing on another replica. |
+| **Replay the log from a `visibleThrough` clock, as catch-up does** | Chosen. Writes cost nothing more. |
+
+Catch-up already rests on this invariant: on every replica, an entry that was not saved by clock S is in a batch after S, unless S is below that log's
+floor. Retention and snapshot imports raise the floor. A replica below its floor refuses, and the cursor has expired once all have refused.
+
+`visibleThrough` alone is no cursor. It stands still while a replica catches up or an entry stays pending, so pages would not advance, and it lags by a link
+delay, so every poll would repeat rows. The cursor therefore also has a position in one incarnation's log, which any other ignores. Its file offset is only a
+hint, checked against the record there: a wrong one must not pass for a damaged log.
+
+**Logged values were the first plan, and are wrong for a simple reader.** A log is not in order of version, a replica that was wiped logs old
+versions again, and a backfill that lost is logged too. A reader that began with an export has no versions to compare. The log therefore only names
+the keys, and the page has their current rows, read without filling the cache. Skipping superseded entries instead would starve a hot key.
+
+That was not enough. In the first run of `ChangesEndToEndTest`, the reader that changes region at each pass kept an old value. One replica had returned a key's new
+row and moved the cursor past it; the next, current for acknowledged writes but behind that cursor, returned the old row. A replica now covers the cursor's clock as it would a session's.
+
+An acknowledged write can be visible before this replica has logged it as saved, for up to 200 ms when idle. Each page therefore waits until the shard is current,
+and then for one flush. A pass ends at the batch at which it began, so it ends under any write rate.
+
+## What purging and slot moves must do
+
+Neither exists yet.
+
+- **Purging.** A logged delete whose tombstone is gone reads as absent with the purge bound as its version, which is still a delete; `peekRow` must report that bound.
+  The feed's retention is the log's size, not a time. To promise an hour, `LogRetention` must keep an hour.
+- **Moves.** A cursor has one position per slot range. Split a range at the new owners' boundaries when parsing, with the same `sinceClock` for each part, and refuse a
+  range that the node does not wholly own. The destination's floor for moved slots is their import clock (`ImportProgress` is per slot already; the reader takes the
+  minimum over all). An older position must be read from the source's log up to the handoff, or expire. The source must never advance a range's `sinceClock` past the handoff,
+  and the destination's clock must start above it.

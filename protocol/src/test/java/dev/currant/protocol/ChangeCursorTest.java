@@ -1,0 +1,40 @@
+package dev.currant.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.junit.jupiter.api.Test;
+
+class ChangeCursorTest {
+  private static final ChangePosition INCOMPLETE = new ChangePosition(1, 2, 3, 4, 5, 6);
+  private static final ChangePosition COMPLETE = new ChangePosition(1, 2, 3, 4, 5, 0);
+
+  @Test
+  void completesAPassOnlyAfterEverySlotRange() {
+    ChangeCursor cursor = parseCursor("now", "shop");
+    for (int firstSlot : new int[] {0, 6000, 12_000}) {
+      cursor = cursor.advanceCursor(INCOMPLETE);
+      assertThat(cursor.getCurrentRange().firstSlot()).isEqualTo(firstSlot);
+      assertThat(cursor.isPassComplete()).isFalse();
+      assertThat(parseCursor(cursor.formatCursor("shop") + "\r\n", "shop")).isEqualTo(cursor);
+      cursor = cursor.advanceCursor(COMPLETE);
+      assertThat(cursor.isPassComplete()).isEqualTo(firstSlot == 12_000);
+    }
+  }
+
+  @Test
+  void rejectsTruncatedAlteredAndForeignCursors() {
+    String text = parseCursor("NOW", "shop").advanceCursor(COMPLETE).formatCursor("shop");
+    assertThatIllegalArgumentException().isThrownBy(() -> parseCursor(text, "other"));
+    for (int index = 0; index < text.length() - 1; index++) {
+      String prefix = text.substring(0, index);
+      String altered = prefix + (text.charAt(index) == 'A' ? 'B' : 'A') + text.substring(index + 1);
+      assertThatIllegalArgumentException().isThrownBy(() -> parseCursor(prefix, "shop"));
+      assertThatIllegalArgumentException().isThrownBy(() -> parseCursor(altered, "shop"));
+    }
+  }
+
+  private static ChangeCursor parseCursor(String text, String clusterId) {
+    return ChangeCursor.parseCursor(text, clusterId, slot -> slot / 6000 % 2);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.ChangeCursor;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
+import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.resp.Reply;
+import dev.currant.storage.log.ChangeReader;
+import dev.currant.storage.rows.RowScanner;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** One page of {@code CHANGES}, from the cursor's current slot range. Owned by one I/O thread. */
+public final class ChangesRequest extends ShardPageRequest {
+  private final ChangeCursor cursor;
+  private final int rowLimit;
+  private boolean isExpiredLocally;
+
+  public ChangesRequest(
+      ReplyQueue queue,
+      Dispatcher dispatcher,
+      BlockingTasks blockingTasks,
+      RequestSettings settings,
+      ChangeCursor cursor,
+      int rowLimit) {
+    super(queue, dispatcher, blockingTasks, settings, cursor.getCurrentRange().firstSlot());
+    this.cursor = cursor;
+    this.rowLimit = rowLimit;
+  }
+
+  @Override
+  protected long getSizeBytes() {
+    return (long) ESTIMATED_KEY_BYTES * (rowLimit + cursor.ranges().size())
+        + RowScanner.MAX_PAGE_BYTES;
+  }
+
+  /**
+   * A replica behind the cursor could return an older row, whose successor no page would repeat.
+   */
+  @Override
+  RequestOptions createGateOptions(long remainingNanos) {
+    RequestOptions options = super.createGateOptions(remainingNanos);
+    options.confidence = 1;
+    options.sessionClock =
+        Math.max(options.sessionClock, cursor.getCurrentRange().position().sinceClock());
+    return options;
+  }
+
+  @Override
+  void readLocalPage(LocalReplicaView replica) {
+    readRows(
+        replica,
+        () -> readPage(replica),
+        page -> page.ifPresentOrElse(this::completeLocalPage, this::handleExpiry));
+  }
+
+  /** Runs on a worker thread. */
+  private Optional<ChangeReader.Page> readPage(LocalReplicaView replica)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    CompletableFuture<Long> flush = new CompletableFuture<>();
+    replica.instance().replica().flushVisibleRows(flush::complete);
+    long flushedClock = flush.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    return Optional.ofNullable(
+        replica
+            .instance()
+            .storage()
+            .getChangeReader()
+            .readPage(cursor.getCurrentRange(), flushedClock, rowLimit));
+  }
+
+  private void completeLocalPage(ChangeReader.Page page) {
+    completePage(cursor.advanceCursor(page.position()), page.rows());
+  }
+
+  private void handleExpiry() {
+    isExpiredLocally = true;
+    handleFailure(ErrorCode.UNAVAILABLE, ErrorDetails.CURSOR_BEFORE_LOG);
+  }
+
+  @Override
+  void addForwardedArguments(RemoteCalls calls) {
+    calls.addArgument("CHANGES");
+    calls.addArgument(cursor.formatCursor(dispatcher.getClusterId()));
+    calls.addArgument("COUNT");
+    calls.addArgument(Integer.toString(rowLimit));
+  }
+
+  @Override
+  void completeForwardedError(ErrorCode code, String detail) {
+    if (detail.equals(ErrorDetails.CURSOR_EXPIRED)
+        && dispatcher.ownsSlot(slot)
+        && !isExpiredLocally) {
+      completeError(
+          ErrorCode.UNAVAILABLE,
+          "only this node's log may reach back to the cursor, and it cannot be read now");
+    } else {
+      completeError(code, detail);
+    }
+  }
+
+  @Override
+  void completeForwardedPage(Reply reply) {
+    completePage(
+        dispatcher.parseChangeCursor(reply.getElement(0).getText()),
+        reply.getElement(2).getElements().stream().map(ChangesRequest::parseRow).toList());
+  }
+
+  private static Entry parseRow(Reply item) {
+    return new Entry(
+        item.getElement(0).getBytes(),
+        item.getElement(1).isNil() ? null : item.getElement(1).getBytes(),
+        RemoteCalls.parseVersion(item.getElement(2)));
+  }
+
+  private void completePage(ChangeCursor next, List<Entry> rows) {
+    completeWith(
+        writer -> {
+          writer.writeArrayHeader(4);
+          writer.writeBulk(next.formatCursor(dispatcher.getClusterId()));
+          writer.writeInteger(next.isPassComplete() ? 1 : 0);
+          writer.writeArrayHeader(rows.size());
+          for (Entry row : rows) {
+            writer.writeArrayHeader(3);
+            writer.writeBulk(row.getKey());
+            byte[] value = row.getValue();
+            if (value == null) {
+              writer.writeNull();
+            } else {
+              writer.writeBulk(value);
+            }
+            writer.writeVersion(row.getVersion());
+          }
+          writer.writeToken(settings.token);
+        });
+  }
+}

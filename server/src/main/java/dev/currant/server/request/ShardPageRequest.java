@@ -1,0 +1,120 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.server.forward.ForwardedRequest;
+import dev.currant.server.io.ReplyQueue;
+import dev.currant.server.resp.Reply;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/**
+ * A request for many rows of one shard. It reads them locally once the whole shard is current, or
+ * else is forwarded. Owned by the connection's I/O thread.
+ */
+abstract class ShardPageRequest extends BarrierReply {
+  static final int ESTIMATED_KEY_BYTES = 128;
+
+  final Dispatcher dispatcher;
+  final RequestSettings settings;
+  final int slot;
+  private final BlockingTasks blockingTasks;
+  long deadlineNanos;
+
+  ShardPageRequest(
+      ReplyQueue queue,
+      Dispatcher dispatcher,
+      BlockingTasks blockingTasks,
+      RequestSettings settings,
+      int slot) {
+    super(queue);
+    this.dispatcher = dispatcher;
+    this.blockingTasks = blockingTasks;
+    this.settings = settings.copySettings();
+    this.slot = slot;
+  }
+
+  abstract void readLocalPage(LocalReplicaView replica);
+
+  /** Adds the command that asks another node for the page. */
+  abstract void addForwardedArguments(RemoteCalls calls);
+
+  /** Throws {@link IllegalArgumentException} if {@code reply} is malformed. */
+  abstract void completeForwardedPage(Reply reply);
+
+  @Override
+  protected void startRequest() {
+    long nowNanos = System.nanoTime();
+    deadlineNanos = settings.computeDeadlineNanos(nowNanos);
+    dispatcher.beginBatch();
+    LocalReplicaView replica = dispatcher.getServingView();
+    if (replica == null || !dispatcher.ownsSlot(slot)) {
+      handleFailure(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));
+      return;
+    }
+    replica
+        .reader()
+        .awaitCurrentShard(
+            createGateOptions(deadlineNanos - nowNanos),
+            new RequestCallback<>() {
+              @Override
+              public void onSuccess(Long sessionClock) {
+                readLocalPage(replica);
+              }
+
+              @Override
+              public void onFailure(ErrorCode code, String message) {
+                handleFailure(code, message);
+              }
+            });
+  }
+
+  RequestOptions createGateOptions(long remainingNanos) {
+    return dispatcher.copyOptions(settings, remainingNanos);
+  }
+
+  /** Runs {@code task} on a worker thread, and makes the session cover the rows that it read. */
+  final <T> void readRows(LocalReplicaView replica, Callable<T> task, Consumer<T> onSuccess) {
+    blockingTasks.runTask(
+        task,
+        result -> {
+          dispatcher.mergeSessionClock(settings.token, replica);
+          onSuccess.accept(result);
+        },
+        this::handleFailure);
+  }
+
+  final void handleFailure(ErrorCode code, String detail) {
+    if (code != ErrorCode.UNAVAILABLE || settings.local) {
+      completeError(code, detail);
+      return;
+    }
+    RemoteCalls calls = dispatcher.getRemoteCalls();
+    addForwardedArguments(calls);
+    calls.sendCommand(
+        dispatcher.getShardIndex(slot),
+        settings,
+        ForwardedRequest.Kind.READ,
+        deadlineNanos,
+        this::receiveReply);
+  }
+
+  void completeForwardedError(ErrorCode code, String detail) {
+    completeError(code, detail);
+  }
+
+  private void receiveReply(Reply reply) {
+    ErrorCode errorCode = reply.getErrorCode();
+    if (errorCode != null) {
+      completeForwardedError(errorCode, reply.getText());
+      return;
+    }
+    try {
+      RemoteCalls.mergeReplyToken(settings.token, reply);
+      completeForwardedPage(reply);
+    } catch (IllegalArgumentException exception) {
+      completeError(ErrorCode.UNAVAILABLE, RemoteCalls.describeInvalidReply(exception));
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.currant.storage.log;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.ChangeCursor;
+import dev.currant.protocol.ChangePosition;
+import dev.currant.protocol.Versions;
+import dev.currant.storage.io.EntryCodec;
+import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.ImportProgress;
+import dev.currant.storage.rows.RowScanner;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the changed keys in the log, and returns their current rows. Thread-safe. See
+ * journal/changes-feed.md.
+ */
+public final class ChangeReader {
+  private static final int MAX_PAGE_LOG_BYTES = 32 << 20;
+
+  /** Rows and tombstones with distinct keys, and where to continue. */
+  public record Page(List<Entry> rows, ChangePosition position) {}
+
+  private final WriteAheadLog log;
+  private final CachedRowStore rowStore;
+  private final ImportProgress importProgress;
+  private final long logId = new SecureRandom().nextLong();
+
+  public ChangeReader(WriteAheadLog log, CachedRowStore rowStore, ImportProgress importProgress) {
+    this.log = log;
+    this.rowStore = rowStore;
+    this.importProgress = importProgress;
+  }
+
+  /**
+   * Returns at most {@code rowLimit} rows of {@code range}. Waits for the disk.
+   *
+   * @param flushedClock the clock of a durable batch whose entries are installed
+   * @return null if the log does not reach back to the range's position
+   */
+  public @Nullable Page readPage(ChangeCursor.Range range, long flushedClock, int rowLimit)
+      throws IOException {
+    // In this order: an import raises its clock before any batch's visibleThrough relies on it.
+    LogReplay replay = log.openReplay();
+    long floorClock = Math.max(replay.getDeletedThrough(), importProgress.getMinimumClock());
+    ChangePosition start = range.position();
+    if (start.equals(ChangePosition.NOW)) {
+      long sinceClock = Math.min(replay.getVisibleThrough(), flushedClock);
+      return new Page(
+          List.of(), new ChangePosition(sinceClock, logId, flushedClock, 0, Integer.MAX_VALUE, 0));
+    }
+    if (start.sinceClock() < floorClock) {
+      return null;
+    }
+    if (start.logId() != logId) {
+      start =
+          new ChangePosition(
+              start.sinceClock(), logId, start.sinceClock(), 0, Integer.MAX_VALUE, 0);
+    }
+    long endClock =
+        start.isPassComplete() ? flushedClock : Math.min(flushedClock, start.endClock());
+    PageBuilder builder = new PageBuilder(range, start, endClock, rowLimit);
+    replay.visitRecords(start.batchClock(), start.batchOffset(), builder::addRecord);
+    return new Page(List.copyOf(builder.rowsByKey.values()), builder.position);
+  }
+
+  private final class PageBuilder {
+    private final ChangeCursor.Range range;
+    private final long endClock;
+    private final Map<ByteBuffer, Entry> rowsByKey = new LinkedHashMap<>();
+    private ChangePosition position;
+    private int remainingRowCount;
+    private long rowBytes;
+    private long logBytes;
+
+    PageBuilder(ChangeCursor.Range range, ChangePosition start, long endClock, int rowLimit) {
+      this.range = range;
+      this.position = start;
+      this.endClock = endClock;
+      this.remainingRowCount = rowLimit;
+    }
+
+    /** Returns whether the page needs another record. */
+    boolean addRecord(LogRecord record, long offset) throws IOException {
+      BatchHeader batch = record.getHeader();
+      boolean isResumed = batch.clock() == position.batchClock();
+      int skippedCount = isResumed ? position.entryCount() : 0;
+      ByteBuffer entries = record.getSavedEntries();
+      int entryCount = 0;
+      while (entries.hasRemaining() && !isFull()) {
+        if (entryCount++ < skippedCount) {
+          entries.position(entries.position() + EntryCodec.peekSize(entries));
+        } else {
+          addEntry(EntryCodec.readEntry(entries));
+        }
+      }
+      logBytes += isResumed ? 0 : record.bytes().limit();
+      boolean isWhole = !entries.hasRemaining();
+      long coveredClock = isWhole ? Math.min(batch.visibleThrough(), batch.clock()) : 0;
+      position =
+          new ChangePosition(
+              Math.max(position.sinceClock(), coveredClock),
+              logId,
+              batch.clock(),
+              Math.toIntExact(offset),
+              entryCount,
+              isWhole && batch.clock() >= endClock ? 0 : endClock);
+      return !position.isPassComplete() && !isFull();
+    }
+
+    private boolean isFull() {
+      return remainingRowCount == 0
+          || rowBytes >= RowScanner.MAX_PAGE_BYTES
+          || logBytes >= MAX_PAGE_LOG_BYTES;
+    }
+
+    /**
+     * The log is not in order of version, so a logged value could undo a newer one at the reader.
+     */
+    private void addEntry(Entry logged) throws IOException {
+      if (logged.getSlot() < range.firstSlot() || logged.getSlot() >= range.endSlot()) {
+        return;
+      }
+      ByteBuffer key = ByteBuffer.wrap(logged.getKey());
+      if (rowsByKey.containsKey(key)) {
+        return;
+      }
+      remainingRowCount--;
+      Entry current = rowStore.peekRow(logged.getKey());
+      if (!Versions.isBackfill(logged.getVersion()) || Versions.isBackfill(current.getVersion())) {
+        rowsByKey.put(key, current);
+        rowBytes += current.getSizeBytes();
+      }
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package dev.currant.transfer;
+
+/** What a load does with each row. */
+public enum WriteMode {
+  /** Writes it, like any client. */
+  REPLACE,
+  /** Writes it with a version below that of every other write and delete. */
+  BACKFILL,
+  /** Deletes its key. */
+  DELETE
+}
