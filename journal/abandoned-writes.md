@@ -41,6 +41,15 @@ trip: nodes already refused writes that had queued for that long. That is about 
 
 A node that itself reports `UNKNOWN` raises the same bound to its own clock, for the case in which its next write is forwarded.
 
+## What the new checks found
+- The promise check's phase has 22 replaced keys at 72d2396, 4 of them through a forwarding node, and none now.
+- Without the `BEFORE` test the simulation failed at its first seed, and without the `AFTER` test at its 37th, so case 4 is real.
+- Sessions that send no bounds broke the rule in one seed of 15,000, and in one of 1,000 with the later generator. The one that was traced had a
+  stopped clock. No error carries a token, so the node cannot help them; the simulation applies the rule to senders of bounds (`AbandoningClient`).
+- A wrong guess: that `AFTER` is always in the past. A shard whose clock leads the wall clocks loses that lead during an outage. A sender
+  that extrapolated through the outage then had all writes refused until the clock caught up. An idle forwarding link could do so for
+  hours, so a sample is now extrapolated for at most 11 s. An older one costs one refusal, which reports the clock.
+
 ## Senders of `CLOCK` alone
 The earlier Java client sends no bounds. For the first 5 s of a connection's `CLOCK` values, a write's age is also taken from the wall
 clock. A client whose clock is behind would then be refused, so two facts limit the age: TCP delivers nothing after 20 minutes, and a

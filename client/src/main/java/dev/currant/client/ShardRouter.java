@@ -167,7 +167,7 @@ final class ShardRouter {
     Node node = nodes[Integer.numberOfTrailingZeros(write.attemptMask)];
     write.expiryNanos =
         WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, node.getRoundTripNanos());
-    write.beforeClock = writeFence.convertToShardClock(write.expiryNanos);
+    write.beforeClock = writeFence.computeBeforeClock(nowNanos, write.expiryNanos);
   }
 
   boolean includesAllNodes(int attemptMask) {

@@ -27,6 +27,12 @@ public final class WriteFence {
   /** The shard's clock falls behind the sender's by at most 100 ppm of drift and 100 of slew. */
   private static final long DRIFT_DIVISOR = 5_000;
 
+  /**
+   * A shard's clock may stand still during an outage, and then needs this long to reach an {@code
+   * AFTER} from that time. It exceeds the Java client's longest probe interval.
+   */
+  private static final long MAX_SAMPLE_AGE_NANOS = 11_000_000_000L;
+
   private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
   private boolean hasSample;
   private long sampleNanos;
@@ -55,10 +61,15 @@ public final class WriteFence {
     return nowNanos + Math.min(timeoutNanos, lifetimeNanos);
   }
 
-  /** Returns the shard's clock at {@code timeNanos}, or {@link #NO_BEFORE_CLOCK} if unknown. */
-  public long convertToShardClock(long timeNanos) {
+  /** Returns the {@code BEFORE} of an attempt, or {@link #NO_BEFORE_CLOCK} before any probe. */
+  public long computeBeforeClock(long nowNanos, long expiryNanos) {
+    long excessAgeNanos = Math.max(0, nowNanos - sampleNanos - MAX_SAMPLE_AGE_NANOS);
+    return hasSample ? convertToShardClock(expiryNanos - excessAgeNanos) : NO_BEFORE_CLOCK;
+  }
+
+  private long convertToShardClock(long timeNanos) {
     long elapsedNanos = timeNanos - sampleNanos;
-    return hasSample ? sampleClock + elapsedNanos - elapsedNanos / DRIFT_DIVISOR : NO_BEFORE_CLOCK;
+    return sampleClock + elapsedNanos - elapsedNanos / DRIFT_DIVISOR;
   }
 
   /** Orders all later writes after one whose version is below {@code beforeClock}. Thread-safe. */

@@ -15,7 +15,7 @@ final class WriteFenceTest {
   void delayedProbeReplyKeepsTheEstimateJustBelowTheShardClock() {
     fence.recordProbe(0, 2 * MILLISECOND, OFFSET + MILLISECOND);
     fence.recordProbe(SECOND, 3 * SECOND, OFFSET + SECOND + MILLISECOND);
-    assertThat(OFFSET + 4 * SECOND - fence.convertToShardClock(4 * SECOND))
+    assertThat(OFFSET + 4 * SECOND - fence.computeBeforeClock(3 * SECOND, 4 * SECOND))
         .isBetween(MILLISECOND, 2 * MILLISECOND);
   }
 
@@ -23,9 +23,16 @@ final class WriteFenceTest {
   void estimateFollowsAShardClockThatJumpsInEitherDirection() {
     fence.recordProbe(0, 0, OFFSET);
     fence.recordProbe(SECOND, SECOND, OFFSET + 60 * SECOND);
-    assertThat(fence.convertToShardClock(SECOND)).isEqualTo(OFFSET + 60 * SECOND);
+    assertThat(fence.computeBeforeClock(SECOND, SECOND)).isEqualTo(OFFSET + 60 * SECOND);
     fence.recordProbe(2 * SECOND, 2 * SECOND, OFFSET);
-    assertThat(fence.convertToShardClock(2 * SECOND)).isEqualTo(OFFSET);
+    assertThat(fence.computeBeforeClock(2 * SECOND, 2 * SECOND)).isEqualTo(OFFSET);
+  }
+
+  @Test
+  void oldSampleIsNotExtrapolatedThroughAPossibleOutage() {
+    fence.recordProbe(0, 0, OFFSET);
+    assertThat(fence.computeBeforeClock(3600 * SECOND, 3601 * SECOND))
+        .isLessThan(OFFSET + 12 * SECOND);
   }
 
   @Test

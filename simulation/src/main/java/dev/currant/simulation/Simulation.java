@@ -9,6 +9,7 @@ import dev.currant.simulation.check.BudgetShareCheck;
 import dev.currant.simulation.check.ConvergenceCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.client.AbandoningClient;
 import dev.currant.simulation.client.BurstClients;
 import dev.currant.simulation.client.CachingWorkload;
 import dev.currant.simulation.client.Clients;
@@ -91,6 +92,11 @@ public final class Simulation {
     scenario.describeScenario().forEach(trace::logLine);
     new FaultInjector(shard).scheduleFaults(this::sampleShard);
     new Workload(shard, clients).scheduleTraffic();
+    if (scenario.stalledWriteProbability > 0) {
+      for (int regionIndex = 0; regionIndex < scenario.replicaCount; regionIndex++) {
+        new AbandoningClient(shard, clients, regionIndex).scheduleTraffic();
+      }
+    }
     if (scenario.cachedCallsPerSecond > 0) {
       new CachingWorkload(shard, clients).scheduleTraffic();
     }

@@ -132,7 +132,7 @@ final class Link {
     if (request.write) {
       request.expiryNanos =
           WriteFence.computeExpiryNanos(nowNanos, remainingNanos, monitor.getKnownRoundTripNanos());
-      request.beforeClock = writeFence.convertToShardClock(request.expiryNanos);
+      request.beforeClock = writeFence.computeBeforeClock(nowNanos, request.expiryNanos);
       writer.writeBulk("AFTER");
       writer.writeBulkNumber(writeFence.getAfterClock());
       writer.writeBulk("BEFORE");

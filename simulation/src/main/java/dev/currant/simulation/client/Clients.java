@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,13 +61,23 @@ public final class Clients {
   void sendCalls(List<Call> calls) {
     calls.forEach(this::startCall);
     Call first = calls.getFirst();
-    Connection connection = openConnection(first.regionIndex, first.nodeIndex);
+    Connection connection = openConnection(first.regionIndex, first.nodeIndex, false);
     if (connection == null) {
       calls.forEach(call -> call.replyWithError(ErrorCode.UNAVAILABLE, "no connection"));
     } else {
       long delayNanos = shard.getNetwork().drawDelayNanos(first.regionIndex, first.nodeIndex);
-      calls.forEach(call -> connection.sendRequest(context.events(), delayNanos, call));
+      calls.forEach(
+          call -> connection.sendRequest(context.events(), delayNanos, new BoundedRequest(call)));
     }
+  }
+
+  /** Sends {@code request} for {@code call}; on a new connection if it has {@code stallNanos}. */
+  void sendRequest(Call call, Request request, long stallNanos) {
+    startCall(call);
+    Connection connection = openConnection(call.regionIndex, call.nodeIndex, stallNanos > 0);
+    long delayNanos = shard.getNetwork().drawDelayNanos(call.regionIndex, call.nodeIndex);
+    Objects.requireNonNull(connection, "the node must be running")
+        .sendRequest(context.events(), delayNanos + stallNanos, request);
   }
 
   private void startCall(Call call) {
@@ -86,6 +97,10 @@ public final class Clients {
 
   /** Called on the node, at the moment at which it replies. */
   void transmitReply(Call call) {
+    if (call.errorCode == ErrorCode.UNKNOWN) {
+      // No token covers this write. Only an AbandoningClient orders such a write in its session.
+      call.session = null;
+    }
     if (call.hasSucceeded()) {
       diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
     }
@@ -98,10 +113,10 @@ public final class Clients {
       availabilityCheck.countFailure(call.nodeIndex, call.sentNanos, call);
     }
     long delayNanos = shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex);
-    context.events().scheduleAfter(delayNanos, () -> receiveReply(call));
+    context.events().scheduleAfter(delayNanos, () -> finishCall(call));
   }
 
-  private void receiveReply(Call call) {
+  void finishCall(Call call) {
     openCallCount--;
     call.recordOperation(history, context.getNowNanos());
     context.trace().recordValue(call.version ^ call.replySessionClock);
@@ -123,10 +138,13 @@ public final class Clients {
   }
 
   /** Returns null if the node is down or cut off from the region. */
-  private @Nullable Connection openConnection(int regionIndex, int nodeIndex) {
+  private @Nullable Connection openConnection(int regionIndex, int nodeIndex, boolean isDedicated) {
     NodeProcess process = shard.getNode(nodeIndex).getProcess();
     if (process == null || !shard.getNetwork().isConnected(regionIndex, nodeIndex)) {
       return null;
+    }
+    if (isDedicated) {
+      return new Connection(process.drawRequestHandler());
     }
     Connection connection = connections[regionIndex][nodeIndex];
     if (connection == null

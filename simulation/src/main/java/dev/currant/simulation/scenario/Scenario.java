@@ -81,6 +81,9 @@ public final class Scenario {
   /** The share of requests that open a new connection. */
   public double reconnectProbability = 0.001;
 
+  /** If positive, further clients give up on writes, and this share stalls on a new connection. */
+  public double stalledWriteProbability;
+
   public boolean clientsSendClock = true;
 
   /** The rate of each region's client with a near cache; 0 for no such clients. */

@@ -181,6 +181,7 @@ public final class ScenarioGenerator {
     scenario.remoteRequestProbability = choices.drawOneOf(0, 0.02, 0.3);
     scenario.sessionHopProbability = choices.drawOneOf(0.02, 0.2, 0.5);
     scenario.clientsSendClock = choices.drawBoolean(0.8);
+    scenario.stalledWriteProbability = choices.drawOneOf(0, 0.05, 0.3);
   }
 
   private void drawFaultsAndTraffic() {
