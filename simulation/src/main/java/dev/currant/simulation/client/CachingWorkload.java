@@ -29,7 +29,7 @@ public final class CachingWorkload {
   private final Scenario scenario;
   private final SimulationContext context;
   private final SessionToken emptyToken;
-  private final KeyDistribution keys;
+  private final ZipfDistribution keys;
   private final List<CachingClient> cachingClients = new ArrayList<>();
   private final IntArrayList writtenKeyIndexes = new IntArrayList();
   private final long[] slewPpmByRegion;
@@ -39,7 +39,7 @@ public final class CachingWorkload {
     this.scenario = shard.getScenario();
     this.context = shard.getContext();
     this.emptyToken = new SessionToken("simulation", scenario.replicaCount);
-    this.keys = new KeyDistribution(0, Math.min(MAX_KEY_COUNT, scenario.keyCount), 0.99);
+    this.keys = new ZipfDistribution(Math.min(MAX_KEY_COUNT, scenario.keyCount), 0.99);
     this.slewPpmByRegion = new long[scenario.replicaCount];
     for (int regionIndex = 0; regionIndex < scenario.replicaCount; regionIndex++) {
       cachingClients.add(new CachingClient(shard, clients, regionIndex, emptyToken));

@@ -13,6 +13,7 @@ import dev.currant.simulation.scenario.TrafficPhase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 
 /** Generates the open-loop traffic of a scenario, and the reads that follow replies. */
 public final class Workload {
@@ -55,32 +56,22 @@ public final class Workload {
 
   public void scheduleTraffic() {
     for (TrafficPhase phase : scenario.trafficPhases) {
-      KeyDistribution readKeys =
-          new KeyDistribution(phase.firstKeyIndex(), phase.keyCount(), phase.readSkew());
-      KeyDistribution writeKeys =
-          new KeyDistribution(phase.firstKeyIndex(), phase.keyCount(), phase.writeSkew());
-      scheduleArrival(
-          phase,
-          phase.startNanos(),
-          phase.readsPerSecond(),
-          () -> sendRead(readKeys.drawKeyIndex(random)));
-      scheduleArrival(
-          phase, phase.startNanos(), phase.writesPerSecond(), () -> sendWrites(writeKeys, phase));
+      IntSupplier readKeys = createKeySupplier(phase, phase.readSkew());
+      IntSupplier writeKeys = createKeySupplier(phase, phase.writeSkew());
+      scheduleArrivals(phase, phase.readsPerSecond(), () -> sendRead(readKeys.getAsInt()));
+      scheduleArrivals(phase, phase.writesPerSecond(), () -> sendWrites(writeKeys, phase));
     }
   }
 
-  private void scheduleArrival(
-      TrafficPhase phase, long previousNanos, double ratePerSecond, Runnable arrival) {
-    double arrivalNanos =
-        previousNanos + random.nextExponential() * Durations.SECOND / ratePerSecond;
-    if (arrivalNanos < phase.endNanos()) {
-      Runnable arrivalAndNext =
-          () -> {
-            arrival.run();
-            scheduleArrival(phase, (long) arrivalNanos, ratePerSecond, arrival);
-          };
-      context.events().scheduleAt((long) arrivalNanos, arrivalAndNext);
-    }
+  private IntSupplier createKeySupplier(TrafficPhase phase, double skew) {
+    ZipfDistribution keys = new ZipfDistribution(phase.keyCount(), skew);
+    return () -> phase.firstKeyIndex() + keys.drawKeyIndex(random);
+  }
+
+  private void scheduleArrivals(TrafficPhase phase, double ratePerSecond, Runnable action) {
+    context
+        .events()
+        .scheduleArrivals(random, phase.startNanos(), phase.endNanos(), ratePerSecond, action);
   }
 
   private void sendRead(int keyIndex) {
@@ -91,14 +82,14 @@ public final class Workload {
   }
 
   /** Sends one write, or a batch in which a key can occur twice. */
-  private void sendWrites(KeyDistribution keys, TrafficPhase phase) {
-    Call first = createRoutedCall(true, keys.drawKeyIndex(random));
+  private void sendWrites(IntSupplier keys, TrafficPhase phase) {
+    Call first = createRoutedCall(true, keys.getAsInt());
     first.isBackfill = isBackfilledKey(first.keyIndex) != context.drawBoolean(BACKFILL_PROBABILITY);
     List<Call> calls = new ArrayList<>(List.of(first));
     if (context.drawBoolean(BATCH_PROBABILITY)) {
       first.batchId = ++lastBatchId;
       for (int remaining = random.nextInt(MAX_BATCH_ROW_COUNT); remaining > 0; remaining--) {
-        Call call = new Call(clients, true, keys.drawKeyIndex(random), first.regionIndex);
+        Call call = new Call(clients, true, keys.getAsInt(), first.regionIndex);
         call.nodeIndex = first.nodeIndex;
         call.session = first.session;
         call.timeoutNanos = first.timeoutNanos;

@@ -67,7 +67,15 @@ public final class TrafficRun {
     shard.getVoters().forEach(voter -> clients.add(new RegionClient(shard, voter.getIndex())));
     new FaultInjector(shard).scheduleFaults(() -> {});
     for (Flow flow : plan.flows) {
-      scheduleArrival(flow, plan.convertToNanos(flow.startSeconds));
+      events.scheduleArrivals(
+          plan.random,
+          plan.convertToNanos(flow.startSeconds),
+          plan.convertToNanos(flow.endSeconds),
+          flow.requestsPerSecond,
+          () -> {
+            int regionIndex = plan.random.nextInt(flow.regionCount);
+            sendCall(flow, flow.isWrite, flow.keyIndexes.getAsInt(), regionIndex);
+          });
     }
     checkHistoryPeriodically();
     events.scheduleAt(
@@ -93,20 +101,6 @@ public final class TrafficRun {
         });
     if (node.getIndex() == Flow.FAR_REGION) {
       idealGate.sampleGapPeriodically(process.getReplica(), shard);
-    }
-  }
-
-  private void scheduleArrival(Flow flow, long previousNanos) {
-    long arrivalNanos =
-        previousNanos + (long) (plan.random.nextExponential() * SECOND / flow.requestsPerSecond);
-    if (arrivalNanos < plan.convertToNanos(flow.endSeconds)) {
-      events.scheduleAt(
-          arrivalNanos,
-          () -> {
-            int regionIndex = plan.random.nextInt(flow.regionCount);
-            sendCall(flow, flow.isWrite, flow.keyIndexes.getAsInt(), regionIndex);
-            scheduleArrival(flow, arrivalNanos);
-          });
     }
   }
 
