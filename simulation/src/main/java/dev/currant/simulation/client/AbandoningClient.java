@@ -153,14 +153,23 @@ public final class AbandoningClient {
         long reportNanos = Math.max(expiryNanos, context.getNowNanos());
         context.events().scheduleAt(reportNanos, this::abandonWrite);
       } else if (acceptReply()) {
-        if (stallNanos > 0 || message.startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
-          // The node was right to refuse, so the availability check leaves this call out.
+        if (isExemptFromAvailability(message)) {
           call.errorCode = code;
           clients.finishCall(call);
         } else {
           call.replyWithError(code, message);
         }
       }
+    }
+
+    /**
+     * A late write has to be refused. So may one that reached another region without delay, and
+     * thus ahead of the clock that its AFTER came from.
+     */
+    private boolean isExemptFromAvailability(String message) {
+      return stallNanos > 0
+          || message.startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)
+          || (call.nodeIndex != regionIndex && message.endsWith("AFTER"));
     }
 
     private boolean acceptReply() {
