@@ -234,6 +234,17 @@ class CatchUpTest {
   }
 
   @Test
+  void readReplicaRefusesToBeADonor() throws IOException {
+    shard.startNode(1);
+    donor.openStorage();
+    donor.joinNetwork(
+        new PeerNetwork(0, /* voterCount= */ 0, shard.addresses, TestShard.FINGERPRINT, shard));
+
+    assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0)))
+        .hasMessageContaining("a read replica is not a donor");
+  }
+
+  @Test
   void damageFoundDuringAReplayFailsTheFetchAndTheDonor() throws IOException {
     startDonorAndReceiver();
     donor.saveKeys(0, 10, 100);
