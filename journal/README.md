@@ -55,3 +55,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The transport of the live stream](transport.md)
 - [Warm-up before a node takes traffic](warm-up.md)
 - [The write-ahead log and the proof that a disk is complete](write-ahead-log.md)
+- [Reads of large values](large-values.md)
+- [Faults of the host](host-faults.md)
+- [Where stock clients assume Redis](stock-clients.md)
+- [Hot keys, slow commands and large replies](diagnosis.md)

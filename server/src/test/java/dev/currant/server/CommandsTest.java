@@ -98,6 +98,20 @@ final class CommandsTest {
   }
 
   @Test
+  void forwardedCountsSpanMorePagesThanAreSentAtOnce() throws IOException {
+    String prefix = " {" + cluster.findKey("counted", 1) + "}";
+    StringBuilder keys = new StringBuilder();
+    for (int index = 0; index < 400; index++) {
+      keys.append(prefix).append(index);
+    }
+    // As pairs, the 400 words set every second key.
+    client.sendText("MSET%1$s\nEXISTS%1$s\n".formatted(keys));
+    assertThat(client.readReplies(2)).containsExactly("OK", 200L);
+    client.sendText("DEL%1$s\nEXISTS%1$s\n".formatted(keys));
+    assertThat(client.readReplies(2)).containsExactly(200L, 0L);
+  }
+
+  @Test
   void longPageKeepsTheOrderOfLocalAndForwardedKeys() throws IOException {
     List<String> write = new ArrayList<>(List.of("MSET"));
     List<String> read = new ArrayList<>(List.of("MGET"));

@@ -12,6 +12,7 @@ import dev.currant.server.forward.Forwarder;
 import dev.currant.server.resp.Confidence;
 import dev.currant.server.resp.Reply;
 import dev.currant.server.resp.RespWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,12 +37,15 @@ final class RemoteCalls {
    */
   private static final int MAX_EAGER_VALUE_BYTES = 4096;
 
+  /** Of one request without values. Each key may take a disk read of the largest value. */
+  private static final int MAX_CONCURRENT_PAGE_COUNT = 4;
+
   private record PageItem(Operation operation, Consumer<Outcome> callback) {}
 
   private final Executor ioExecutor;
   private final Forwarder forwarder;
   private final RespWriter writer = new RespWriter();
-  private final Map<Integer, List<PageItem>> pagesByShard = new HashMap<>();
+  private final Map<Integer, ArrayDeque<PageItem>> itemsByShard = new HashMap<>();
   private @Nullable KeyRequest pagedRequest;
   private int argumentCount;
 
@@ -57,8 +61,17 @@ final class RemoteCalls {
 
   void sendPages() {
     pagedRequest = null;
-    pagesByShard.forEach(this::sendPage);
-    pagesByShard.clear();
+    itemsByShard.forEach(this::sendFirstPages);
+    itemsByShard.clear();
+  }
+
+  private void sendFirstPages(int shardIndex, ArrayDeque<PageItem> unsentItems) {
+    boolean sendsAll = unsentItems.getFirst().operation.request.needsValues();
+    for (int count = 0;
+        !unsentItems.isEmpty() && (sendsAll || count < MAX_CONCURRENT_PAGE_COUNT);
+        count++) {
+      sendPage(shardIndex, unsentItems, unsentItems.getFirst().operation.deadlineNanos);
+    }
   }
 
   void forwardOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
@@ -66,12 +79,9 @@ final class RemoteCalls {
       sendOperation(shardIndex, operation, callback);
       return;
     }
-    List<PageItem> page = pagesByShard.computeIfAbsent(shardIndex, _ -> new ArrayList<>());
-    page.add(new PageItem(operation, callback));
-    if (page.size() == MAX_PAGE_KEY_COUNT) {
-      pagesByShard.remove(shardIndex);
-      sendPage(shardIndex, page);
-    }
+    itemsByShard
+        .computeIfAbsent(shardIndex, _ -> new ArrayDeque<>())
+        .add(new PageItem(operation, callback));
   }
 
   private void sendOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
@@ -94,7 +104,12 @@ final class RemoteCalls {
         reply -> callback.accept(parseOutcome(operation, reply)));
   }
 
-  private void sendPage(int shardIndex, List<PageItem> page) {
+  /** Its reply sends the next page, with a new default deadline if the shard has answered. */
+  private void sendPage(int shardIndex, ArrayDeque<PageItem> unsentItems, long deadlineNanos) {
+    List<PageItem> page = new ArrayList<>();
+    while (page.size() < MAX_PAGE_KEY_COUNT && !unsentItems.isEmpty()) {
+      page.add(unsentItems.remove());
+    }
     Operation first = page.getFirst().operation;
     addArgument("CMGET");
     addArgument(Integer.toString(page.size()));
@@ -106,9 +121,17 @@ final class RemoteCalls {
         shardIndex,
         first.request.settings,
         Kind.PAGE,
-        first.deadlineNanos,
+        deadlineNanos,
         reply -> {
           List<Outcome> outcomes = parsePage(first.request.settings.token, reply, page.size());
+          if (!unsentItems.isEmpty()) {
+            sendPage(
+                shardIndex,
+                unsentItems,
+                outcomes.getFirst().isFailure()
+                    ? deadlineNanos
+                    : first.request.settings.computeDeadlineNanos(System.nanoTime()));
+          }
           for (int index = 0; index < page.size(); index++) {
             page.get(index).callback.accept(outcomes.get(index));
           }
