@@ -12,15 +12,12 @@ import dev.currant.protocol.Limits;
 import java.util.Arrays;
 
 /**
- * Sends each peer a heartbeat with the stream's new segments: every heartbeat interval, after half
- * of it when much data waits, and less often while the shard is idle. Owned by the replica thread.
+ * Sends each peer a heartbeat with the stream's new segments: after each flush, and at the latest
+ * after the interval of the {@link HeartbeatPolicy}. Owned by the replica thread.
  */
 final class PacketSender {
   /** Heartbeats to a silent peer only need to find it again. */
   private static final long UNREACHABLE_INTERVAL_NANOS = 10 * Times.MILLISECOND;
-
-  /** More data per heartbeat than this is sent in two bursts. */
-  private static final long MAX_BURST_BYTES = 16 << 10;
 
   /** A read replica's heartbeats carry only acknowledgements and clock samples. */
   private static final long READ_REPLICA_INTERVAL_NANOS = 8 * Times.MILLISECOND;
@@ -32,35 +29,38 @@ final class PacketSender {
 
   private final ReplicaParts parts;
   private final LocalReplica local;
-  private final IdleDetector idleDetector;
+  private final HeartbeatPolicy heartbeats;
   private final long[] lastHeartbeatNanos;
 
   /** By peer: the time beyond the usual interval that the last heartbeat's hold covers. */
   private final long[] promisedExtensionNanos;
 
+  private long lastFlushCount;
+  private long lastFlushNanos = Times.DISTANT_PAST;
+
   PacketSender(ReplicaParts parts) {
     this.parts = parts;
     this.local = parts.local;
     this.lastHeartbeatNanos = new long[Limits.MAX_MEMBER_COUNT];
-    this.idleDetector = parts.idleDetector;
+    this.heartbeats = parts.heartbeats;
     this.promisedExtensionNanos = new long[lastHeartbeatNanos.length];
     Arrays.fill(lastHeartbeatNanos, Times.DISTANT_PAST);
   }
 
   /** Sends what is due, and returns when the next heartbeat is. */
   long sendDuePackets(long nowNanos) {
-    idleDetector.updateState(nowNanos);
-    long shardExtensionNanos =
-        idleDetector.isShardIdle() ? local.config.getIdleExtensionNanos() : 0;
-    long nextNanos = nowNanos + UNREACHABLE_INTERVAL_NANOS + shardExtensionNanos;
+    heartbeats.updateModes(nowNanos);
+    if (!local.config.isReadReplica() && lastFlushCount != parts.commit.getFlushCount()) {
+      lastFlushCount = parts.commit.getFlushCount();
+      lastFlushNanos = nowNanos;
+    }
+    long nextNanos = nowNanos + UNREACHABLE_INTERVAL_NANOS + local.config.getIdleExtensionNanos();
     for (Peer peer : parts.peers.getAllPeers()) {
-      long extensionNanos = peer.isIdle() || !peer.isReachable(nowNanos) ? shardExtensionNanos : 0;
+      long extensionNanos = heartbeats.getExtensionNanos(peer, nowNanos);
       promisedExtensionNanos[peer.index] =
           Math.min(promisedExtensionNanos[peer.index], extensionNanos);
       // Sending slightly early lets one wake-up serve all peers.
-      if (nowNanos
-          >= computeDueNanos(peer, nowNanos)
-              - (local.config.heartbeatNanos() + extensionNanos) / 8) {
+      if (nowNanos >= computeDueNanos(peer, nowNanos) - local.config.heartbeatNanos() / 8) {
         lastHeartbeatNanos[peer.index] = nowNanos;
         promisedExtensionNanos[peer.index] = extensionNanos;
         writeHeartbeat(peer, nowNanos);
@@ -76,8 +76,13 @@ final class PacketSender {
     long intervalNanos = local.config.heartbeatNanos() + promisedExtensionNanos[peer.index];
     if (!peer.isReachable(nowNanos)) {
       intervalNanos = Math.max(intervalNanos, UNREACHABLE_INTERVAL_NANOS);
-    } else if (sender != null && sender.getUnsentBytes() > MAX_BURST_BYTES) {
-      intervalNanos /= 2;
+    } else if (lastFlushNanos > lastHeartbeatNanos[peer.index]
+        || (sender != null && sender.getUnsentBytes() > 0)) {
+      intervalNanos = local.config.heartbeatNanos() / 2;
+    } else if (!local.config.isReadReplica() && parts.commit.isFlushExpected()) {
+      // Within the hold's margin, one packet then carries the watermark and the votes.
+      intervalNanos +=
+          Math.min(promisedExtensionNanos[peer.index], local.config.holdMarginNanos()) / 2;
     } else if (local.config.isReadReplica()
         && parts.waitingReads.getWaitingCount() == 0
         && peer.clock.getOffsetAgeNanos(nowNanos) < MAX_SPARSE_OFFSET_AGE_NANOS) {
@@ -109,11 +114,12 @@ final class PacketSender {
               nowNanos,
               peer.getNewestSendNanos(),
               promise,
-              parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos))
+              parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos),
+              promisedExtensionNanos[peer.index])
           .writeTo(peer.writer);
     }
     peer.createStatus(
-            idleDetector.isLocalIdle(),
+            heartbeats.getLocalMode(),
             parts.bulkPacer.hasLocalReads(nowNanos),
             parts.commit.isBulkLimitExceeded() || local.environment.rowStore().needsBulkPause(),
             Math.max(

@@ -100,18 +100,13 @@ public final class ReplicaNode implements Replica {
     long nextNanos =
         Math.min(
             Math.min(nextRequestNanos, nextPacketNanos),
-            Math.min(nextWriteNanos, parts.commit.getNextDueNanos(nowNanos)));
+            Math.min(nextWriteNanos, parts.commit.getNextDueNanos()));
     return moreReadsWait ? nowNanos : Math.min(nextNanos, local.timers.getNextDueNanos());
   }
 
   @Override
   public void setReadReplicaIds(Set<Integer> memberIds) {
     parts.peers.setReadReplicaIds(memberIds);
-  }
-
-  @Override
-  public void setFlushesSparse(boolean sparse) {
-    parts.commit.setSparse(sparse);
   }
 
   @Override

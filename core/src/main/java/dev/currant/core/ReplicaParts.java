@@ -48,7 +48,7 @@ final class ReplicaParts {
   final WriteCoordinator writes;
   final WaitingReads waitingReads;
   final ReaderFactory readers;
-  final IdleDetector idleDetector;
+  final HeartbeatPolicy heartbeats;
 
   ReplicaParts(ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
     local = new LocalReplica(config, environment, recovered);
@@ -74,6 +74,6 @@ final class ReplicaParts {
     readers = new ReaderFactory(local, table, gate, waitingReads, estimator);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer);
-    idleDetector = new IdleDetector(local, peers, readers, waitingReads);
+    heartbeats = new HeartbeatPolicy(local, peers, readers, waitingReads, bulkPacer);
   }
 }

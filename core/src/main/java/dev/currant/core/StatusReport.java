@@ -38,7 +38,10 @@ final class StatusReport {
     status.put("gap_ms", Times.formatMillis(nowNanos - parts.gate.getHorizonNanos()));
     status.put(
         "lease_ms", Times.formatMillis(Math.max(0, local.leases.getLeaseEndNanos() - nowNanos)));
-    status.put("shard_idle", parts.idleDetector.isShardIdle() ? "1" : "0");
+    status.put("shard_idle", parts.heartbeats.isShardIdle() ? "1" : "0");
+    status.put(
+        "batch_interval_ms",
+        String.format(Locale.ROOT, "%.2f", parts.local.batchIntervalNanos / 1e6));
     status.put("held_key_buckets", Integer.toString(parts.heldKeys.getHeldBucketCount()));
     status.put(
         "whole_shard_held",

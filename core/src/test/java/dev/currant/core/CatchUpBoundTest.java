@@ -38,7 +38,7 @@ class CatchUpBoundTest {
         .resolveIncoming(1)
         .receiver
         .receiveWatermark(
-            new Watermark(stream, 0, 0, 0, 0, new HoldPromise(0, 0, 0), PACKET_CLOCK));
+            new Watermark(stream, 0, 0, 0, 0, new HoldPromise(0, 0, 0), PACKET_CLOCK, 0));
     donor.adoptReachedWatermark(0);
     parts.catchUp.startFetchIfNeeded(0);
 

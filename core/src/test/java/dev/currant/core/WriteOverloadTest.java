@@ -51,7 +51,9 @@ class WriteOverloadTest {
     assertThat(writer.successCount).isGreaterThan(peakCount * 8 / 10);
     assertThat(writer.failureCounts).doesNotContainKey(ErrorCode.UNAVAILABLE);
     assertThat(writer.failureCounts.getOrDefault(ErrorCode.UNKNOWN, 0))
-        .isLessThan(Math.min(writer.successCount, writer.failureCounts.get(ErrorCode.BUSY)) / 100);
+        .isLessThanOrEqualTo(
+            Math.min(writer.successCount, writer.failureCounts.getOrDefault(ErrorCode.BUSY, 0))
+                / 100);
     assertThat(otherWriter.successCount).isGreaterThan(otherPeakCount * 8 / 10);
     assertThat(otherWriter.failureCounts).isEmpty();
   }

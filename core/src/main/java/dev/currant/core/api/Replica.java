@@ -31,9 +31,6 @@ public interface Replica {
    */
   void setReadReplicaIds(Set<Integer> memberIds);
 
-  /** While set, flushes are further apart, which saves CPU time and delays votes. */
-  void setFlushesSparse(boolean sparse);
-
   /** Fails all requests in progress and moves to {@link ReplicaState#STOPPED}. */
   void stopReplica();
 

@@ -26,9 +26,6 @@ public final class WaitingReads {
   static final String DEADLINE_MESSAGE = "the confidence was not reached in time";
   private static final int MIN_PURGE_SIZE = 4_096;
 
-  /** A stream whose echo is later than a round trip and this many heartbeats is stalled. */
-  private static final int ECHO_SLACK_HEARTBEATS = 5;
-
   final ReadInbox inbox;
 
   private final LocalReplica local;
@@ -49,6 +46,8 @@ public final class WaitingReads {
   private final List<PriorityQueue<WaitingRead>> queues =
       List.of(awaitingHorizon, awaitingHeldHorizon, awaitingSession, awaitingEcho);
 
+  private long totalCount;
+
   public WaitingReads(
       LocalReplica local, PeerSet peers, EntryTable table, Gate gate, QuorumReads quorumReads) {
     this.local = local;
@@ -57,6 +56,11 @@ public final class WaitingReads {
     this.gate = gate;
     this.quorumReads = quorumReads;
     this.inbox = new ReadInbox(local, this::addRead);
+  }
+
+  /** Returns how many reads have waited here since the start. */
+  public long getTotalCount() {
+    return totalCount;
   }
 
   public int getWaitingCount() {
@@ -101,6 +105,7 @@ public final class WaitingReads {
       return;
     }
     activeReads.add(read);
+    totalCount++;
     boolean asksAtOnce = read.quorumRequired || local.config.readFanOut() == ReadFanOut.EAGER;
     if (asksAtOnce) {
       escalateRead(read);
@@ -119,8 +124,7 @@ public final class WaitingReads {
     if (expectedWaitNanos >= peers.getLiveRoundTripNanos(nowNanos)) {
       escalateRead(read);
     } else {
-      long overdueNanos =
-          nowNanos + Math.max(0, expectedWaitNanos) + 2 * local.config.heartbeatNanos();
+      long overdueNanos = nowNanos + Math.max(0, expectedWaitNanos) + local.getMaxReplyDelayNanos();
       local.timers.scheduleAction(
           Math.min(overdueNanos, read.deadlineNanos), () -> escalateRead(read));
     }
@@ -165,9 +169,11 @@ public final class WaitingReads {
         () -> failRead(read, ErrorCode.DEADLINE, DEADLINE_MESSAGE));
     awaitingEcho.add(read);
     long nowNanos = local.getNowNanos();
+    // A stream whose echo is later than this is stalled.
     long echoDelayNanos =
         peers.getLiveRoundTripNanos(nowNanos)
-            + ECHO_SLACK_HEARTBEATS * local.config.heartbeatNanos();
+            + 2 * local.getMaxReplyDelayNanos()
+            + local.config.heartbeatNanos();
     // While the streams flow they answer for every key, at no cost per read.
     if (gate.getCausalHorizonNanos() + echoDelayNanos > nowNanos
         && local.config.readFanOut() == ReadFanOut.LAZY) {

@@ -16,9 +16,6 @@ import dev.currant.core.wire.PeerStatus;
  * Owned by the replica thread. See journal/read-replicas.md.
  */
 public final class ReadReplicaHold {
-  /** A vote waits for one heartbeat, and the entry about as long for the receiver's flush. */
-  private static final int RELAY_HEARTBEAT_COUNT = 2;
-
   /**
    * The most that leases add to the hold. Half of it applies while a voter is unreachable, as every
    * write may then need the farthest vote.
@@ -105,8 +102,6 @@ public final class ReadReplicaHold {
     return relayNanos == Times.DISTANT_PAST
         ? Times.DISTANT_PAST
         : nowNanos
-            + Math.min(
-                local.config.maxHoldNanos(),
-                relayNanos + RELAY_HEARTBEAT_COUNT * local.config.heartbeatNanos());
+            + Math.min(local.config.maxHoldNanos(), relayNanos + local.getMaxReplyDelayNanos());
   }
 }

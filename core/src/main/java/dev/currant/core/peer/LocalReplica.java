@@ -26,6 +26,9 @@ public final class LocalReplica {
   /** On a read replica, the highest clock that a voter has sent. */
   private final AtomicLong highestVoterClock = new AtomicLong();
 
+  /** The current interval between flushes, and between heartbeats unless the shard is idle. */
+  public long batchIntervalNanos;
+
   private volatile ReplicaState state = ReplicaState.RECOVERING;
   private boolean diskComplete;
   private long visibleThrough;
@@ -36,6 +39,7 @@ public final class LocalReplica {
     this.environment = environment;
     this.clock = new HybridClock(environment.clock(), recovered.clock());
     this.leases = new LeaseGrantor(config, getNowNanos());
+    this.batchIntervalNanos = config.heartbeatNanos();
     this.diskComplete = recovered.diskComplete();
     this.visibleThrough = recovered.visibleThrough();
     this.incarnations = new long[config.replicaCount()];
@@ -63,6 +67,11 @@ public final class LocalReplica {
    */
   public long getSessionClock() {
     return config.isReadReplica() ? highestVoterClock.get() : clock.getLastClock();
+  }
+
+  /** Returns how long a healthy peer can take to flush and answer what it has received. */
+  public long getMaxReplyDelayNanos() {
+    return batchIntervalNanos + config.heartbeatNanos();
   }
 
   /** Returns monotonic time. Thread-safe. */

@@ -12,6 +12,7 @@ import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
@@ -152,7 +153,7 @@ public final class Peer {
   }
 
   public PeerStatus createStatus(
-      boolean idle,
+      HeartbeatMode heartbeatMode,
       boolean hasReads,
       boolean pausesBulk,
       long holdMarginNanos,
@@ -160,7 +161,7 @@ public final class Peer {
       long readReplicaDelayNanos) {
     return new PeerStatus(
         local.isVoting(),
-        idle,
+        heartbeatMode,
         hasReads,
         pausesBulk,
         local.clock.getShardOffsetNanos(),
@@ -181,7 +182,11 @@ public final class Peer {
   }
 
   public boolean isIdle() {
-    return status != null && status.idle();
+    return getHeartbeatMode() == HeartbeatMode.IDLE;
+  }
+
+  public HeartbeatMode getHeartbeatMode() {
+    return status == null ? HeartbeatMode.URGENT : status.heartbeatMode();
   }
 
   public long getHighestPacketClock() {
@@ -244,11 +249,9 @@ public final class Peer {
     Watermark previous = incoming.getWatermark();
     if (previous != null && clock.hasOffset(nowNanos)) {
       long ageNanos = nowNanos - convertToEarliest(previous.sendNanos(), nowNanos);
-      if (isIdle()) {
-        // The peer has extended its hold by the extra interval already.
-        long lateNanos = reached.sendNanos() - previous.sendNanos() - local.config.heartbeatNanos();
-        ageNanos -= Math.clamp(lateNanos, 0, local.config.getIdleExtensionNanos());
-      }
+      // The peer has extended its hold by the extra interval already.
+      long lateNanos = reached.sendNanos() - previous.sendNanos() - local.config.heartbeatNanos();
+      ageNanos -= Math.max(0, Math.min(lateNanos, previous.extensionNanos()));
       long maxAgeNanos =
           clock.getShortestPacketAge(nowNanos) + local.config.heartbeatNanos() + MAX_QUEUEING_NANOS;
       watermarkAge.addSample(Math.min(ageNanos, maxAgeNanos));

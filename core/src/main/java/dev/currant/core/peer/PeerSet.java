@@ -188,6 +188,17 @@ public final class PeerSet implements Iterable<Peer> {
     return Integer.bitCount(voterMask & getCountableVoterMask()) >= local.config.writeQuorum();
   }
 
+  /** Returns the round trip to the farthest reachable voter, or 0. */
+  public long getLongestRoundTripNanos(long nowNanos) {
+    long roundTripNanos = 0;
+    for (Peer peer : this) {
+      if (peer.isReachable(nowNanos)) {
+        roundTripNanos = Math.max(roundTripNanos, peer.getRoundTripNanos());
+      }
+    }
+    return roundTripNanos;
+  }
+
   public int countReachableVoters(long nowNanos) {
     return countPeers(peer -> peer.isReachableVoter(nowNanos));
   }

@@ -46,7 +46,7 @@ final class BatchQueue {
   /** A batch whose timeout is too short for one more round trip does not wait for the peers. */
   void addBatch(WriteRequest write, long nowNanos) {
     long maxWaitNanos = (write.deadlineNanos - write.submitNanos) / 4;
-    boolean hasTime = 2 * getLongestRoundTripNanos(nowNanos) < maxWaitNanos;
+    boolean hasTime = 2 * peers.getLongestRoundTripNanos(nowNanos) < maxWaitNanos;
     write.stagingId = local.environment.random().nextLong();
     write.stagingEndNanos = write.submitNanos + (hasTime ? maxWaitNanos : 0);
     unsentBatches.add(write);
@@ -60,7 +60,9 @@ final class BatchQueue {
     double maxBytes =
         Math.min(
             local.config.streamBufferBytes() / 2.0,
-            bytesPerSecond * (getLongestRoundTripNanos(nowNanos) + SEND_AHEAD_NANOS) / SECOND);
+            bytesPerSecond
+                * (peers.getLongestRoundTripNanos(nowNanos) + SEND_AHEAD_NANOS)
+                / SECOND);
     while (!unsentBatches.isEmpty() && sentBytes < maxBytes) {
       sendBatch(unsentBatches.remove(), nowNanos);
     }
@@ -101,16 +103,6 @@ final class BatchQueue {
       }
     }
     return true;
-  }
-
-  long getLongestRoundTripNanos(long nowNanos) {
-    long roundTripNanos = 0;
-    for (Peer peer : peers) {
-      if (peer.isReachable(nowNanos)) {
-        roundTripNanos = Math.max(roundTripNanos, peer.getRoundTripNanos());
-      }
-    }
-    return roundTripNanos;
   }
 
   private void sendBatch(WriteRequest write, long nowNanos) {

@@ -34,8 +34,8 @@ public final class BulkPacer {
   /** A staged byte costs a replica thread this many times less than one in the stream. */
   private static final int STAGED_COST_DIVISOR = 6;
 
-  /** Reads count as absent after this long without one. */
-  private static final long READ_MEMORY_NANOS = SECOND;
+  /** Reads and waiting bulk writes count as absent after this long without one. */
+  private static final long ACTIVITY_MEMORY_NANOS = SECOND;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -53,6 +53,7 @@ public final class BulkPacer {
   private final LongSupplier readCountSupplier;
   private long lastReadCount;
   private long lastReadNanos = Times.DISTANT_PAST;
+  private long lastLimitNanos = Times.DISTANT_PAST;
   private long nextSampleNanos = Times.DISTANT_PAST;
   private long intervalEndNanos = Times.DISTANT_PAST;
   private long latestQueueNanos;
@@ -71,7 +72,11 @@ public final class BulkPacer {
   }
 
   public boolean hasLocalReads(long nowNanos) {
-    return nowNanos - lastReadNanos < READ_MEMORY_NANOS;
+    return nowNanos - lastReadNanos < ACTIVITY_MEMORY_NANOS;
+  }
+
+  public boolean isLimitingWrites(long nowNanos) {
+    return nowNanos - lastLimitNanos < ACTIVITY_MEMORY_NANOS;
   }
 
   /** Call at every poll, also without bulk writes, which shows the delay without their queue. */
@@ -110,16 +115,20 @@ public final class BulkPacer {
     }
     boolean admitted = budget.tryTakeTokens(staged ? sizeBytes / STAGED_COST_DIVISOR : sizeBytes);
     limited |= !admitted && rate.getBytesPerSecond() < MAX_BYTES_PER_SECOND;
+    if (!admitted) {
+      lastLimitNanos = nowNanos;
+    }
     return admitted;
   }
 
   /** Returns the distant future for a peer whose delay is unknown or irrelevant. */
-  private static long measureDelayNanos(Peer peer, long nowNanos) {
+  private long measureDelayNanos(Peer peer, long nowNanos) {
     StreamSender sender = peer.getOutgoing();
     long echoDelayNanos = nowNanos - peer.pacer.getEchoNanos();
     if (sender == null
         || !peer.isReachableVoter(nowNanos)
         || peer.isIdle()
+        || local.batchIntervalNanos > local.config.heartbeatNanos()
         || echoDelayNanos >= 10 * SECOND) {
       return Times.DISTANT_FUTURE;
     }

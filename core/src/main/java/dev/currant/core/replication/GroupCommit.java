@@ -31,9 +31,6 @@ public final class GroupCommit {
   /** The duration of a smaller flush shows the disk's latency, not its bandwidth. */
   private static final long MIN_BULK_LIMIT_BYTES = 512 << 10;
 
-  /** Slightly below 8 ms, so that the fourth poll of the default heartbeat meets it. */
-  private static final long SPARSE_INTERVAL_NANOS = 7 * Times.MILLISECOND;
-
   /** Learns that an entry is on the local disk. */
   interface FlushListener {
     /** {@code votes} and {@code saved} are as decided when the batch was submitted. */
@@ -62,7 +59,7 @@ public final class GroupCommit {
   private long highestWatermarkClock;
   private long lastSubmitNanos = Times.DISTANT_PAST;
   private long lastFlushDurationNanos;
-  private boolean sparse;
+  private long flushCount;
 
   public GroupCommit(LocalReplica local, PeerSet peers) {
     this.local = local;
@@ -116,15 +113,20 @@ public final class GroupCommit {
   }
 
   /** Returns by when a poll must follow, for a batch that waits only for more entries. */
-  public long getNextDueNanos(long nowNanos) {
+  public long getNextDueNanos() {
     return batchRequested && inFlightClock == 0
-        ? nowNanos + local.config.heartbeatNanos()
+        ? lastSubmitNanos + local.batchIntervalNanos
         : Times.DISTANT_FUTURE;
   }
 
-  /** See {@code Replica.setFlushesSparse}. */
-  public void setSparse(boolean sparse) {
-    this.sparse = sparse;
+  /** Returns whether a batch is being flushed, or waits only for its interval. */
+  public boolean isFlushExpected() {
+    return batchRequested || inFlightClock != 0;
+  }
+
+  /** Returns how many batches have become durable. */
+  public long getFlushCount() {
+    return flushCount;
   }
 
   /** Passes the next batch's clock to {@code listener} once that batch is durable and installed. */
@@ -157,10 +159,9 @@ public final class GroupCommit {
   }
 
   void submitBatchIfDue(FlushListener listener, long nowNanos) {
-    // Votes leave with the heartbeats, so flushing much more often than that only costs CPU.
-    long intervalNanos =
-        Math.max(local.config.heartbeatNanos() / 2, sparse ? SPARSE_INTERVAL_NANOS : 0);
-    boolean spaced = nowNanos - lastSubmitNanos >= intervalNanos;
+    // A poll shortly before the end of the interval saves the timer's wake-up.
+    boolean spaced =
+        nowNanos - lastSubmitNanos >= local.batchIntervalNanos - local.batchIntervalNanos / 8;
     // A clock that jumped ahead, as at the first start, needs a new reservation at once.
     boolean due =
         (batchRequested && spaced)
@@ -251,6 +252,7 @@ public final class GroupCommit {
     for (Flush flush : flushes) {
       listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
     }
+    flushCount++;
     durableClock = inFlightClock;
     inFlightBatchListeners.forEach(batchListener -> batchListener.accept(durableClock));
     inFlightBatchListeners.clear();

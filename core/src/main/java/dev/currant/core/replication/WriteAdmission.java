@@ -25,6 +25,7 @@ final class WriteAdmission {
   private static final long EXPIRY_TOLERANCE_NANOS = 10 * MILLISECOND;
 
   private final TimerQueue timers;
+  private final PeerSet peers;
   private final SendBacklog backlog;
   private final EntryTable table;
   private final GroupCommit commit;
@@ -45,6 +46,7 @@ final class WriteAdmission {
       BatchQueue batches,
       Consumer<WriteRequest> consumer) {
     this.timers = local.timers;
+    this.peers = peers;
     this.backlog = new SendBacklog(local, peers, commit);
     this.table = table;
     this.commit = commit;
@@ -102,7 +104,7 @@ final class WriteAdmission {
   private void admitOrdinaryWrites(long nowNanos) {
     while (!ordinaryWrites.isEmpty()) {
       WriteRequest write = ordinaryWrites.element();
-      if (isPastHalfDeadline(write, nowNanos + batches.getLongestRoundTripNanos(nowNanos))) {
+      if (isPastHalfDeadline(write, nowNanos + peers.getLongestRoundTripNanos(nowNanos))) {
         ordinaryWrites.remove().refuseIfQueued();
       } else if (tryAdmitOrdinaryWrite(write, nowNanos)) {
         write.queued = false;

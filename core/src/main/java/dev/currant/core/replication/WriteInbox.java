@@ -45,11 +45,11 @@ final class WriteInbox {
     }
     for (int count = 0; (stopped || count < MAX_WRITES_PER_POLL) && !writes.isEmpty(); count++) {
       consumer.accept(writes.remove());
-      collectUntilNanos = nowNanos + local.config.heartbeatNanos();
+      collectUntilNanos = nowNanos + local.batchIntervalNanos;
     }
     if (!writes.isEmpty()) {
       return nowNanos;
     }
-    return collecting.get() ? nowNanos + local.config.heartbeatNanos() : Times.DISTANT_FUTURE;
+    return collecting.get() ? nowNanos + local.batchIntervalNanos : Times.DISTANT_FUTURE;
   }
 }

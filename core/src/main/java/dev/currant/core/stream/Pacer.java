@@ -129,7 +129,7 @@ public final class Pacer {
     }
     intervalShortestEchoNanos = Math.min(intervalShortestEchoNanos, nowNanos - echoNanos);
     // An idle peer's echo is late by its longer heartbeat interval, and not by a queue.
-    if (status.idle() || nowNanos - echoNanos <= roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
+    if (status.isIdle() || nowNanos - echoNanos <= roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
       lastUndelayedNanos = nowNanos;
     }
     long packetCount = status.highestPacketNumber() - intervalStartPacketNumber;

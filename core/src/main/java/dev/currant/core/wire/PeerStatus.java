@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
  * The part of a heartbeat that is independent of the stream.
  *
  * @param voting whether the sender has caught up; only then is {@code shardOffsetNanos} a promise
- * @param idle whether the sender serves and has had no recent request
+ * @param heartbeatMode how often the sender needs heartbeats
  * @param hasReads whether the sender has answered reads recently
  * @param pausesBulk whether the sender's disk needs a pause in bulk writes
  * @param shardOffsetNanos the sender's shard time minus its monotonic time
@@ -22,7 +22,7 @@ import java.nio.ByteBuffer;
  */
 public record PeerStatus(
     boolean voting,
-    boolean idle,
+    HeartbeatMode heartbeatMode,
     boolean hasReads,
     boolean pausesBulk,
     long shardOffsetNanos,
@@ -39,9 +39,17 @@ public record PeerStatus(
   private static final int IDLE = 2;
   private static final int HAS_READS = 4;
   private static final int PAUSES_BULK = 8;
+  private static final int URGENT = 64;
+
+  public boolean isIdle() {
+    return heartbeatMode == HeartbeatMode.IDLE;
+  }
 
   public void writeTo(PacketWriter writer) {
-    int state = (voting ? VOTING : 0) | (idle ? IDLE : 0);
+    int state =
+        (voting ? VOTING : 0)
+            | (isIdle() ? IDLE : 0)
+            | (heartbeatMode == HeartbeatMode.URGENT ? URGENT : 0);
     writer
         .beginSection(Section.STATUS, 1 + 9 * Long.BYTES)
         .put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
@@ -58,10 +66,11 @@ public record PeerStatus(
 
   public static PeerStatus decodeFrom(ByteBuffer buffer) {
     int flags = buffer.get();
+    HeartbeatMode activeMode = (flags & URGENT) != 0 ? HeartbeatMode.URGENT : HeartbeatMode.BATCHED;
 
     return new PeerStatus(
         (flags & VOTING) != 0,
-        (flags & IDLE) != 0,
+        (flags & IDLE) != 0 ? HeartbeatMode.IDLE : activeMode,
         (flags & HAS_READS) != 0,
         (flags & PAUSES_BULK) != 0,
         buffer.getLong(),

@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
  * @param echoNanos the latest send time, on the receiver's clock, that the sender had received
  * @param clock every later vote has a higher hybrid clock; 0 while the sender's log does not yet
  *     cover the start of the stream, and then the watermark promises nothing
+ * @param extensionNanos how much later than usual the next watermark may be sent; {@code promise}
+ *     reaches that much further than the receiver requested
  */
 public record Watermark(
     StreamIdentity stream,
@@ -19,13 +21,14 @@ public record Watermark(
     long sendNanos,
     long echoNanos,
     HoldPromise promise,
-    long clock)
+    long clock,
+    long extensionNanos)
     implements PacketSection {
 
   public void writeTo(PacketWriter writer) {
     stream
         .encodeTo(
-            writer.beginSection(Section.WATERMARK, StreamIdentity.ENCODED_BYTES + 8 * Long.BYTES))
+            writer.beginSection(Section.WATERMARK, StreamIdentity.ENCODED_BYTES + 9 * Long.BYTES))
         .putLong(segmentCount)
         .putLong(sentSegmentCount)
         .putLong(sendNanos)
@@ -33,7 +36,8 @@ public record Watermark(
         .putLong(promise.safeUntilNanos())
         .putLong(promise.heldSafeUntilNanos())
         .putLong(promise.holdSequence())
-        .putLong(clock);
+        .putLong(clock)
+        .putLong(extensionNanos);
   }
 
   public static Watermark decodeFrom(ByteBuffer buffer) {
@@ -44,6 +48,7 @@ public record Watermark(
         buffer.getLong(),
         buffer.getLong(),
         new HoldPromise(buffer.getLong(), buffer.getLong(), buffer.getLong()),
+        buffer.getLong(),
         buffer.getLong());
   }
 }

@@ -7,6 +7,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;
@@ -96,7 +97,7 @@ final class LinkSimulation {
     sender.sendSegments(writer, nowNanos);
     HoldPromise promise = new HoldPromise(0, 0, 0);
     new Watermark(
-            IDENTITY, sender.getSegmentCount(), sender.getSentCount(), nowNanos, 0, promise, 1)
+            IDENTITY, sender.getSegmentCount(), sender.getSentCount(), nowNanos, 0, promise, 1, 0)
         .writeTo(writer);
     writer.flushPacket();
   }
@@ -131,7 +132,7 @@ final class LinkSimulation {
     PeerStatus status =
         new PeerStatus(
             true,
-            false,
+            HeartbeatMode.URGENT,
             false,
             false,
             0,

@@ -3,6 +3,7 @@ package dev.currant.core.stream;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.PeerStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,20 @@ class PacerTest {
       pacer.countNewSegment(bytesPerMillisecond);
       long echoNanos = (millis - 300) * MILLISECOND;
       PeerStatus status =
-          new PeerStatus(true, false, false, false, 0, 0, echoNanos, 0, millis, millis, 0, 0, 0);
+          new PeerStatus(
+              true,
+              HeartbeatMode.URGENT,
+              false,
+              false,
+              0,
+              0,
+              echoNanos,
+              0,
+              millis,
+              millis,
+              0,
+              0,
+              0);
       pacer.recordDelivery(status, 30 * MILLISECOND, millis * MILLISECOND);
     }
     assertThat(pacer.getBytesPerSecond()).isEqualTo(expectedRate);

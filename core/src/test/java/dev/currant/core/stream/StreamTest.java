@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
@@ -56,7 +57,19 @@ class StreamTest {
       long nowNanos = round * MILLISECOND;
       pacer.recordDelivery(
           new PeerStatus(
-              true, false, false, false, 0, 0, nowNanos - 2 * MILLISECOND, 0, 0, 0, 0, 0, 0),
+              true,
+              HeartbeatMode.URGENT,
+              false,
+              false,
+              0,
+              0,
+              nowNanos - 2 * MILLISECOND,
+              0,
+              0,
+              0,
+              0,
+              0,
+              0),
           MILLISECOND,
           nowNanos);
       sender.sendSegments(writer, nowNanos);
@@ -69,7 +82,8 @@ class StreamTest {
               0,
               0,
               new HoldPromise(0, 0, 0),
-              sentValues.size()));
+              sentValues.size(),
+              0));
       Collections.shuffle(packets, random);
       for (int count = (packets.size() + 1) / 2; count > 0; count--) {
         receiveSegments(receiver, ByteBuffer.wrap(packets.removeLast()));

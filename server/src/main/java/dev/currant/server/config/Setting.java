@@ -97,12 +97,12 @@ public enum Setting {
   HEARTBEAT_MS(
       AUTO,
       createDecimal("0.1", "100").allowAuto(),
-      "The interval between watermarks. `auto` is 2, or 8 on a machine with one core and in a local cluster with over 15 nodes and under a core for each, which saves CPU time and slows writes."),
+      "The interval between watermarks and between flushes, which [can grow to 8 between distant regions](architecture.md#heartbeats). `auto` is 2, or 8 on a machine with one core and in a local cluster with over 15 nodes and under a core for each, which saves CPU time and slows writes."),
   IDLE_HEARTBEAT_MS(
       formatMillis(IdlePolicy.DEFAULT.heartbeatNanos()),
       createDecimal("0", "40"),
       "The interval between watermarks after a second without a request in the shard. The next"
-          + " write is held for up to this much longer. 0 keeps `heartbeat_ms`."),
+          + " write is held for up to this much longer. 0 keeps `heartbeat_ms` at all times."),
   BUSY_HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),

@@ -87,7 +87,6 @@ final class ReplicaLoop implements Executor {
         long startNanos = clock.getMonotonicNanos();
         long nextPollNanos = replica.poll();
         long sleepNanos = socket.flushPackets() ? batching.takeSleepNanos() : 0;
-        replica.setFlushesSparse(batching.isActive());
         scheduleTimer(nextPollNanos);
         if (sleepNanos > 0 && nextPollNanos > clock.getMonotonicNanos()) {
           sleepUntil(startNanos + sleepNanos);

@@ -6,6 +6,7 @@ import static dev.currant.simulation.traffic.Flow.FAR_REGION;
 import static dev.currant.simulation.traffic.NodeOutages.addReadReplicasAndSale;
 import static dev.currant.simulation.traffic.TrafficPlan.MEASURED_SECONDS;
 
+import dev.currant.core.api.IdlePolicy;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.storage.StorageProfile;
@@ -216,6 +217,7 @@ public enum TrafficScenario {
   private static void addBurstAtStall(TrafficPlan plan) {
     plan.scenario.clockErrorNanos = MILLISECOND / 4;
     plan.scenario.heartbeatNanos = MILLISECOND;
+    plan.scenario.idlePolicy = new IdlePolicy(SECOND, MILLISECOND);
     plan.addReads(-plan.warmUpSeconds, 0, StandardMix.READS_PER_SECOND / 2, plan::drawColdKey);
     // Other reads would take the share before the followers do.
     plan.standardReads.endSeconds = 0;
