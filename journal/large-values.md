@@ -16,7 +16,7 @@ connection ran until its socket was full.
   (`ValueWindow`). A newer version is stale in no more cases, so the gate is not repeated.
 - A connection yields after 1 MiB of copies or 64 waiting reads (`WorkQuantum`).
 - Disk loads take turns by connection (`FairQueue`).
-- A forwarded `EXISTS` or `DEL` has four pages in flight, each with its own deadline. With all pages at once, 1,200 uncached values
+- A forwarded `EXISTS` or `DEL` sends one page at a time, each with its own deadline. With all pages at once, or four on a busy machine, 1,200 uncached values
   missed the deadline, and `DEL` removed only some.
 
 Rejected on paper: reserving memory before the copy (most reads would get `BUSY`), and fetching only at the head of the reply queue (a

@@ -37,9 +37,6 @@ final class RemoteCalls {
    */
   private static final int MAX_EAGER_VALUE_BYTES = 4096;
 
-  /** Of one request without values. Each key may take a disk read of the largest value. */
-  private static final int MAX_CONCURRENT_PAGE_COUNT = 4;
-
   private record PageItem(Operation operation, Consumer<Outcome> callback) {}
 
   private final Executor ioExecutor;
@@ -65,13 +62,12 @@ final class RemoteCalls {
     itemsByShard.clear();
   }
 
+  /** Without values, no reply limit bounds the disk reads, so the pages go one at a time. */
   private void sendFirstPages(int shardIndex, ArrayDeque<PageItem> unsentItems) {
-    boolean sendsAll = unsentItems.getFirst().operation.request.needsValues();
-    for (int count = 0;
-        !unsentItems.isEmpty() && (sendsAll || count < MAX_CONCURRENT_PAGE_COUNT);
-        count++) {
-      sendPage(shardIndex, unsentItems, unsentItems.getFirst().operation.deadlineNanos);
-    }
+    Operation first = unsentItems.getFirst().operation;
+    do {
+      sendPage(shardIndex, unsentItems, first.deadlineNanos);
+    } while (first.request.needsValues() && !unsentItems.isEmpty());
   }
 
   void forwardOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
