@@ -24,6 +24,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Bulk writes](bulk-writes.md)
 - [The HTML report](html-report.md)
 - [Import, export and backup](import.md)
+- [Backfill beside live writes](backfill.md)
+- [The changes feed](changes-feed.md)
 - [Replacing a node](node-replacement.md)
 - [Read replicas: membership, plain reads and stock clients](read-replica-routing.md)
 - [JVM options](jvm-options.md)

@@ -19,6 +19,10 @@ A version had two meanings, which now differ. As an id and as the order of rows 
 lowest pending entry (which bounds `visibleThrough`), a session's wait for pending entries, the hold that orders writes, an entry's age, `AFTER` and
 `BEFORE`, the estimator's write history, and drift repair's settling time.
 
+In one run on 12 vCPUs with data in tmpfs, 2 million rows of 100 bytes were backfilled at 277,000 rows/s, compared at 105,000 and deleted at 365,000.
+
+The simulation draws backfills for all keys, and almost only backfills for every fourth, since one live write would hide every later mistake on its key.
+
 The node cannot say whether a row lost, since it does not read before it writes. `import --compare-only` shows it.
 
 ## What purging and slot moves must do

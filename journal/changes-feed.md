@@ -26,6 +26,9 @@ row and moved the cursor past it; the next, current for acknowledged writes but 
 An acknowledged write can be visible before this replica has logged it as saved, for up to 200 ms when idle. Each page therefore waits until the shard is current,
 and then for one flush. A pass ends at the batch at which it began, so it ends under any write rate.
 
+10,000 changes took 0.9 to 1.1 s with 10,000 keys in the cluster and with 2 million. The lookups have a price: 2 million deletes, in caches of 128 MiB, came at 120,000
+changes/s, against 560,000 rows/s for a full export (one run each). One reader follows one shard at a time, so it may not keep up with a bulk load. Not optimized.
+
 ## What purging and slot moves must do
 
 Neither exists yet.

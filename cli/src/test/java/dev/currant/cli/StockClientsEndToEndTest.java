@@ -213,6 +213,12 @@ class StockClientsEndToEndTest {
     assertThat(runPython(EXAMPLES.resolve("cget.py"), port, farPort)).matches(EXAMPLE_OUTPUT);
   }
 
+  @Test
+  void pythonExampleNeverResendsAWrite() throws IOException, InterruptedException {
+    assertThat(runPython(CHECKS.resolve("count-sent-writes.py"), EXAMPLES.resolve("cget.py"), port))
+        .isEqualTo("1");
+  }
+
   private static void checkLettuce(
       RedisClusterCommands<String, String> commands, List<String> keys) {
     keys.forEach(key -> assertThat(commands.set(key, key)).isEqualTo("OK"));
