@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/** Runs one scenario under each hold policy, and prints the comparison. */
+/**
+ * Runs one scenario without the hold, with it, and with near caches too, and prints the comparison.
+ */
 public final class Demo {
   /** The traffic names of the scenario, which differ only in how they read. */
   static final String FIRST_REPLICA = "first replica";
@@ -30,6 +32,7 @@ public final class Demo {
   private static final int KEY_COUNT_PER_CORE = 2_500;
   private static final int READ_RATE_PER_CORE = 200;
   private static final int MAX_CORE_COUNT = 16;
+  private static final int NEAR_CACHE_MEGABYTES = 32;
 
   private static final String INTRODUCTION =
       """
@@ -47,7 +50,8 @@ public final class Demo {
         dynamic 99%     the same at 99%, where this short run gives the estimator enough evidence
 
       A flash sale starts at 8 s, and the node in c is frozen from 18 s to 26 s. The run happens
-      twice: without and with the hold, which delays a write's acknowledgement until c can know of it.
+      three times: without the hold; with it, which delays a write's acknowledgement until c can know
+      of it; and with a near cache in each client too.
       """;
 
   private Demo() {}
@@ -58,26 +62,31 @@ public final class Demo {
   public static boolean runDemo(int basePort, PrintWriter output)
       throws IOException, InterruptedException {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    Scenario withoutHold = createScenario("off", basePort, coreCount);
+    Scenario withoutHold = createScenario("off", 0, basePort, coreCount);
     output.print(INTRODUCTION);
     output.printf(
         Locale.ROOT,
-        "The load suits %d cores: up to %,.0f reads/s and %,.0f writes/s. It takes about two minutes.%n",
+        "The load suits %d cores: up to %,.0f reads/s and %,.0f writes/s. It takes about three minutes.%n",
         coreCount,
         withoutHold.traffic().stream().mapToDouble(Traffic::readsPerSecond).sum(),
         withoutHold.traffic().stream().mapToDouble(Traffic::writesPerSecond).sum());
     DemoReport report =
         new DemoReport(
-            runScenario("Run 1 of 2: without the hold (ack_hold=off)", withoutHold, output),
+            runScenario("Run 1 of 3: without the hold (ack_hold=off)", withoutHold, output),
             runScenario(
-                "Run 2 of 2: with the hold (ack_hold=always)",
-                createScenario("always", basePort, coreCount),
+                "Run 2 of 3: with the hold (ack_hold=always)",
+                createScenario("always", 0, basePort, coreCount),
+                output),
+            runScenario(
+                "Run 3 of 3: with the hold and near caches",
+                createScenario("always", NEAR_CACHE_MEGABYTES, basePort, coreCount),
                 output));
     report.printReport(output);
     return report.keepsAllPromises();
   }
 
-  static Scenario createScenario(String ackHold, int basePort, int coreCount) {
+  static Scenario createScenario(
+      String ackHold, int nearCacheMegabytes, int basePort, int coreCount) {
     int scale = Math.min(coreCount, MAX_CORE_COUNT);
     int readRate = READ_RATE_PER_CORE * scale;
     StringBuilder text =
@@ -86,6 +95,7 @@ public final class Demo {
                 Locale.ROOT,
                 """
       cluster: {shards: 1, rtt_ms: [12, 70, 62], base_port: %d, settings: {ack_hold: "%s"}}
+      near_cache_mb: %d
       catalog: {keys: %d}
       warm_up_s: 12
       duration_s: 32
@@ -97,6 +107,7 @@ public final class Demo {
       """,
                 basePort,
                 ackHold,
+                nearCacheMegabytes,
                 KEY_COUNT_PER_CORE * scale,
                 4 * readRate * 3 / 100,
                 readRate / 4));

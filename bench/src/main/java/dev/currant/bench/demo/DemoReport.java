@@ -14,9 +14,10 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 
-/** Prints the demo's two runs side by side, from the far region's point of view. */
-record DemoReport(Measurements withoutHold, Measurements withHold) {
+/** Prints the demo's three runs side by side, from the far region's point of view. */
+record DemoReport(Measurements withoutHold, Measurements withHold, Measurements withNearCache) {
   private static final int FAR_REGION_INDEX = 2;
   private static final List<String> READERS =
       List.of(Demo.FIRST_REPLICA, Demo.QUORUM, Demo.DYNAMIC, Demo.RELAXED_DYNAMIC);
@@ -31,12 +32,16 @@ record DemoReport(Measurements withoutHold, Measurements withHold) {
         watermark   the local copy answered, and the other regions' heartbeats proved it current
         estimate    the local copy answered, judged by the key's write history
         quorum      two regions answered
+        lease       the client's near cache answered, and a lease from the local copy proved it current
         frozen p99  while c's node was frozen, so that its clients had to read from another region
       """;
 
   boolean keepsAllPromises() {
-    return withoutHold.history().findBrokenVerdicts().isEmpty()
-        && withHold.history().findBrokenVerdicts().isEmpty();
+    return streamRuns().allMatch(run -> run.history().findBrokenVerdicts().isEmpty());
+  }
+
+  private Stream<Measurements> streamRuns() {
+    return Stream.of(withoutHold, withHold, withNearCache);
   }
 
   void printReport(PrintWriter output) {
@@ -51,17 +56,20 @@ record DemoReport(Measurements withoutHold, Measurements withHold) {
             "watermark",
             "estimate",
             "quorum",
+            "lease",
             "frozen p99",
             "errors");
     TextTable writes = new TextTable(1, "hold", "from a", "from b", "from c");
     addRows("off", withoutHold, reads, writes);
     addRows("on", withHold, reads, writes);
+    addRows("on, cache", withNearCache, reads, writes);
     reads.printTable(output, "Reads in the far region c");
     output.print(LEGEND);
     writes.printTable(output, "Writes: p50 / p99 in ms");
     TextReport.printPromises(withoutHold.history(), "Promises without the hold", output);
     TextReport.printPromises(withHold.history(), "Promises with the hold", output);
-    if (isOverloaded(withoutHold) || isOverloaded(withHold)) {
+    TextReport.printPromises(withNearCache.history(), "Promises with near caches", output);
+    if (streamRuns().anyMatch(DemoReport::isOverloaded)) {
       output.printf(
           "%nOver 1%% of some requests failed outside the freeze, so these figures show an overloaded%ncluster. Stop other work on this machine and run the demo again.%n");
     } else {
@@ -118,6 +126,7 @@ record DemoReport(Measurements withoutHold, Measurements withHold) {
           TextTable.formatPercent(normal.countWatermarkItems(), normal.itemCount()),
           TextTable.formatPercent(normal.estimateItemCount(), normal.itemCount()),
           TextTable.formatPercent(normal.quorumItemCount(), normal.itemCount()),
+          TextTable.formatPercent(normal.leaseItemCount(), normal.itemCount()),
           frozen.p99Millis(),
           normal.failedRequestCount() + frozen.failedRequestCount());
     }

@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       CompareCommand.class,
+      CacheHitsCommand.class,
       RespDriverCommand.class,
       ClientCostCommand.class,
       CpuTimeCommand.class,
