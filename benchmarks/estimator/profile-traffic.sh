@@ -24,6 +24,8 @@ export CURRANT_NODE_JAVA_OPTIONS='-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSa
 for method in ReadScorer::{findToleratedGap,replayRead,tryEstimate} Estimator::{updateHistory,refreshModel}; do
   CURRANT_NODE_JAVA_OPTIONS+=" -XX:CompileCommand=dontinline,*$method"
 done
+# Attaching the profiler later would make the JVM discard its compiled code.
+CURRANT_NODE_JAVA_OPTIONS+=" -agentpath:$PWD/benchmarks/estimator/target/libasyncProfiler.so"
 
 find_node_pid() {
   pgrep -f "$cluster/$1/node.conf"
@@ -65,8 +67,6 @@ profile_mix() {
   start_bench scenarios/standard.yaml --shards 1 --set io_threads=1 --keys "${KEYS:-5000000}" \
     --duration-s 70
   wait_for_output ' 10 s'
-  # Attaching the profiler makes the JVM compile again, which needs the other cores.
-  profile_nodes attach 1 a0 c0 >/dev/null
   sleep 5
   pin_cluster
   for _ in 1 2 3; do profile_nodes mix 10 a0 c0; done
@@ -76,7 +76,6 @@ profile_pages() {
   ./currant cluster start "${cluster_options[@]}" --set io_threads=1 --set cache_size_mb=2048 >/dev/null
   local driver=(benchmarks/comparison/run resp --keys "${KEYS:-5000000}" --pid "$(find_node_pid c0)")
   "${driver[@]}" --port "$PORT" --load >/dev/null
-  profile_nodes attach 1 c0 >/dev/null
   driver+=(--port $((PORT + 8)))
   "${driver[@]}" --read-all --duration-s 15 MGET >/dev/null
   pin_cluster
@@ -93,7 +92,6 @@ profile_catch_up() {
     >"$run_directory/catch-up.yaml"
   start_bench "$run_directory/catch-up.yaml"
   wait_for_output 'fault: kill'
-  profile_nodes attach 1 a0 b0 >/dev/null
   sleep 8
   profile_nodes load 10 a0 b0
   until find_node_pid c0 >/dev/null || ! kill -0 "$bench_pid" 2>/dev/null; do sleep 0.2; done

@@ -43,7 +43,7 @@ public class EstimatorBenchmark {
 
   public EstimatorBenchmark() {
     SplittableRandom random = new SplittableRandom(1);
-    model = estimator.refreshModel(nowNanos, CLOCK, 2 * GAP_NANOS);
+    model = estimator.refreshModel(nowNanos, CLOCK, _ -> 2 * GAP_NANOS);
     for (int index = 0; index < ROW_COUNT; index++) {
       Row row = new Row();
       long intervalNanos = 1L << random.nextInt(28, 42);
@@ -97,7 +97,7 @@ public class EstimatorBenchmark {
   public RiskModel rebuildModel() {
     recordCandidate();
     nowNanos += REBUILD_INTERVAL_NANOS;
-    return estimator.refreshModel(nowNanos, CLOCK, 2 * GAP_NANOS);
+    return estimator.refreshModel(nowNanos, CLOCK, _ -> 2 * GAP_NANOS);
   }
 
   private Row getNextRow() {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Learns from arriving writes and from the readers' evidence, and builds the {@link RiskModel}.
@@ -100,12 +101,13 @@ public final class Estimator implements RowStore.HistoryUpdater {
    * Returns the current model, rebuilt if it is due.
    *
    * @param clock the current shard time
-   * @param roundTripNanos to the nearest N-W live peers, or the distant future without them
+   * @param roundTripSource maps the time to the round trip to the nearest N-W live peers, or the
+   *     distant future without them
    */
-  public RiskModel refreshModel(long nowNanos, long clock, long roundTripNanos) {
+  public RiskModel refreshModel(long nowNanos, long clock, LongUnaryOperator roundTripSource) {
     this.clock = clock;
     if (nowNanos >= nextRebuildNanos) {
-      rebuildModel(nowNanos, roundTripNanos);
+      rebuildModel(nowNanos, roundTripSource.applyAsLong(nowNanos));
     }
     return model;
   }

@@ -16,6 +16,7 @@ import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.Watermark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Combines the peers' watermarks, and publishes the result to reader threads. Owned by the replica
@@ -26,6 +27,7 @@ public final class Gate {
   private final PeerSet peers;
   private final EntryTable table;
   private final Estimator estimator;
+  private final LongUnaryOperator roundTripSource;
   private final ClockConfirmation clockConfirmation;
   private final WatermarkExpiry watermarkExpiry;
   final HeldKeys heldKeys;
@@ -40,6 +42,7 @@ public final class Gate {
     this.peers = peers;
     this.table = table;
     this.estimator = estimator;
+    this.roundTripSource = peers::getLiveRoundTripNanos;
     this.clockConfirmation = new ClockConfirmation(peers.getClocks());
     this.watermarkExpiry =
         new WatermarkExpiry(peers, table.readReplicaGates, local.config.replicaCount());
@@ -170,8 +173,7 @@ public final class Gate {
         getStreamClock(),
         clockConfirmedNanos,
         shardOffsetNanos,
-        estimator.refreshModel(
-            nowNanos, nowNanos + shardOffsetNanos, peers.getLiveRoundTripNanos(nowNanos)),
+        estimator.refreshModel(nowNanos, nowNanos + shardOffsetNanos, roundTripSource),
         createLease(nowNanos));
   }
 

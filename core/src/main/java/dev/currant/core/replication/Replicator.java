@@ -8,8 +8,8 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowStore;
-import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
@@ -22,7 +22,7 @@ import java.util.function.LongSupplier;
  * thread.
  */
 public final class Replicator {
-  private static final int ACK_DELAY_WINDOW_SIZE = 64;
+  private static final long ACK_DELAY_WINDOW_NANOS = Times.SECOND;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -32,7 +32,7 @@ public final class Replicator {
   private final RowStore.HistoryUpdater historyUpdater;
   private final LongSupplier horizonSupplier;
   private final int localIndex;
-  private final RecentQuantile shortestAckDelay = new RecentQuantile(ACK_DELAY_WINDOW_SIZE, 0);
+  private final WindowedMaximum negatedAckDelay = new WindowedMaximum(ACK_DELAY_WINDOW_NANOS);
   private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>();
   private long acknowledgedCount;
   private int lastCountableVoterMask;
@@ -60,8 +60,10 @@ public final class Replicator {
     this.localIndex = local.config.replicaIndex();
   }
 
+  /** Returns the shortest recent delay from stamp to acknowledgement, or 0 without writes. */
   public long getAckDelayNanos() {
-    return shortestAckDelay.getQuantile();
+    long maximum = negatedAckDelay.getMaximum(local.getNowNanos());
+    return maximum == WindowedMaximum.EMPTY ? 0 : -maximum;
   }
 
   public long getAcknowledgedCount() {
@@ -275,7 +277,7 @@ public final class Replicator {
           "an acknowledged write has W votes",
           inFlight.version);
       inFlight.write = null;
-      shortestAckDelay.addSample(nowNanos - inFlight.arrivalNanos);
+      negatedAckDelay.addSample(inFlight.arrivalNanos - nowNanos, nowNanos);
       acknowledgedCount += write.getRequest().getRowCount();
       write.getRequest().reportSuccess(inFlight.version);
     }

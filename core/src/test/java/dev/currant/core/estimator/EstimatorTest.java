@@ -29,7 +29,7 @@ class EstimatorTest {
 
   private RiskModel advanceClock(long elapsedNanos) {
     clock += elapsedNanos;
-    model = estimator.refreshModel(clock - 1_800_000_000L * SECOND, clock, roundTripNanos);
+    model = estimator.refreshModel(clock - 1_800_000_000L * SECOND, clock, _ -> roundTripNanos);
     return model;
   }
 
