@@ -36,6 +36,8 @@ class ErrorBudgetRestartTest {
     scenario.setRoundTripsMillis(12, 70, 62);
     scenario.shardCount = 2;
     scenario.maxHoldNanos = 29 * MILLISECOND;
+    // A new connection reads by quorum until the clock is confirmed.
+    scenario.reconnectProbability = 0;
     scenario.sessionHopProbability = 0;
     scenario.confidences = List.of(0.99);
     scenario.keyCount = 30_000;

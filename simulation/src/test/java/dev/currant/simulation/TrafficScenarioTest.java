@@ -10,6 +10,7 @@ import dev.currant.simulation.traffic.TrafficResult;
 import dev.currant.simulation.traffic.TrafficRun;
 import dev.currant.simulation.traffic.TrafficScenario;
 import dev.currant.simulation.traffic.TrafficSettings;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,6 +22,11 @@ class TrafficScenarioTest {
 
   private static TrafficResult runAndCheck(
       TrafficScenario scenario, AckHold ackHold, int warmUpSeconds) {
+    return runAndCheck(scenario, ackHold, warmUpSeconds, 1);
+  }
+
+  private static TrafficResult runAndCheck(
+      TrafficScenario scenario, AckHold ackHold, int warmUpSeconds, long seed) {
     TrafficResult result =
         TrafficRun.runScenario(
             new TrafficSettings(
@@ -31,7 +37,7 @@ class TrafficScenarioTest {
                 CatalogSize.DENSE,
                 warmUpSeconds,
                 ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
-                1));
+                seed));
     assertThat(result.findBrokenPromises()).as(result.formatRow()).isEmpty();
     return result;
   }
@@ -64,9 +70,14 @@ class TrafficScenarioTest {
   /** No news of the burst can arrive in time. The far node has a third of the budget. */
   @Test
   void burstJustPastTheHorizonSpendsAtMostOneShare() {
-    TrafficResult result = runAndCheck(TrafficScenario.BURST_AT_STALL, AckHold.ALWAYS, 10);
+    double worstBudgetShare =
+        LongStream.rangeClosed(1, 3)
+            .mapToObj(seed -> runAndCheck(TrafficScenario.BURST_AT_STALL, AckHold.ALWAYS, 20, seed))
+            .mapToDouble(result -> result.report().findWorstBudgetShare())
+            .max()
+            .orElseThrow();
 
-    assertThat(result.report().findWorstBudgetShare()).isBetween(0.1, 1 / 3.0);
+    assertThat(worstBudgetShare).isBetween(0.1, 1 / 3.0);
   }
 
   @ParameterizedTest

@@ -211,7 +211,7 @@ public enum TrafficScenario {
   }
 
   /**
-   * A small clock error and heartbeat interval, and a cut just before b votes, put the
+   * A small clock error, heartbeat interval and flush time, and a cut just before b votes, put the
    * acknowledgements close to the horizon.
    */
   private static void addBurstAtStall(TrafficPlan plan) {
@@ -221,7 +221,8 @@ public enum TrafficScenario {
     plan.addReads(-plan.warmUpSeconds, 0, StandardMix.READS_PER_SECOND / 2, plan::drawColdKey);
     // Other reads would take the share before the followers do.
     plan.standardReads.endSeconds = 0;
-    long flushNanos = plan.scenario.storageProfile.flushNanos();
+    long flushNanos = MILLISECOND / 10;
+    plan.scenario.storageProfile = new StorageProfile(flushNanos, Integer.MAX_VALUE, 0);
     double voteDelaySeconds = (double) (plan.scenario.delayNanos[0][1] + 2 * flushNanos) / SECOND;
     plan.addFault(FaultKind.ONE_WAY_CUT, 0, 0.15, 0, 0);
     plan.addFault(FaultKind.ONE_WAY_CUT, voteDelaySeconds, 0.15, 1, 0);
