@@ -23,6 +23,9 @@ final class HeartbeatPolicy {
   /** Batching adds about one interval to a write, which takes over half of this round trip. */
   private static final int INTERVALS_PER_LONGEST_ROUND_TRIP = 10;
 
+  /** The hold for a read replica spans two hops, and so adds about two intervals. */
+  private static final int INTERVALS_WITH_READ_REPLICAS = 2 * INTERVALS_PER_LONGEST_ROUND_TRIP;
+
   /** Stays below the echo delay that the stream's pacer takes for a queue. */
   private static final long MAX_BATCH_INTERVAL_NANOS = 8 * Times.MILLISECOND;
 
@@ -81,10 +84,14 @@ final class HeartbeatPolicy {
     for (Peer peer : peers) {
       shardMode = shardMode.selectFaster(peer.getHeartbeatMode());
     }
+    int intervalCount =
+        peers.getReadReplicas().isEmpty()
+            ? INTERVALS_PER_LONGEST_ROUND_TRIP
+            : INTERVALS_WITH_READ_REPLICAS;
     long intervalNanos =
         shardMode == HeartbeatMode.URGENT || local.config.ackHold() != AckHold.ALWAYS
             ? 0
-            : peers.getLongestRoundTripNanos(nowNanos) / INTERVALS_PER_LONGEST_ROUND_TRIP;
+            : peers.getLongestRoundTripNanos(nowNanos) / intervalCount;
     long maxNanos = Math.min(MAX_BATCH_INTERVAL_NANOS, local.config.idlePolicy().heartbeatNanos());
     local.batchIntervalNanos =
         Math.max(local.config.heartbeatNanos(), Math.min(intervalNanos, maxNanos));

@@ -93,8 +93,12 @@ final class PacketSender {
 
   /**
    * The votes of a large flush queue up ahead of the next watermark, so this one must last longer.
+   * No writer waits for the backlog of a slow read replica.
    */
   private long predictBacklogNanos(Peer peer) {
+    if (peer.isReadReplica() && peer.pacer.isCongested()) {
+      return 0;
+    }
     double sendSeconds = parts.commit.getUnflushedBytes() / peer.pacer.getBytesPerSecond();
     return Math.max(0, (long) (sendSeconds * Times.SECOND) - local.config.heartbeatNanos());
   }

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadReplicaTest {
   private static final int VOTER_COUNT = 3;
   private static final int SALE_KEY_INDEX = 0;
-  private static final int VALUE_BYTES = 500;
+
   private static final long START_NANOS = 3 * SECOND;
   private static final long DURATION_NANOS = 3 * SECOND;
   private static final long END_NANOS = START_NANOS + DURATION_NANOS;
@@ -46,6 +46,9 @@ class ReadReplicaTest {
   private final Scenario scenario = new Scenario(1, VOTER_COUNT, 2);
   private final EventQueue events = new EventQueue();
   private final Shard shard;
+
+  /** Each voter writes one value per millisecond. */
+  private final int[] valueBytesByVoter = {500, 500, 500};
 
   /** Of the writes from {@link #START_NANOS} on. */
   private final List<Long> writeLatencyNanos = new ArrayList<>();
@@ -79,6 +82,8 @@ class ReadReplicaTest {
   @EnumSource(
       names = {"EMPTY_DISK", "FREEZE", "OVERLOADED_ROW_STORE", "THROTTLED_DISK", "HEAVY_LOSS"})
   void impairedReadReplicasDelayNoWriteBeyondTheHold(FaultKind kind) {
+    valueBytesByVoter[0] =
+        5000; // Above the rate that a voter admits while a voting peer is behind.
     long magnitude = kind == FaultKind.HEAVY_LOSS ? 700 : SECOND;
     for (int regionIndex = 0; regionIndex < VOTER_COUNT; regionIndex++) {
       scenario.faults.add(
@@ -126,6 +131,45 @@ class ReadReplicaTest {
   }
 
   @Test
+  void restartedReadReplicaServesOnlyWithTwoVoters() {
+    scenario.faults.add(new Fault(FaultKind.CRASH, START_NANOS, MILLISECOND, VOTER_COUNT));
+    for (int voterIndex : List.of(1, 2)) {
+      scenario.faults.add(
+          new Fault(
+              FaultKind.LINK_CUT,
+              START_NANOS,
+              voterIndex * DURATION_NANOS,
+              VOTER_COUNT,
+              voterIndex,
+              0));
+    }
+    startSale();
+
+    events.runUntil(END_NANOS);
+    assertThat(getReplica(VOTER_COUNT).describeStatus())
+        .containsEntry("replica_state", "recovering")
+        .containsEntry("waiting_for", "caught up from 1 of 3 voters; needs 2");
+    events.runUntil(END_NANOS + 2 * SECOND);
+    assertThat(shard.getNode(VOTER_COUNT).isServing()).isTrue();
+  }
+
+  /**
+   * A restart moves a replica's own clock a second ahead, and a token with it would delay every
+   * read.
+   */
+  @Test
+  void tokenOfARestartedReadReplicaIsNotAheadOfTheVoters() {
+    scenario.faults.add(new Fault(FaultKind.CRASH, START_NANOS, MILLISECOND, VOTER_COUNT));
+    startSale();
+
+    events.runUntil(END_NANOS);
+
+    long voterClock = getReplica(0).getSessionClock();
+    assertThat(getReplica(VOTER_COUNT).getSessionClock())
+        .isBetween(voterClock - 20 * MILLISECOND, voterClock);
+  }
+
+  @Test
   void idleReadReplicaKeepsItsHorizonAhead() {
     events.runUntil(10 * SECOND);
     List<Double> gapMillis = new ArrayList<>();
@@ -157,7 +201,7 @@ class ReadReplicaTest {
     getReplica(voter.getIndex())
         .submitWrite(
             shard.getKeySpace().getKey(SALE_KEY_INDEX),
-            new byte[VALUE_BYTES],
+            new byte[valueBytesByVoter[voter.getIndex()]],
             new RequestOptions(),
             new RequestCallback<>() {
               @Override

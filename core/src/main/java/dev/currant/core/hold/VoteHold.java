@@ -65,8 +65,8 @@ public final class VoteHold {
    */
   public HoldPromise announcePromise(Peer peer, long extensionNanos, long nowNanos) {
     if (peer.isReadReplica()) {
-      return readReplicas.announcePromise(
-          nowNanos + extendHold(peer, computeHoldNanos(peer, nowNanos), extensionNanos));
+      long holdNanos = extendHold(peer, computeHoldNanos(peer, nowNanos), extensionNanos);
+      return readReplicas.announcePromise(nowNanos + (peer.isReachable(nowNanos) ? holdNanos : 0));
     }
     HoldPromise last = promises[peer.index];
     if (!local.isVoting()) {

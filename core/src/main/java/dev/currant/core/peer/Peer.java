@@ -38,6 +38,9 @@ public final class Peer {
   /** A longer delay is a backlog, as after a freeze, which no hold should make writers wait for. */
   private static final long MAX_QUEUEING_NANOS = 20 * MILLISECOND;
 
+  /** The votes of all N end a longer hold for a voter, but not for a read replica. */
+  private static final long MAX_READ_REPLICA_MARGIN_NANOS = 20 * MILLISECOND;
+
   /** The member id. */
   public final int index;
 
@@ -173,7 +176,8 @@ public final class Peer {
         watermarkAge.getQuantile() + holdMarginNanos,
         ackDelayNanos,
         local.config.isReadReplica()
-            ? watermarkAge.getQuantile() + local.config.holdMarginNanos()
+            ? watermarkAge.getQuantile()
+                + Math.min(local.config.holdMarginNanos(), MAX_READ_REPLICA_MARGIN_NANOS)
             : readReplicaDelayNanos);
   }
 

@@ -5,6 +5,7 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.protocol.Versions;
 
 /**
  * Applies the entry records of the voters' streams on a read replica. Owned by the replica thread.
@@ -42,7 +43,8 @@ final class StreamFollower {
    */
   private boolean isSuperseded(Entry entry, EntryRecord record) {
     byte[] key = entry.getKey();
-    return (!record.isTimedVote() || entry.getVersion() <= local.getVisibleThrough())
+    return (!record.isTimedVote()
+            || Versions.getStamp(entry.getVersion()) <= local.getVisibleThrough())
         && table.findEntry(entry.getVersion()) == null
         && local.environment.rowStore().readCachedRow(key, 0, key.length, cachedRow)
         && cachedRow.version >= entry.getVersion();

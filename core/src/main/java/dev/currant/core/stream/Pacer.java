@@ -91,6 +91,11 @@ public final class Pacer {
     return bytesPerSecond;
   }
 
+  /** Returns whether loss or a queue has lowered the rate below its initial value. */
+  public boolean isCongested() {
+    return bytesPerSecond < INITIAL_BYTES_PER_SECOND;
+  }
+
   public double getAverageLoss() {
     return averageLoss;
   }
