@@ -1,5 +1,6 @@
 package dev.currant.bench;
 
+import dev.currant.bench.fault.FaultSchedule;
 import dev.currant.bench.load.ClientSet;
 import dev.currant.bench.load.Dataset;
 import dev.currant.bench.measure.Analyzer;
@@ -45,14 +46,22 @@ public final class Deployment implements AutoCloseable {
    *
    * @param keptDirectory a new directory that keeps the data and logs, or null for a temporary one
    */
-  public static Deployment startLocalCluster(ClusterSpec spec, @Nullable Path keptDirectory)
+  public static Deployment startLocalCluster(Scenario scenario, @Nullable Path keptDirectory)
       throws IOException {
     if (keptDirectory != null && Files.exists(keptDirectory)) {
       throw new IllegalArgumentException(keptDirectory + " exists; a run needs a new directory");
     }
+    FaultSchedule.validateEnvironment(scenario);
     Deployment deployment = new Deployment(keptDirectory);
     try {
-      deployment.localCluster = LocalCluster.startCluster(deployment.directory, spec);
+      LocalCluster cluster = LocalCluster.startCluster(deployment.directory, scenario.cluster());
+      deployment.localCluster = cluster;
+      for (LocalNode node : cluster.getReadReplicas()) {
+        if (scenario.countReadReplicas(scenario.cluster().listRegions().indexOf(node.region()))
+            == 0) {
+          cluster.removeReadReplica(node.id());
+        }
+      }
       return deployment;
     } catch (IOException | RuntimeException exception) {
       deployment.close();
@@ -129,7 +138,9 @@ public final class Deployment implements AutoCloseable {
 
   List<Long> listNodePids() throws IOException {
     LocalCluster cluster = localCluster;
-    return cluster == null ? List.of() : cluster.getNodes().stream().map(LocalNode::pid).toList();
+    return cluster == null
+        ? List.of()
+        : cluster.getAllNodes().stream().map(LocalNode::pid).toList();
   }
 
   @Override

@@ -41,7 +41,7 @@ public final class ReplicaComparison {
 
   private static int countDifferingShards(Deployment deployment, ProgressLog progress)
       throws InterruptedException {
-    List<Topology.Node> nodes = deployment.readTopology().nodes();
+    List<Topology.Node> nodes = deployment.readTopology().listAllNodes();
     long deadlineNanos = System.nanoTime() + CONVERGENCE_TIMEOUT.toNanos();
     while (true) {
       boolean isLastAttempt = System.nanoTime() - deadlineNanos > 0;

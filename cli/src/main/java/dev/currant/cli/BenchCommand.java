@@ -179,7 +179,7 @@ final class BenchCommand implements Callable<Integer> {
     Measurements measurements;
     try (Deployment deployment =
         topologyFile == null
-            ? Deployment.startLocalCluster(scenario.cluster(), keptDirectory)
+            ? Deployment.startLocalCluster(scenario, keptDirectory)
             : Deployment.attachCluster(
                 topologyFile, credentialOptions.findCredentials(topologyFile), scenario)) {
       if (distributed == null) {

@@ -133,7 +133,7 @@ public final class Demo {
   private static Measurements runScenario(String title, Scenario scenario, PrintWriter output)
       throws IOException, InterruptedException {
     output.printf("%n%s%nstarting the cluster%n", title).flush();
-    try (Deployment deployment = Deployment.startLocalCluster(scenario.cluster(), null)) {
+    try (Deployment deployment = Deployment.startLocalCluster(scenario, null)) {
       return new BenchmarkRun(scenario, deployment, new SplittableRandom().nextLong(), output)
           .runScenario(null);
     }

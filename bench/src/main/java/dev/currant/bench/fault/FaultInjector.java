@@ -20,8 +20,8 @@ import java.util.function.Function;
 
 /**
  * Injects faults, undoes them and records their periods. Thread-safe. Faults of one node or link
- * run one at a time, and at most W-1 nodes of a shard have an old or empty disk, counted until they
- * serve.
+ * run one at a time, and at most W-1 voters of a shard have an old or empty disk, counted until
+ * they serve.
  */
 final class FaultInjector {
   /** After the undo, or once the node serves, clients get this long to reconnect. */
@@ -59,8 +59,9 @@ final class FaultInjector {
   }
 
   void runNodeFault(Fault.OfNode fault) throws IOException, InterruptedException {
-    String nodeId = regions.get(fault.regionIndex()) + fault.shardIndex();
-    int permitCount = fault.kind() == Fault.Kind.WIPE || fault.kind() == Fault.Kind.RESTORE ? 1 : 0;
+    String nodeId = fault.formatNodeId(regions);
+    boolean losesDisk = fault.kind() == Fault.Kind.WIPE || fault.kind() == Fault.Kind.RESTORE;
+    int permitCount = losesDisk && fault.copyIndex() == 0 ? 1 : 0;
     Semaphore nodeLock = targetLocks.computeIfAbsent(nodeId, _ -> new Semaphore(1));
     Semaphore permits =
         diskLossPermits.computeIfAbsent(fault.shardIndex(), _ -> new Semaphore(writeQuorum - 1));
@@ -75,6 +76,8 @@ final class FaultInjector {
     period.markUndone();
     if (fault.kind() == Fault.Kind.PAUSE) {
       cluster.resumeNode(nodeId);
+    } else if (fault.kind() == Fault.Kind.SLOW_DISK) {
+      Files.delete(getSlowDiskMarker(nodeId));
     } else {
       cluster.startNode(nodeId);
     }
@@ -104,6 +107,14 @@ final class FaultInjector {
       cluster.pauseNode(nodeId);
       return;
     }
+    if (kind == Fault.Kind.SLOW_DISK) {
+      Files.createFile(getSlowDiskMarker(nodeId));
+      return;
+    }
+    if (kind == Fault.Kind.RESTART) {
+      cluster.stopNode(nodeId);
+      return;
+    }
     cluster.killNode(nodeId);
     if (kind == Fault.Kind.WIPE) {
       cluster.wipeNode(nodeId);
@@ -113,6 +124,20 @@ final class FaultInjector {
       // Later restores then return to disks of varying age.
       saveSnapshot(nodeId);
     }
+  }
+
+  /** Returns the directory in which a file named after a process id slows that process's disk. */
+  static Path getSlowDiskDirectory() {
+    String directory = System.getenv("SLOW_DISK_DIRECTORY");
+    if (directory == null) {
+      throw new IllegalArgumentException(
+          "a fault of kind 'slow_disk' needs a preloaded library; run the scenario with benchmarks/slow-disk/run.sh");
+    }
+    return Path.of(directory);
+  }
+
+  private Path getSlowDiskMarker(String nodeId) throws IOException {
+    return getSlowDiskDirectory().resolve(Long.toString(cluster.getNode(nodeId).pid()));
   }
 
   private static void endPeriod(FaultPeriod period) throws InterruptedException {

@@ -52,9 +52,18 @@ public final class FaultSchedule {
             : new FaultInjector(
                 cluster, snapshotDirectory, scenario, this::startPeriod, bulkTrafficEnd);
     if (cluster != null && scenario.faults().stream().anyMatch(FaultSchedule::canRestore)) {
-      for (LocalNode node : cluster.getNodes()) {
+      for (LocalNode node : cluster.getAllNodes()) {
         getInjector().saveSnapshot(node.id());
       }
+    }
+  }
+
+  /** Throws an {@link IllegalArgumentException} if this process cannot inject one of the faults. */
+  public static void validateEnvironment(Scenario scenario) {
+    if (scenario.faults().stream()
+        .anyMatch(
+            fault -> fault instanceof Fault.OfNode node && node.kind() == Fault.Kind.SLOW_DISK)) {
+      var _ = FaultInjector.getSlowDiskDirectory();
     }
   }
 
@@ -82,6 +91,11 @@ public final class FaultSchedule {
     timeline.sleepUntil(fault.startSeconds());
     switch (fault) {
       case Fault.OfNode node -> getInjector().runNodeFault(node);
+      case Fault.Sequence sequence -> {
+        for (Fault.OfNode step : sequence.steps()) {
+          getInjector().runNodeFault(step);
+        }
+      }
       case Fault.OfLink link -> getInjector().runLinkFault(link);
       case Fault.Declared declared -> {
         FaultPeriod period = startPeriod(Objects.requireNonNullElse(declared.subject(), declared));
@@ -106,12 +120,15 @@ public final class FaultSchedule {
     Fault.Kind kind = drawn.kinds().get(random.nextInt(drawn.kinds().size()));
     double durationSeconds = random.nextDouble(drawn.maxFaultSeconds());
     if (kind != Fault.Kind.LINK && kind != Fault.Kind.CUT) {
+      int regionIndex = random.nextInt(regions.size());
+      int readReplicaCount = scenario.countReadReplicas(regionIndex);
       return new Fault.OfNode(
           kind,
           startSeconds,
           durationSeconds,
-          random.nextInt(regions.size()),
+          regionIndex,
           random.nextInt(scenario.cluster().shardCount()),
+          readReplicaCount == 0 ? 0 : random.nextInt(readReplicaCount + 1),
           false);
     }
     var links = scenario.cluster().listDirectedLinks();
@@ -140,10 +157,7 @@ public final class FaultSchedule {
 
   private String describeFault(Fault fault) {
     if (fault instanceof Fault.OfNode node) {
-      return node.kind().name().toLowerCase(Locale.ROOT)
-          + " "
-          + regions.get(node.regionIndex())
-          + node.shardIndex();
+      return node.kind().name().toLowerCase(Locale.ROOT) + " " + node.formatNodeId(regions);
     }
     if (fault instanceof Fault.OfLink link) {
       String name =

@@ -51,7 +51,7 @@ record ConditionClassifier(int regionCount, int writeQuorum) {
       int sourceRegion, int replicaRegion, BitSet shard, List<FaultPeriod> periods) {
     for (FaultPeriod period : periods) {
       if (period.fault instanceof Fault.Declared
-          || period.isFaultOfNode(replicaRegion, shard)
+          || period.isFaultOfVoter(replicaRegion, shard)
           || period.isCutBetween(sourceRegion, replicaRegion)) {
         return false;
       }

@@ -72,6 +72,12 @@ public final class FaultPeriod {
         && shards.get(node.shardIndex());
   }
 
+  boolean isFaultOfVoter(int regionIndex, BitSet shards) {
+    return fault instanceof Fault.OfNode node
+        && node.copyIndex() == 0
+        && isFaultOfNode(regionIndex, shards);
+  }
+
   boolean isCutBetween(int firstRegionIndex, int secondRegionIndex) {
     return fault instanceof Fault.OfLink link
         && link.settings().cut()

@@ -87,23 +87,20 @@ public final class LimitChecker {
 
   private List<Observation> listObservations(Limit limit) {
     return switch (limit) {
-      case READ_P99_MS ->
-          selectReads(Condition.NO_FAULT)
-              .map(
-                  row ->
-                      new Observation(
-                          describeRow(row),
-                          measurements.findWorstWindowP99Millis(row),
-                          computeAllowanceMillis(row)))
-              .toList();
+      case READ_P99_MS -> selectReads(Condition.NO_FAULT).map(this::observeWorstWindow).toList();
       case WRITE_P99_MS ->
           selectRows(Set.of(Condition.NO_FAULT))
               .filter(row -> row.group().isWrite())
-              .map(row -> observeP99(row, 0))
+              .map(row -> new Observation(describeRow(row), row.summary().p99Millis()))
               .toList();
-      case FAULT_READ_P99_MS ->
-          Stream.concat(selectReads(Condition.FAULTY_NODE_KEYS), selectReads(Condition.OTHER_KEYS))
-              .map(row -> observeP99(row, computeAllowanceMillis(row)))
+      case FAULT_READ_P99_MS -> selectNodeFaultReads().map(this::observeWorstWindow).toList();
+      case FAULT_FAILED_READS ->
+          selectNodeFaultReads()
+              .filter(row -> scenario.countReadReplicas(row.group().regionIndex()) > 0)
+              .map(row -> row.summary().failedRequestCount())
+              .reduce(Long::sum)
+              .map(count -> new Observation("regions with read replicas", count))
+              .stream()
               .toList();
       case ERROR_PERCENT ->
           computeErrorPercent(Set.of(Condition.NO_FAULT)).stream()
@@ -189,6 +186,11 @@ public final class LimitChecker {
     return selectRows(Set.of(condition)).filter(row -> !row.group().isWrite());
   }
 
+  private Stream<RequestRow> selectNodeFaultReads() {
+    return Stream.concat(
+        selectReads(Condition.FAULTY_NODE_KEYS), selectReads(Condition.OTHER_KEYS));
+  }
+
   /** Returns the time that a row's reads must spend on links: for a failover, and for a token. */
   private double computeAllowanceMillis(RequestRow row) {
     RequestGroup group = row.group();
@@ -199,13 +201,15 @@ public final class LimitChecker {
                     traffic.kind() == Traffic.Kind.SESSIONS
                         && traffic.name().equals(group.trafficName()));
     return (group.condition() == Condition.FAULTY_NODE_KEYS
+                && scenario.countReadReplicas(group.regionIndex()) == 0
             ? scenario.findNearestRttMillis(group.regionIndex())
             : 0)
         + (importsTokens ? scenario.findLongestDelayMillis(group.regionIndex()) : 0);
   }
 
-  private Observation observeP99(RequestRow row, double allowanceMillis) {
-    return new Observation(describeRow(row), row.summary().p99Millis(), allowanceMillis);
+  private Observation observeWorstWindow(RequestRow row) {
+    return new Observation(
+        describeRow(row), measurements.findWorstWindowP99Millis(row), computeAllowanceMillis(row));
   }
 
   private String describeRow(RequestRow row) {

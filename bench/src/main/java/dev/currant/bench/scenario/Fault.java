@@ -1,6 +1,7 @@
 package dev.currant.bench.scenario;
 
 import dev.currant.cluster.link.LinkSettings;
+import dev.currant.server.config.Topology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ public sealed interface Fault {
     WIPE,
     /** SIGKILL, then a start on an earlier copy of the data directory. */
     RESTORE,
+    /** SIGTERM, then a start on the same data directory. */
+    RESTART,
+    /** Delays the node's flushes and file reads. */
+    SLOW_DISK,
+    ROLLING_RESTART,
     LINK,
     CUT,
     RANDOM,
@@ -29,6 +35,7 @@ public sealed interface Fault {
   /**
    * A fault of one node.
    *
+   * @param copyIndex 0 for the voter, else the number of the region's read replica
    * @param lastsUntilBulkEnds whether it also lasts until all bulk traffic has ended
    */
   record OfNode(
@@ -37,7 +44,16 @@ public sealed interface Fault {
       double durationSeconds,
       int regionIndex,
       int shardIndex,
+      int copyIndex,
       boolean lastsUntilBulkEnds)
+      implements Fault {
+    public String formatNodeId(List<String> regions) {
+      return new Topology.Position(shardIndex, regions.get(regionIndex), copyIndex).formatNodeId();
+    }
+  }
+
+  /** Runs each of {@code steps} when the period of the previous one has ended. */
+  record Sequence(double startSeconds, double durationSeconds, List<OfNode> steps)
       implements Fault {}
 
   /** Replaces the settings of the link between two regions. */

@@ -1,8 +1,8 @@
 package dev.currant.bench.scenario;
 
 import dev.currant.cluster.link.LinkSettings;
+import dev.currant.server.config.Topology;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Parses the entries of {@code faults}. */
 final class FaultParser {
@@ -28,16 +28,24 @@ final class FaultParser {
     double start = ScenarioParser.parseStartSeconds(fields, 0, base);
     double defaultDuration =
         switch (kind) {
-          case KILL, WIPE, RESTORE -> 0;
-          case PAUSE, LINK, CUT, RANDOM, DECLARED -> base.durationSeconds() - start;
+          case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART -> 0;
+          case PAUSE, SLOW_DISK, LINK, CUT, RANDOM, DECLARED -> base.durationSeconds() - start;
         };
     double duration =
         fields.getNumber("duration_s", defaultDuration, 0, ScenarioParser.MAX_SECONDS);
     Fault fault =
         switch (kind) {
-          case KILL, PAUSE, WIPE, RESTORE ->
+          case KILL, PAUSE, WIPE, RESTORE, RESTART, SLOW_DISK ->
               parseNodeFault(
                   fields, kind, start, duration, fields.getBoolean("until_bulk_ends", false));
+          case ROLLING_RESTART ->
+              new Fault.Sequence(
+                  start,
+                  duration,
+                  base.listNodePositions().stream()
+                      .map(
+                          node -> createNodeFault(Fault.Kind.RESTART, start, duration, node, false))
+                      .toList());
           case LINK, CUT -> parseLinkFault(fields, kind, start, duration);
           case RANDOM ->
               new Fault.Drawn(
@@ -71,18 +79,25 @@ final class FaultParser {
 
   private Fault.OfNode parseNodeFault(
       Fields fields, Fault.Kind kind, double start, double duration, boolean lastsUntilBulkEnds) {
-    List<String> nodeIds =
-        IntStream.range(0, base.cluster().shardCount())
-            .boxed()
-            .flatMap(shardIndex -> regions.stream().map(region -> region + shardIndex))
-            .toList();
-    int nodeIndex = fields.getWordIndex("node", nodeIds);
+    List<Topology.Position> nodes = base.listNodePositions();
+    int nodeIndex =
+        fields.getWordIndex("node", nodes.stream().map(Topology.Position::formatNodeId).toList());
+    return createNodeFault(kind, start, duration, nodes.get(nodeIndex), lastsUntilBulkEnds);
+  }
+
+  private Fault.OfNode createNodeFault(
+      Fault.Kind kind,
+      double start,
+      double duration,
+      Topology.Position node,
+      boolean lastsUntilBulkEnds) {
     return new Fault.OfNode(
         kind,
         start,
         duration,
-        nodeIndex % regions.size(),
-        nodeIndex / regions.size(),
+        regions.indexOf(node.region()),
+        node.shard(),
+        node.copyIndex(),
         lastsUntilBulkEnds);
   }
 

@@ -8,8 +8,13 @@ public enum Limit {
   WRITE_P99_MS(Double.NaN),
   /** Failed requests outside faults. */
   ERROR_PERCENT(0.01),
-  /** Read p99 while one node is faulty: this much, plus the nearest round trip for its keys. */
+  /**
+   * As {@link #READ_P99_MS}, while one node is faulty. Its keys get the nearest round trip on top
+   * if its region has no other copy.
+   */
   FAULT_READ_P99_MS(10),
+  /** Failed reads in the regions with read replicas, while one node is faulty. */
+  FAULT_FAILED_READS(0),
   /** Successful requests during faults, while the client can reach W connected replicas. */
   MIN_FAULT_SUCCESS_PERCENT(99),
   /** The share of its stale budget that the worst window uses. */

@@ -2,6 +2,8 @@ package dev.currant.bench.scenario;
 
 import dev.currant.client.ClientConfig;
 import dev.currant.cluster.ClusterSpec;
+import dev.currant.server.config.Topology;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,8 @@ import java.util.stream.IntStream;
  * One benchmark run. Times are seconds after the end of the warm-up.
  *
  * @param cluster the cluster to start, or the geometry and settings of an existing one
+ * @param readReplicaRegions the indexes of the regions that have the read replicas of {@code
+ *     cluster}
  * @param durationSeconds the least length of the measurement, which also lasts until every fault
  *     and bulk load has ended
  * @param nearCacheMegabytes the size of each measured client's near cache, or 0
@@ -20,6 +24,7 @@ import java.util.stream.IntStream;
  */
 public record Scenario(
     ClusterSpec cluster,
+    List<Integer> readReplicaRegions,
     Catalog catalog,
     double warmUpSeconds,
     double durationSeconds,
@@ -50,6 +55,24 @@ public record Scenario(
   /** Applies the settings of the clients that send measured requests. */
   public ClientConfig.Builder configureClient(ClientConfig.Builder builder) {
     return builder.setNearCacheBytes((long) nearCacheMegabytes << 20);
+  }
+
+  public int countReadReplicas(int regionIndex) {
+    return readReplicaRegions.contains(regionIndex) ? cluster.readReplicaCount().orElse(0) : 0;
+  }
+
+  /** Returns all nodes by shard and region, each voter before its read replicas. */
+  public List<Topology.Position> listNodePositions() {
+    List<String> regions = cluster.listRegions();
+    List<Topology.Position> positions = new ArrayList<>();
+    for (int shardIndex = 0; shardIndex < cluster.shardCount(); shardIndex++) {
+      for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
+        for (int copyIndex = 0; copyIndex <= countReadReplicas(regionIndex); copyIndex++) {
+          positions.add(new Topology.Position(shardIndex, regions.get(regionIndex), copyIndex));
+        }
+      }
+    }
+    return positions;
   }
 
   public int getWriteQuorum() {

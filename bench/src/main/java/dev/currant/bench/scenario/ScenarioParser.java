@@ -47,7 +47,11 @@ public final class ScenarioParser {
   public static Scenario parseScenario(String text, Overrides overrides) {
     Fields root =
         overrides.applyOverrides(Overrides.Section.TOP_LEVEL, new Fields("", parseYaml(text)));
-    ClusterSpec cluster = parseCluster(root.getMapping("cluster"), overrides);
+    Fields clusterFields = root.getMapping("cluster");
+    ClusterSpec cluster = parseCluster(clusterFields, overrides);
+    List<Integer> readReplicaRegions =
+        clusterFields.getWordIndexes("read_replica_regions", cluster.listRegions());
+    clusterFields.rejectUnknownFields();
     Scenario.Catalog catalog =
         parseCatalog(
             overrides.applyOverrides(Overrides.Section.CATALOG, root.getMapping("catalog")));
@@ -55,6 +59,7 @@ public final class ScenarioParser {
     Scenario base =
         new Scenario(
             cluster,
+            readReplicaRegions,
             catalog,
             root.getNumber("warm_up_s", 20, 0, MAX_SECONDS),
             root.getNumber("duration_s", 60, 1, MAX_SECONDS),
@@ -74,6 +79,7 @@ public final class ScenarioParser {
     overrides.applyOverrides(Overrides.Section.MAIN_TRAFFIC, trafficFields.getFirst());
     return new Scenario(
         cluster,
+        readReplicaRegions,
         catalog,
         base.warmUpSeconds(),
         base.durationSeconds(),
@@ -132,7 +138,6 @@ public final class ScenarioParser {
             .withReadReplicaCount(fields.getInteger("read_replicas", 0, 0, 2))
             .withBasePort(fields.getInteger("base_port", Scenario.DEFAULT_BASE_PORT, 1, 65_535))
             .withSettings(settings.getAllTexts());
-    fields.rejectUnknownFields();
     return spec;
   }
 

@@ -30,7 +30,7 @@ public final class GapSampler {
   /** Samples the nodes of the first {@code maxShardCount} shards. */
   public void startSampling(Topology topology, int maxShardCount, TaskGroup tasks) {
     for (Topology.Node node :
-        topology.nodes().stream().filter(node -> node.shard() < maxShardCount).toList()) {
+        topology.listAllNodes().stream().filter(node -> node.shard() < maxShardCount).toList()) {
       int regionIndex = topology.regions().indexOf(node.region());
       var samples = new GapSeries(node.id(), regionIndex, new ArrayList<>(), new ArrayList<>());
       series.add(samples);

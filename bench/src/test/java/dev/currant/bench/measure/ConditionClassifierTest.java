@@ -27,10 +27,17 @@ class ConditionClassifierTest {
   void distinguishesShardsThatAreEqualModulo64() {
     BitSet shards = new BitSet();
     shards.set(DISTANT_SHARD_INDEX);
-    Fault kill = new Fault.OfNode(Fault.Kind.KILL, 0, 1, 2, DISTANT_SHARD_INDEX, false);
+    Fault kill = new Fault.OfNode(Fault.Kind.KILL, 0, 1, 2, DISTANT_SHARD_INDEX, 0, false);
     assertThat(classifyRequest(2, shards, kill)).isEqualTo(Condition.FAULTY_NODE_KEYS);
     assertThat(classifyRequest(2, shards, createKill(2))).isEqualTo(Condition.OTHER_KEYS);
     assertThat(classifyRequest(2, SHARD_0, kill)).isEqualTo(Condition.OTHER_KEYS);
+  }
+
+  @Test
+  void readReplicaHasKeysButNoVote() {
+    Fault kill = new Fault.OfNode(Fault.Kind.KILL, 0, 1, 2, 0, 1, false);
+    assertThat(classifyRequest(2, SHARD_0, kill)).isEqualTo(Condition.FAULTY_NODE_KEYS);
+    assertThat(classifyRequest(0, SHARD_0, kill, createKill(1))).isEqualTo(Condition.DEGRADED);
   }
 
   @Test
@@ -61,7 +68,7 @@ class ConditionClassifierTest {
   }
 
   private static Fault createKill(int regionIndex) {
-    return new Fault.OfNode(Fault.Kind.KILL, 0, 1, regionIndex, 0, false);
+    return new Fault.OfNode(Fault.Kind.KILL, 0, 1, regionIndex, 0, 0, false);
   }
 
   private static Fault createCut(int firstRegionIndex, int secondRegionIndex) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class LimitCheckerTest {
   private final List<RequestRow> rows = new ArrayList<>();
   private final List<FaultPeriod.Summary> faults = new ArrayList<>();
+  private String cluster = "{}";
 
   @Test
   void missesReadLimitInOneWindow() {
@@ -36,6 +37,16 @@ class LimitCheckerTest {
     assertThat(findMissedLimits("")).isEmpty();
     addReads(Condition.OTHER_KEYS, RequestGroup.WHOLE_RUN, 11, 0);
     assertThat(findMissedLimits("")).containsExactly("fault_read_p99_ms");
+  }
+
+  @Test
+  void allowsNoRoundTripAndNoFailureInRegionWithReadReplica() {
+    addReads(Condition.FAULTY_NODE_KEYS, RequestGroup.WHOLE_RUN, 9, 1);
+    addReads(Condition.FAULTY_NODE_KEYS, 2, 11, 1);
+    cluster = "{read_replicas: 1, read_replica_regions: [a, b]}";
+    assertThat(findMissedLimits("")).isEmpty();
+    cluster = "{read_replicas: 1}";
+    assertThat(findMissedLimits("")).containsExactly("fault_read_p99_ms", "fault_failed_reads");
   }
 
   @Test
@@ -72,7 +83,10 @@ class LimitCheckerTest {
   private List<String> findMissedLimits(String limits) {
     Scenario scenario =
         ScenarioParser.parseScenario(
-            "traffic: [{kind: standard, reads_per_s: 1}]\nlimits: {" + limits + "}",
+            "traffic: [{kind: standard, reads_per_s: 1}]\nlimits: {"
+                + limits
+                + "}\ncluster: "
+                + cluster,
             new Overrides());
     var measurements =
         new Measurements(

@@ -46,6 +46,7 @@ class ScenarioParserTest {
           catalog: 5                                     | catalog is 5; it must be a mapping
           limits: {read_p98_ms: 1}                       | limits.read_p98_ms is not a known field
           faults: [{kind: kill, node: d0}]               | faults[0].node is 'd0'
+          faults: [{kind: kill, node: a0-r1}]            | faults[0].node is 'a0-r1'
           faults: [{kind: kill, node: a0, start_s: 60}]  | faults[0].start_s is 60.0
           faults: [{kind: cut, regions: [a, a]}]         | faults[0].regions must name two
           faults: [{kind: cut, regions: [a, b], node: a} | invalid YAML
@@ -55,6 +56,20 @@ class ScenarioParserTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> parseText(TRAFFIC + line))
         .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void restartsEachVoterBeforeItsReadReplicas() {
+    Scenario scenario =
+        parseText(
+            TRAFFIC
+                + """
+        cluster: {shards: 1, read_replicas: 1, read_replica_regions: [b]}
+        faults: [{kind: rolling_restart}]
+        """);
+    assertThat(((Fault.Sequence) scenario.faults().getFirst()).steps())
+        .extracting(step -> step.formatNodeId(scenario.cluster().listRegions()))
+        .containsExactly("a0", "b0", "b0-r1", "c0");
   }
 
   @Test
