@@ -170,6 +170,7 @@ final class KeyCommands {
         && session.connection.getReplies().getTaggedBytes() > MAX_TAGGED_BYTES_UNDER_OVERLOAD
         && view != null
         && view.instance().replica().isOverloadedByWrites()) {
+      session.connection.countRefusal();
       throw new CommandException(ErrorCode.BUSY, "too many writes are in progress");
     }
   }

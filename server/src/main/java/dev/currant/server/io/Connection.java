@@ -16,6 +16,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +55,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean resp3;
   private boolean paused;
   private boolean diskSlow;
+  private boolean throttled;
+  private int refusalCount;
   private boolean ignoringInput;
   private boolean closingWhenIdle;
   private long receivedBytes;
@@ -121,6 +124,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   CommandHandler getHandler() {
     return handler;
+  }
+
+  /** Counts a write that the current input got refused under overload. */
+  public void countRefusal() {
+    refusalCount++;
   }
 
   /** Executes no further command, and closes once all replies are sent. */
@@ -346,6 +354,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       refuseLargeInput();
     }
     batch.resetBatch(thread.inputBuffer);
+    if (refusalCount > 0) {
+      throttleInput(thread.refusalLimiter.chargeRefusals(refusalCount, nowNanos));
+      refusalCount = 0;
+    }
     boolean yields = position < end && !quantum.hasRemainder();
     if (yields) {
       flushes.scheduleFlush();
@@ -382,7 +394,19 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean isFull() {
     boolean draining = diskSlow || stalledInput.hasInputFromRecentStall();
-    return output.isFull() || replies.isFull(draining);
+    return throttled || output.isFull() || replies.isFull(draining);
+  }
+
+  private void throttleInput(long delayNanos) {
+    if (delayNanos > 0) {
+      throttled = true;
+      var _ = channel.eventLoop().schedule(this::resumeInput, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void resumeInput() {
+    throttled = false;
+    flushes.scheduleFlush();
   }
 
   private void setPaused(boolean nowPaused) {

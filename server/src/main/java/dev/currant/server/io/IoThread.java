@@ -21,6 +21,7 @@ public final class IoThread {
   final ClientResources resources;
   final DirectIo directIo;
   final RequestParser previewParser = new RequestParser();
+  final RefusalLimiter refusalLimiter = new RefusalLimiter(System.nanoTime());
   final Set<Connection> connections = new HashSet<>();
 
   private final EventLoop eventLoop;
