@@ -152,6 +152,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public boolean isDiskSlow() {
+    return parts.commit.isDiskSlow(local.getNowNanos());
+  }
+
+  @Override
   public boolean isOverloadedByWrites() {
     return parts.writes.isOverloaded();
   }

@@ -119,11 +119,6 @@ public final class NodeStorage implements AutoCloseable {
     return rowStore;
   }
 
-  /** See {@link WriteAheadLog#isDiskSlow}. Thread-safe. */
-  public boolean isDiskSlow() {
-    return log.isDiskSlow();
-  }
-
   /** See {@link CachedRowStore#isWarmingCache}. Thread-safe. */
   public boolean isWarmingCache(long maxAgeNanos) {
     return rowStore.isWarmingCache(maxAgeNanos);

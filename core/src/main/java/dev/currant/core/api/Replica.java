@@ -55,6 +55,9 @@ public interface Replica {
   /** Returns whether fewer than N-W voting peers were heard recently. Thread-safe. */
   boolean isIsolated();
 
+  /** Returns whether a slow flush is in progress or has just ended. Thread-safe. */
+  boolean isDiskSlow();
+
   /**
    * Returns whether ordinary writes hold over half of their memory. The caller should then refuse
    * those of its busiest clients, which leaves the rest to the others. Thread-safe.

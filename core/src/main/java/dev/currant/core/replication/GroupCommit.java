@@ -31,6 +31,11 @@ public final class GroupCommit {
   /** The duration of a smaller flush shows the disk's latency, not its bandwidth. */
   private static final long MIN_BULK_LIMIT_BYTES = 512 << 10;
 
+  private static final long SLOW_FLUSH_NANOS = 50 * Times.MILLISECOND;
+
+  /** The reads that waited for a slow flush need this long to drain. See journal/slow-disks.md. */
+  private static final long SLOW_FLUSH_MEMORY_NANOS = 500 * Times.MILLISECOND;
+
   /** Learns that an entry is on the local disk. */
   interface FlushListener {
     /** {@code votes} and {@code saved} are as decided when the batch was submitted. */
@@ -60,6 +65,7 @@ public final class GroupCommit {
   private long lastSubmitNanos = Times.DISTANT_PAST;
   private long lastFlushDurationNanos;
   private long flushCount;
+  private volatile long slowUntilNanos = Times.DISTANT_PAST;
 
   public GroupCommit(LocalReplica local, PeerSet peers) {
     this.local = local;
@@ -103,6 +109,11 @@ public final class GroupCommit {
   /** Returns for how long the batch in flight has been waiting for the disk. */
   long getFlushAgeNanos(long nowNanos) {
     return inFlightClock == 0 ? 0 : nowNanos - lastSubmitNanos;
+  }
+
+  /** Thread-safe. */
+  public boolean isDiskSlow(long nowNanos) {
+    return nowNanos < slowUntilNanos;
   }
 
   /** Predicts from the last flush how long an entry queued now will wait for the disk. */
@@ -159,6 +170,9 @@ public final class GroupCommit {
   }
 
   void submitBatchIfDue(FlushListener listener, long nowNanos) {
+    if (getFlushAgeNanos(nowNanos) > SLOW_FLUSH_NANOS) {
+      slowUntilNanos = nowNanos + SLOW_FLUSH_MEMORY_NANOS;
+    }
     // A poll shortly before the end of the interval saves the timer's wake-up.
     boolean spaced =
         nowNanos - lastSubmitNanos >= local.batchIntervalNanos - local.batchIntervalNanos / 8;

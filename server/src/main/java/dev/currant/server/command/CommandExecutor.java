@@ -114,7 +114,7 @@ public final class CommandExecutor {
 
   boolean isDiskSlow() {
     ReplicaInstance instance = services.supervisor().getInstance();
-    return instance != null && instance.storage().isDiskSlow();
+    return instance != null && instance.replica().isDiskSlow();
   }
 
   void prefetchRows() {

@@ -39,7 +39,6 @@ public final class WriteAheadLog implements ReplicaLog {
   private final Semaphore spareSignal = new Semaphore(1);
   private SegmentWriter writer;
   private long lastClock;
-  private final SlowFlushDetector slowFlushes = new SlowFlushDetector(System.nanoTime());
   private final LongAdder flushCount = new LongAdder();
   private final LongAdder flushNanos = new LongAdder();
 
@@ -107,11 +106,6 @@ public final class WriteAheadLog implements ReplicaLog {
     retention.writeCheckpoint();
   }
 
-  /** Returns whether a slow flush is in progress or has just ended. */
-  public boolean isDiskSlow() {
-    return slowFlushes.isDiskSlow(System.nanoTime());
-  }
-
   public void describeStatus(Map<String, String> status) {
     LogIndex.View view = index.getView();
     status.put("log_bytes", Long.toString(view.getBytesAfter(0)));
@@ -156,7 +150,6 @@ public final class WriteAheadLog implements ReplicaLog {
           "batch clock " + batch.clock() + " does not exceed the last clock " + lastClock);
     }
     long startNanos = System.nanoTime();
-    slowFlushes.recordStart(startNanos);
     try {
       if (writer.isFull() && spares.isReady(writer.getWrittenBytes())) {
         startSegment();
@@ -170,9 +163,7 @@ public final class WriteAheadLog implements ReplicaLog {
     marker.recordClock(lastClock);
     index.noteBatchDurable(BatchHeader.fromBatch(batch), writer.getWrittenBytes());
     flushCount.increment();
-    long endNanos = System.nanoTime();
-    flushNanos.add(endNanos - startNanos);
-    slowFlushes.recordEnd(endNanos);
+    flushNanos.add(System.nanoTime() - startNanos);
   }
 
   private void flushRecords() throws IOException {

@@ -1,6 +1,5 @@
 package dev.currant.storage.rows;
 
-import dev.currant.storage.io.IdleScheduling;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -16,7 +15,6 @@ import org.rocksdb.WriteOptions;
 /** The native option objects of one database. See journal/row-store.md for the choices. */
 final class RocksSettings implements AutoCloseable {
   private static final long MEBIBYTE = 1 << 20;
-  private static final String COMPACTION_THREAD_NAME = "rocksdb:low";
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final long FILE_BYTES_PER_SYNC = 4 * MEBIBYTE;
 
@@ -69,9 +67,7 @@ final class RocksSettings implements AutoCloseable {
                 .setBlockSize(8 << 10));
     // Starts the compaction threads now, so that opening the database adds none.
     options.getEnv().incBackgroundThreadsIfNeeded(jobCount, Priority.LOW);
-    if (!IdleScheduling.setIdlePolicy(COMPACTION_THREAD_NAME)) {
-      options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
-    }
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
   Options getOptions() {
