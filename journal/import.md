@@ -98,6 +98,8 @@ byte, an escaped byte passes as a character above 255.
 **A shop's export repeats its key** for each variant and image, and the last row erased the title. "The last row wins" is documented, so it
 stays, with a report. A set of 400 million keys does not fit in the heap, a Bloom filter reports keys that are not repeated, and the
 existing filter sees only 32,768 rows. Keys are therefore partitioned into a temporary file, which is exact with 16 MiB of buffers.
+With all these checks, 4 million CSV rows into one node took 5.2, 5.1 and 4.7 s, against 5.4, 4.4 and 4.2 s at 72d2396, in alternating runs on 12 vCPUs. The importer's
+CPU time rose from 10.8-12.2 s to 12.9-14.2 s. The checks and the client's other changes were not timed apart.
 
 349 rewritten samples of every file that users write (CSV, TSV, JSON, key lists, settings, topology, scenario, password, CA) then showed no silent misread. Each gave the
 clean file's result, kept a cell as typed, or got a warning or an error with the cause.
