@@ -138,10 +138,10 @@ final class OverloadTest {
   @Test
   void untaggedWritesPastTheReplicasCapacityWaitInsteadOfFailing() throws Exception {
     List<TestClient> writers = new ArrayList<>();
-    try (TestCluster cluster = startNode(Map.of("client_memory_mb", "256"))) {
+    try (TestCluster cluster = startNode(Map.of("client_memory_mb", "1024"))) {
       String command = encodeCommand("CSET", "key", "v".repeat(1 << 20), "DEADLINE", "60000");
-      // 64 MiB become complete at once, which is twice what a replica admits.
-      for (int index = 0; index < 64; index++) {
+      // 96 MiB become complete at once, and a replica admits 64.
+      for (int index = 0; index < 96; index++) {
         writers.add(cluster.connectTo("a0"));
         writers.getLast().sendText(command.substring(0, command.length() - 1));
       }
