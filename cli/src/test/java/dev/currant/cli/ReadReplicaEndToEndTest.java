@@ -38,8 +38,10 @@ class ReadReplicaEndToEndTest {
 
   @Test
   void stockClientsReadThroughRollingRestart() throws IOException, InterruptedException {
+    // A read replica directly follows its voter, which leaves the clients the least time.
+    List<String> nodeIds = List.of("a0", "a0-r1", "b0", "b0-r1", "c0", "c0-r1");
     for (List<StockReaders.Read> reads :
-        StockClientTraffic.runRollingRestart(cluster.attachCluster()).values()) {
+        StockClientTraffic.runRollingRestart(cluster.attachCluster(), nodeIds).values()) {
       assertThat(reads.stream().filter(StockReaders.Read::isFailed).limit(10)).isEmpty();
       assertThat(StockReaders.findBackwardReads(reads)).isEmpty();
       assertThat(reads.stream().map(StockReaders.Read::result).distinct()).hasSizeGreaterThan(10);

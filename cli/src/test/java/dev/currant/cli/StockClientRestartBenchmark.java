@@ -1,7 +1,10 @@
 package dev.currant.cli;
 
+import dev.currant.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -18,8 +21,14 @@ class StockClientRestartBenchmark {
       cluster
           .startCluster(System.getProperty("currant.startOptions").split(" +", -1))
           .assertSuccess();
+      List<String> nodeIds =
+          new ArrayList<>(
+              cluster.attachCluster().getAllNodes().stream().map(LocalNode::id).toList());
+      if ("region".equals(System.getenv("RESTART_ORDER"))) {
+        Collections.sort(nodeIds);
+      }
       Map<String, List<StockReaders.Read>> readsByRegion =
-          StockClientTraffic.runRollingRestart(cluster.attachCluster());
+          StockClientTraffic.runRollingRestart(cluster.attachCluster(), nodeIds);
       System.out.println(
           "| region | client | reads | failed | backward | p50 ms | p99 ms | p99.9 ms | max ms |");
       readsByRegion.forEach(StockClientRestartBenchmark::printRows);

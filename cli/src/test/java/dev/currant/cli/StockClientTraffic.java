@@ -4,7 +4,6 @@ import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.cluster.LocalCluster;
-import dev.currant.cluster.LocalNode;
 import dev.currant.cluster.process.Polling;
 import dev.currant.server.config.Address;
 import java.io.IOException;
@@ -35,15 +34,14 @@ final class StockClientTraffic implements AutoCloseable {
   }
 
   /**
-   * Restarts each node in turn with SIGTERM under this traffic, and returns the reads by region.
+   * Restarts the nodes in turn with SIGTERM under this traffic, and returns the reads by region.
    */
-  static Map<String, List<StockReaders.Read>> runRollingRestart(LocalCluster cluster)
-      throws IOException, InterruptedException {
+  static Map<String, List<StockReaders.Read>> runRollingRestart(
+      LocalCluster cluster, List<String> nodeIds) throws IOException, InterruptedException {
     StockClientTraffic traffic = new StockClientTraffic(cluster);
     try (traffic) {
       traffic.startTraffic();
-      // A read replica directly follows its voter, which leaves the clients the least time.
-      for (String nodeId : cluster.getAllNodes().stream().map(LocalNode::id).sorted().toList()) {
+      for (String nodeId : nodeIds) {
         cluster.stopNode(nodeId);
         cluster.startNode(nodeId);
         cluster.waitUntilServing(List.of(nodeId), TestCluster.TIMEOUT);
