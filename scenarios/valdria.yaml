@@ -1,6 +1,7 @@
 # The main job at its real size, for a cluster on separate machines. See docs/scale.md.
-cluster: {shards: 34}
+cluster: {shards: 12, read_replicas: 1}
 catalog: {keys: 400000000}
+near_cache_mb: 256
 warm_up_s: 30
 duration_s: 600
 traffic:

@@ -109,6 +109,8 @@ public final class BenchmarkRun {
         seed,
         result.measuredSeconds(),
         statistics.buildRows(),
+        statistics.buildKindRows(),
+        result.summarizeClients(0),
         run.summarizeFaults(),
         analyzer.getErrors().buildCounts(),
         analyzer.finishCheck(),

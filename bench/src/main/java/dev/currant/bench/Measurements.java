@@ -1,6 +1,8 @@
 package dev.currant.bench;
 
+import dev.currant.bench.measure.ClientSummary;
 import dev.currant.bench.measure.FaultPeriod;
+import dev.currant.bench.measure.ReadKind;
 import dev.currant.bench.measure.RequestGroup;
 import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
@@ -27,6 +29,8 @@ public record Measurements(
     long seed,
     double measuredSeconds,
     List<RequestRow> requests,
+    List<ReadKind.Row> readKinds,
+    List<ClientSummary> clients,
     List<FaultPeriod.Summary> faults,
     Map<String, Long> errorCounts,
     HistoryReport history,

@@ -5,18 +5,22 @@ import dev.currant.bench.load.BulkOperations;
 import dev.currant.bench.load.ClientSet;
 import dev.currant.bench.load.LoadGenerator;
 import dev.currant.bench.measure.Analyzer;
+import dev.currant.bench.measure.ClientSummary;
 import dev.currant.bench.measure.CpuMeter;
 import dev.currant.bench.measure.FaultPeriod;
 import dev.currant.bench.measure.RequestStatistics;
+import dev.currant.bench.measure.StealMeter;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.bench.series.TrafficPhase;
+import dev.currant.client.ClientStatistics;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,7 +41,23 @@ public final class TrafficRun {
       RequestStatistics statistics,
       List<TrafficPhase> bulkPhases,
       double clientCpuSeconds,
-      double serverCpuSeconds) {}
+      double serverCpuSeconds,
+      double stealCores,
+      Map<Integer, ClientStatistics> countersByRegion) {
+    public List<ClientSummary> summarizeClients(int processIndex) {
+      return countersByRegion.entrySet().stream()
+          .map(
+              entry ->
+                  new ClientSummary(
+                      processIndex,
+                      entry.getKey(),
+                      statistics.summarizeReads(entry.getKey()),
+                      statistics.computeSendDelayP99Millis(),
+                      stealCores,
+                      entry.getValue()))
+          .toList();
+    }
+  }
 
   private final Scenario scenario;
   private final Deployment deployment;
@@ -95,17 +115,25 @@ public final class TrafficRun {
     CpuMeter serverCpu = new CpuMeter(deployment.listNodePids());
     List<Long> ownPid = List.of(ProcessHandle.current().pid());
     CpuMeter clientCpu = new CpuMeter(ownPid);
+    StealMeter steal = new StealMeter();
+    Map<Integer, ClientStatistics> startCounters = clients.collectStatistics();
     waitUntilTrafficEnds(events, statistics, catalogKeyCount, serverCpu);
     generator.stopTraffic();
     double measuredSeconds = timeline.getElapsedSeconds();
     clientCpu.sampleProcesses(ownPid);
+    Map<Integer, ClientStatistics> counters = clients.collectStatistics();
+    startCounters.forEach(
+        (regionIndex, start) ->
+            counters.merge(regionIndex, start, ClientSummary::subtractCounters));
     return new Result(
         timeline,
         measuredSeconds,
         statistics,
         bulkPhases,
         clientCpu.computeCpuSeconds(),
-        serverCpu.computeCpuSeconds());
+        serverCpu.computeCpuSeconds(),
+        steal.computeStealCores(),
+        counters);
   }
 
   /** Returns the faults' times, once the analyzer has drained. */

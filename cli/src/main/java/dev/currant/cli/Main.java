@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       DemoCommand.class,
       BenchCommand.class,
+      CheckNetworkCommand.class,
       SimulateCommand.class,
       SimulateTrafficCommand.class,
       CommandLine.HelpCommand.class,

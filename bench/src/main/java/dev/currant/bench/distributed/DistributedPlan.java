@@ -6,11 +6,12 @@ import dev.currant.cluster.json.Json;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the hub and every load process of a run must agree on. Process i sends from region i modulo
- * the number of regions.
+ * What the hub and every load process of a run must agree on. The processes take turns among the
+ * regions that send traffic.
  *
  * @param startTime when the measurement starts on the hub's wall clock, or null for as soon as the
  *     catalog is loaded and the warm-up has ended
@@ -28,7 +29,7 @@ public record DistributedPlan(
       Set.of(Traffic.Kind.STANDARD, Traffic.Kind.SALE);
 
   public DistributedPlan {
-    int regionCount = scenario.cluster().listRegions().size();
+    int regionCount = listSendingRegions(scenario).size();
     if (processCount < 1 || processCount > MAX_PROCESS_COUNT || processCount % regionCount != 0) {
       throw new IllegalArgumentException(
           "--processes is %d; it must be a multiple of the %d regions, from %d to %d"
@@ -44,11 +45,21 @@ public record DistributedPlan(
   }
 
   int getRegionIndex(int processIndex) {
-    return processIndex % scenario.cluster().listRegions().size();
+    List<Integer> regionIndexes = listSendingRegions(scenario);
+    return regionIndexes.get(processIndex % regionIndexes.size());
+  }
+
+  private static List<Integer> listSendingRegions(Scenario scenario) {
+    return scenario.traffic().stream()
+        .flatMap(
+            entry -> Stream.concat(entry.readRegions().stream(), entry.writeRegions().stream()))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   List<Traffic> divideTraffic() {
-    int processesPerRegion = processCount / scenario.cluster().listRegions().size();
+    int processesPerRegion = processCount / listSendingRegions(scenario).size();
     return scenario.traffic().stream().map(entry -> entry.divideRates(processesPerRegion)).toList();
   }
 

@@ -4,6 +4,7 @@ import dev.currant.bench.Deployment;
 import dev.currant.bench.Measurements;
 import dev.currant.bench.ProgressLog;
 import dev.currant.bench.ReplicaComparison;
+import dev.currant.bench.measure.ClientSummary;
 import dev.currant.bench.measure.RequestStatistics;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
@@ -16,6 +17,7 @@ import dev.currant.server.config.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -124,6 +126,13 @@ public final class Hub {
         seed,
         results.stream().mapToDouble(ProcessResult::measuredSeconds).average().orElseThrow(),
         statistics.buildRows(),
+        statistics.buildKindRows(),
+        results.stream()
+            .flatMap(result -> result.clients().stream())
+            .sorted(
+                Comparator.comparingInt(ClientSummary::regionIndex)
+                    .thenComparingInt(ClientSummary::processIndex))
+            .toList(),
         results.getFirst().faults(),
         errorCounts,
         history.report(),

@@ -145,6 +145,7 @@ public final class LoadProcess {
     return new ProcessResult(
         result.measuredSeconds(),
         result.statistics().exportCounts(),
+        result.summarizeClients(writer.processIndex()),
         run.summarizeFaults(),
         analyzer.getErrors().buildCounts(),
         analyzer.finishCheck(),

@@ -1,5 +1,6 @@
 package dev.currant.bench.distributed;
 
+import dev.currant.bench.measure.ClientSummary;
 import dev.currant.bench.measure.FaultPeriod;
 import dev.currant.bench.measure.RequestCounts;
 import dev.currant.history.HistoryReport;
@@ -15,6 +16,7 @@ import java.util.Map;
 record ProcessResult(
     double measuredSeconds,
     RequestCounts requests,
+    List<ClientSummary> clients,
     List<FaultPeriod.Summary> faults,
     Map<String, Long> errorCounts,
     HistoryReport history,

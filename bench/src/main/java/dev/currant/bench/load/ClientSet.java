@@ -2,6 +2,7 @@ package dev.currant.bench.load;
 
 import dev.currant.bench.measure.Analyzer;
 import dev.currant.client.ClientConfig;
+import dev.currant.client.ClientStatistics;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.server.config.Topology;
@@ -46,6 +47,13 @@ public final class ClientSet implements AutoCloseable {
       throw new IllegalStateException(
           "cannot connect to the cluster: " + exception.getMessage(), exception);
     }
+  }
+
+  /** Returns each client's counters by the index of its region. */
+  public Map<Integer, ClientStatistics> collectStatistics() {
+    Map<Integer, ClientStatistics> statistics = new LinkedHashMap<>();
+    clients.forEach((regionIndex, client) -> statistics.put(regionIndex, client.getStatistics()));
+    return statistics;
   }
 
   RecordingClient getClient(int regionIndex) {

@@ -6,6 +6,7 @@ import dev.currant.bench.measure.Recorder;
 import dev.currant.bench.measure.RequestSample;
 import dev.currant.client.BatchResult;
 import dev.currant.client.BulkWriter;
+import dev.currant.client.ClientStatistics;
 import dev.currant.client.Commands;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
@@ -54,6 +55,10 @@ final class RecordingClient implements AutoCloseable {
     this.dataset = dataset;
     this.recorder = analyzer.createRecorder();
     this.errors = analyzer.getErrors();
+  }
+
+  ClientStatistics getStatistics() {
+    return client.getStatistics();
   }
 
   Session createSession() {

@@ -11,7 +11,8 @@ import org.HdrHistogram.Histogram;
  * One process's {@link RequestStatistics} in a form that can be sent as JSON and summed. A
  * histogram is in HdrHistogram's compressed encoding, as Base64.
  */
-public record RequestCounts(List<Row> rows, List<Interval> intervals, String sendDelayMicros) {
+public record RequestCounts(
+    List<Row> rows, List<KindRow> kindRows, List<Interval> intervals, String sendDelayMicros) {
   /** The state of a {@link RequestCounter}. */
   public record Counter(
       String successMicros,
@@ -24,6 +25,9 @@ public record RequestCounts(List<Row> rows, List<Interval> intervals, String sen
 
   /** The requests of one row of the report. */
   public record Row(RequestGroup group, Counter counter) {}
+
+  /** The reads of one kind. */
+  public record KindRow(ReadKind.Group group, Counter counter) {}
 
   /** One counter of {@link IntervalStatistics}. */
   public record Interval(int intervalIndex, int counterIndex, Counter counter) {}

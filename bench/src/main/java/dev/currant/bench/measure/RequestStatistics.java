@@ -30,6 +30,7 @@ public final class RequestStatistics {
   private final long[] nearestRttNanos;
   private final IntervalStatistics intervals;
   private final Map<RequestGroup, RequestCounter> counters = new HashMap<>();
+  private final Map<ReadKind.Group, RequestCounter> kindCounters = new HashMap<>();
   private final Histogram sendDelayMicros = new Histogram(2);
   private final List<FaultPeriod> overlappingPeriods = new ArrayList<>();
   private final AtomicLong completedItemCount = new AtomicLong();
@@ -69,11 +70,41 @@ public final class RequestStatistics {
         .toList();
   }
 
+  public List<ReadKind.Row> buildKindRows() {
+    Comparator<ReadKind.Group> order =
+        Comparator.comparing((ReadKind.Group group) -> group.requests().condition())
+            .thenComparing(group -> group.requests().trafficName())
+            .thenComparing(ReadKind.Group::kind)
+            .thenComparing(ReadKind.Group::requests, GROUP_ORDER);
+    return kindCounters.entrySet().stream()
+        .map(entry -> new ReadKind.Row(entry.getKey(), entry.getValue().buildSummary()))
+        .sorted(Comparator.comparing(ReadKind.Row::group, order))
+        .toList();
+  }
+
+  /** Returns a region's reads of all traffic entries and conditions. */
+  public RequestSummary summarizeReads(int regionIndex) {
+    RequestCounter total = new RequestCounter();
+    counters.forEach(
+        (group, counter) -> {
+          if (!group.isWrite()
+              && group.regionIndex() == regionIndex
+              && group.windowIndex() == RequestGroup.WHOLE_RUN) {
+            total.addCounter(counter);
+          }
+        });
+    return total.buildSummary();
+  }
+
   /** Returns what {@link #addCounts} needs in another process. No interval may have been closed. */
   public RequestCounts exportCounts() {
     return new RequestCounts(
         counters.entrySet().stream()
             .map(entry -> new RequestCounts.Row(entry.getKey(), entry.getValue().exportCounts()))
+            .toList(),
+        kindCounters.entrySet().stream()
+            .map(
+                entry -> new RequestCounts.KindRow(entry.getKey(), entry.getValue().exportCounts()))
             .toList(),
         intervals.exportCounts(),
         RequestCounts.encodeHistogram(sendDelayMicros));
@@ -85,6 +116,9 @@ public final class RequestStatistics {
       counters
           .computeIfAbsent(row.group(), _ -> new RequestCounter())
           .addCounter(RequestCounter.importCounts(row.counter()));
+    }
+    for (RequestCounts.KindRow row : counts.kindRows()) {
+      openKindCounter(row.group()).addCounter(RequestCounter.importCounts(row.counter()));
     }
     counts.intervals().forEach(intervals::addCounts);
     sendDelayMicros.add(RequestCounts.decodeHistogram(counts.sendDelayMicros()));
@@ -132,8 +166,25 @@ public final class RequestStatistics {
     for (int index : new int[] {RequestGroup.WHOLE_RUN, windowIndex}) {
       var group = new RequestGroup(name, sample.isWrite(), sample.regionIndex(), condition, index);
       counters.computeIfAbsent(group, _ -> new RequestCounter()).addSample(sample);
+      if (index == RequestGroup.WHOLE_RUN && !sample.isWrite()) {
+        addReadByKind(sample, group);
+      }
     }
     sendDelayMicros.recordValue((sample.sentNanos() - sample.scheduledNanos()) / 1000);
+  }
+
+  private void addReadByKind(RequestSample read, RequestGroup group) {
+    ReadKind kind = read.itemCount() == 1 ? ReadKind.SINGLE : ReadKind.PAGE;
+    openKindCounter(new ReadKind.Group(kind, group)).addSample(read);
+    if (kind == ReadKind.SINGLE
+        && read.leaseItemCount() == 0
+        && scenario.nearCacheMegabytes() > 0) {
+      openKindCounter(new ReadKind.Group(ReadKind.CACHE_MISS, group)).addSample(read);
+    }
+  }
+
+  private RequestCounter openKindCounter(ReadKind.Group group) {
+    return kindCounters.computeIfAbsent(group, _ -> new RequestCounter());
   }
 
   private boolean isLocalReplyAfterUndo(RequestSample sample, FaultPeriod period) {

@@ -37,6 +37,7 @@ public record RequestSummary(
         readSummaries.stream().map(RequestSummary::countWatermarkItems).toList(),
         readSummaries.stream().map(RequestSummary::estimateItemCount).toList(),
         readSummaries.stream().map(RequestSummary::quorumItemCount).toList(),
+        readSummaries.stream().map(RequestSummary::leaseItemCount).toList(),
         summaries.stream().map(RequestSummary::failedItemCount).toList(),
         summaries.stream().map(RequestSummary::itemCount).toList());
   }

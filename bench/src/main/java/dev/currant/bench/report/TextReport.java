@@ -36,6 +36,9 @@ public final class TextReport {
 
   public void printReport() {
     printRequests();
+    BreakdownTables breakdown = new BreakdownTables(regions, output);
+    breakdown.printReadKinds(measurements.readKinds());
+    breakdown.printClients(measurements.clients());
     printErrors();
     printFaults();
     printStaleReads();

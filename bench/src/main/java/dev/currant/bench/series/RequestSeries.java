@@ -17,6 +17,7 @@ public record RequestSeries(
     List<Long> watermarkItemCounts,
     List<Long> estimateItemCounts,
     List<Long> quorumItemCounts,
+    List<Long> leaseItemCounts,
     List<Long> failedItemCounts,
     List<Long> itemCounts) {
 

@@ -5,6 +5,7 @@ const PATHS = [
   {name: 'quorum', field: 'quorum_item_counts', color: '#5b4b9e'},
   {name: 'estimate', field: 'estimate_item_counts', color: '#e69f00'},
   {name: 'watermark', field: 'watermark_item_counts', color: '#9cc3dd'},
+  {name: 'lease', field: 'lease_item_counts', color: '#8fcfae'},
 ];
 
 class RunCharts {

@@ -169,6 +169,8 @@ class HtmlReportTest {
             Long.MAX_VALUE,
             2,
             List.of(new RequestRow(group, SUMMARY)),
+            List.of(),
+            List.of(),
             List.of(new FaultPeriod.Summary("pause c0", 1, 1.5, 9e9, Double.NaN, Double.NaN)),
             Map.of(MARKUP, 9L),
             history,

@@ -93,6 +93,8 @@ class LimitCheckerTest {
             1,
             60,
             rows,
+            List.of(),
+            List.of(),
             faults,
             Map.of(),
             new HistoryChecker(_ -> false).finishCheck(0),

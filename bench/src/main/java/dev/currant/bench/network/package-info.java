@@ -1,0 +1,2 @@
+/** Measures the network between machines without the store. */
+package dev.currant.bench.network;
