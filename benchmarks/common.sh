@@ -20,7 +20,7 @@ pin_process() {
 # Starts a cluster of the checkout $CHECKOUT (default: this one) on the cores $1, with the further
 # arguments, and stops it at exit. Sets `cluster_directory`, and the arrays `node_addresses` and
 # `node_pids` in the order of cluster.json. Needs jq.
-start_cluster() {
+start_temporary_cluster() {
   launcher=${CHECKOUT:-.}/currant
   cluster_directory=$(mktemp -d)
   trap '"$launcher" cluster stop --dir "$cluster_directory" >/dev/null; rm -rf "$cluster_directory"' EXIT

@@ -10,6 +10,6 @@ benchmarks/comparison/run --help >/dev/null
 read_cores
 core_count=$((2 * ${#cores[@]} / 3))
 read -ra cluster_options <<<"${CLUSTER_OPTIONS:-}"
-start_cluster "$(format_cores 0 "$core_count")" --set cache_size_mb=256 "${cluster_options[@]}"
+start_temporary_cluster "$(format_cores 0 "$core_count")" --set cache_size_mb=256 "${cluster_options[@]}"
 taskset --cpu-list "$(format_cores "$core_count" "${#cores[@]}")" \
   benchmarks/comparison/run cpu-time "${node_pids[@]/#/--pids=}" "$@" "${node_addresses[@]}"

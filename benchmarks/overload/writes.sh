@@ -10,7 +10,7 @@ source benchmarks/common.sh
 benchmarks/comparison/run --help >/dev/null
 read_cores
 core_count=${CLUSTER_CORES:-5}
-start_cluster "$(format_cores 0 "$core_count")" --set cache_size_mb=256
+start_temporary_cluster "$(format_cores 0 "$core_count")" --set cache_size_mb=256
 if [[ -v KILL_AFTER_S ]]; then
   (sleep "$KILL_AFTER_S" && kill -KILL "${node_pids[2]}") &
   unset 'node_addresses[2]' 'node_pids[2]'
