@@ -13,6 +13,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The client's I/O design](client-io.md)
 - [Clocks and version order](clocks-and-versions.md)
 - [The estimator](estimator.md)
+- [The error budget](error-budget.md)
+- [Estimator results before the error budget](estimator-evaluation.md)
 - [Reading from two copies](client-read-replicas.md)
 - [The near cache](near-cache.md)
 - [Ordering rules as structure and assertions](ordering-invariants.md)

@@ -1,7 +1,7 @@
 # The estimator
 
 All figures are simulated, with `./currant simulate-traffic` (headline geometry, 1% loss, unless stated). The final tables
-are in docs/estimator-results.md, the formulas in docs/estimator.md. "Window" is the worst window's share of its stale
+are in estimator-evaluation.md, the formulas in docs/estimator.md. "Window" is the worst window's share of its stale
 budget, and "slow" the share of reads over 10 ms in the worst region and 10 seconds.
 
 ## The problem
@@ -110,7 +110,7 @@ the remainder is spread over write histories, the sampled replay and the model, 
 
 - Deferring the calibration first also deferred the audit's credit, which then escaped its limit; a unit test caught that. Credit is still earned every 20 ms.
 - Twelve runs under `off` (sparse catalog, seeds from 5,000; calm, a sale and four kinds of followers), before and after the first four changes: the worst window was 26% and 23% of the budget. Estimates at 0.9999
-  were stale 31 and 39 times per million, against 61 stated, and those at 0.999 32 and 25 times, against 280. The full matrix of docs/estimator-results.md was not repeated.
+  were stale 31 and 39 times per million, against 61 stated, and those at 0.999 32 and 25 times, against 280. The full matrix of estimator-evaluation.md was not repeated.
 - **The profiler misled.** It gave 9% under `off`, mostly in the mark's compare-and-set, and I took that for a drained store buffer. But the stacks had `System.nanoTime` below a memory load: the debug
   information of inlined code covered its caller. With the entry points out of line that cost vanished, and 4.3 to 5% remained.
 
