@@ -79,8 +79,10 @@ One run per build, not alternating, so differences of a few samples are noise.
 | Counting answers per confidence | 0 | 4 to 8 | New. |
 
 Together: 0.8 to 1.25%. **The target of 1% is met in two windows of six.** What remains is spread thin, and mostly runs too rarely to stay in
-the processor's caches: adding a block of answers to the shared budget takes several microseconds. Next to try: let the replica thread poll the readers' counts,
-and stop scoring a batch once the budget has refused one of its reads.
+the processor's caches: adding a block of answers to the shared budget takes several microseconds. Next to try: let the replica thread poll the readers' counts.
+
+Tried and dropped: not scoring the rest of a batch once the budget has refused one read, together with a rebuild every 250 ms. The far node had 0.6 to 0.8% and
+the near one 1.2 to 1.8%, so the mean stayed at 1.1%.
 
 Attaching the profiler makes the JVM compile again, so nodes now load it at start. A restarted node still shows 4% in its first 10 s, which include its warm-up and
 class loading, and 2% afterwards, of the little time that it spends on reads.
