@@ -30,3 +30,26 @@ Lettuce 7.7 reloads its slot map at most every 5 s, and its reconnection attempt
 confirmed from a trace. redis-py 4.3 reloads after ten redirects, and forgets every node that `CLUSTER SLOTS` omits, so a draining node stays listed as a replica.
 
 Slot discovery probes the forwarding links on demand. A background probe of every shard would cost an idle cluster of 1,000 nodes 333 connections per node.
+
+With warm-up on, a restart takes about 9 s, and Lettuce stalled for up to 9 s when a read replica stopped directly after its voter's return. Its log shows why: it followed
+the redirect onto a connection whose next attempt was due 17 s after the voter's stop. Restarting all voters first left no read over 143 ms. With two shards and
+1% loss, none of 261,000 reads failed or went backwards. On two cores of a machine with a load average of 90 to 140, the test's reads missed their 1 s deadline.
+
+## Plain reads
+
+One key was written about 1,000 times a second from `a` and `b`, at 1% loss. Fresh connections read it at both copies in `c`, while the voter was frozen twelve times for 0.1 to 0.8 s.
+
+| Rule | Backward reads | By quorum |
+| --- | --- | --- |
+| Each copy answers (`READONLY`) | 313 of 7,395 | 0% |
+| The voter answers, or a quorum while it is absent | 0 of 23,363, in three runs | 9% |
+| Also, the voter answers by quorum for 1 s after an absence (`HandbackFence`) | 0 of 26,488, in three runs | 54% |
+
+The fence showed no gain here, nor in a 20 s drain at 1% loss or at 5% in bursts. It stays for a case on paper: a quorum read at the read replica returns a saved version
+that is still held, while the voter has missed it on both streams and is within its horizon. A sound lease is impossible, since the voter cannot tell a dead read replica from a separated one, and
+would answer by quorum for as long as one is dead. The takeover waits for 200 ms of silence, not the router's 5 ms, so that the voter can detect every pause that causes one.
+
+## The default cache
+
+The cache had a fixed limit of 8 GiB, and left a fifth of the remainder to the page cache. Twelve shards of the catalog need 8.5 GiB each. The margin is now 1 GiB, within 10 to 20%:
+machines up to 8 GiB keep their cache, and 16 GiB gives 9.9. A full cache of that size was not run.
