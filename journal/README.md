@@ -29,6 +29,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Backfill beside live writes](backfill.md)
 - [The changes feed](changes-feed.md)
 - [Replacing a node](node-replacement.md)
+- [Read replicas: the protocol](read-replicas.md)
 - [Read replicas: membership, plain reads and stock clients](read-replica-routing.md)
 - [JVM options](jvm-options.md)
 - [The link emulator](link-emulator.md)
