@@ -1,6 +1,6 @@
 # The error budget
 
-The rules are in docs/estimator.md. "Window" is the worst window's share of its stale budget. Simulated figures are from
+The rules are in docs/contributing/estimator.md. "Window" is the worst window's share of its stale budget. Simulated figures are from
 `./currant simulate-traffic` on the dense catalog, headline geometry and 1% loss.
 
 ## The problem

@@ -1,7 +1,7 @@
 # The estimator
 
 All figures are simulated, with `./currant simulate-traffic` (headline geometry, 1% loss, unless stated). The final tables
-are in estimator-evaluation.md, the formulas in docs/estimator.md. "Window" is the worst window's share of its stale
+are in estimator-evaluation.md, the formulas in docs/contributing/estimator.md. "Window" is the worst window's share of its stale
 budget, and "slow" the share of reads over 10 ms in the worst region and 10 seconds.
 
 ## The problem

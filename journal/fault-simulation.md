@@ -5,7 +5,7 @@
 The replica's correctness rests on interleavings that real processes hit once in hours: a wipe
 during a fetch, a stopped clock between two reads of it, a vote that outlives its disk. Such a
 failure cannot be reproduced on a real cluster. The simulation was written from the design and the
-interfaces of `core`, separately from the implementation. docs/simulation.md describes it.
+interfaces of `core`, separately from the implementation. docs/contributing/simulation.md describes it.
 
 ## Decisions
 

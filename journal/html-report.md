@@ -25,7 +25,7 @@ second, a freeze or a growing gap happened, or in which order.
 
 ## The flash-sale picture
 
-Commit 91fe447, one run per column, none discarded; docs/benchmarking.md has the commands and figures. The default run missed
+Commit 91fe447, one run per column, none discarded; docs/contributing/benchmarking.md has the commands and figures. The default run missed
 `read_p99_ms` for the sale key in `c` (30.1 ms). The page shows that two events of about one second caused it, at the sale's
 start and 15.5 s later. In both, write p99 rose to about 400 ms in every region while the sampled gaps stayed under 10 ms.
 The first-replica run had a similar event before its sale, so the shared disk is a suspect. The cause is not established.

@@ -2,7 +2,7 @@
 
 ## Problem
 The benchmark's checker and the simulation share code and assumptions with the product. `promise-check/` was written from the
-documents alone, in Python on raw sockets; product code was read only afterwards, to diagnose. [The manual](../docs/promise-check.md)
+documents alone, in Python on raw sockets; product code was read only afterwards, to diagnose. [The manual](../docs/contributing/promise-check.md)
 has its traffic, phases and rules.
 
 ## The promises

@@ -8,10 +8,10 @@ from the diffs, the docs and the code at `fb6eef5`, and ran no tests. One change
 | `AvailabilityCheck` treats a node as impaired while a throttled flush outlasts its fault (`afa9ca5`) | Weaker but justified by documented behaviour | Availability is required of a healthy quorum, and a disk whose flush is still delayed by an injected throttle is not healthy. The exemption depends only on the injected delay, applies only above 1 s, and ends with that delay; the success threshold is unchanged. |
 | The slow disk test asserts by send time (`9813ecd`) | As strict, for the slow node | It allows no timeout at node 0 for requests sent from 2.71 s to 12 s, where the old limit of 69 overall could hide several, and the seed and workload are unchanged. It no longer counts timeouts on other nodes or outside that interval, which leaves those to the general availability check. |
 | `is_documented_refusal` in `promise-check/availability.py` (`91fe447`) | Weaker but justified by documented behaviour | `docs/commands.md` already said (`9a6afb3`) that a node refuses writes for at least 100 ms after a pause of 300 ms. Only `UNAVAILABLE` writes to that node within 100 ms of its first `PING` reply are exempt, although the measured pause includes that `PING`, so a pause just under 300 ms can qualify. |
-| `bench` has `fault and bulk load` rows without a latency limit (`402389e`) | **Weaker and unjustified** | These reads were subject to the 10 ms `fault_read_p99_ms` limit and now have only the success limit, while the journal records a read p99 of 190 to 200 ms beside a bulk load. `docs/benchmarking.md` describes the exemption, but no product documentation says that bulk writes suspend the latency target. |
+| `bench` has `fault and bulk load` rows without a latency limit (`402389e`) | **Weaker and unjustified** | These reads were subject to the 10 ms `fault_read_p99_ms` limit and now have only the success limit, while the journal records a read p99 of 190 to 200 ms beside a bulk load. `docs/contributing/benchmarking.md` describes the exemption, but no product documentation says that bulk writes suspend the latency target. |
 | `compare_replicas` compares `DIGEST` (`402389e`) | As strict, for stored rows | The digest covers the count, keys, versions and values of all stored rows, where the old check compared only the versions of the scenario's keys, and a missing digest fails the run. It no longer reads each key through every replica's read path, so it does not check what a replica serves from its cache. |
 | New rates and timing in `scenarios/overload.yaml` (`5a8f3ce`) | As strict, relative to peak goodput | The highest read rate fell from 2.4 to 1.4 million/s, now on 200,000 keys and one core per node, but it still lasts 60 s, the limit is still 80%, and a run fails unless it offers twice its peak goodput. The change hid no failure: the two runs recorded with it missed the limit, at 66% and 65%. |
-| The adaptive hold test's warm-up is 45 s instead of 25 s (`4dfcdfe`) | Weaker but justified by documented behaviour | `d032445` fixed an undercount of refused reads, so the already documented 0.3% rule releases the shard after about 40 s; the assertions and seed are unchanged. The test now accepts a release that is 20 s later, and the "45 seconds" in `docs/estimator-results.md` was written after the change, so it is not independent evidence. |
+| The adaptive hold test's warm-up is 45 s instead of 25 s (`4dfcdfe`) | Weaker but justified by documented behaviour | `d032445` fixed an undercount of refused reads, so the already documented 0.3% rule releases the shard after about 40 s; the assertions and seed are unchanged. The test now accepts a release that is 20 s later, and the "45 seconds" in `docs/contributing/estimator-results.md` was written after the change, so it is not independent evidence. |
 
 ## Recommended changes
 
