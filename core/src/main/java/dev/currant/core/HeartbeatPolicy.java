@@ -21,7 +21,7 @@ import dev.currant.core.wire.PeerStatus;
  */
 final class HeartbeatPolicy {
   /** Batching adds about one interval to a write, which takes over half of this round trip. */
-  private static final int INTERVALS_PER_LONGEST_ROUND_TRIP = 10;
+  private static final int INTERVALS_PER_LONGEST_ROUND_TRIP = 12;
 
   /** The hold for a read replica spans two hops, and so adds about two intervals. */
   private static final int INTERVALS_WITH_READ_REPLICAS = 2 * INTERVALS_PER_LONGEST_ROUND_TRIP;

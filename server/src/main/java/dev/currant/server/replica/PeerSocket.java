@@ -92,14 +92,11 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     }
   }
 
-  /** Returns whether there were packets. */
-  boolean flushPackets() {
-    if (!flushNeeded) {
-      return false;
+  void flushPackets() {
+    if (flushNeeded) {
+      flushNeeded = false;
+      channel.flush();
     }
-    flushNeeded = false;
-    channel.flush();
-    return true;
   }
 
   @Override

@@ -38,9 +38,7 @@ final class ReplicaFactory {
   }
 
   ReplicaLoop createLoop(Consumer<Throwable> failureListener) {
-    PollBatching batching =
-        new PollBatching(config.getReplicaConfig().heartbeatNanos(), this::isSaturated);
-    return new ReplicaLoop(eventLoop, links.socket, clock, batching, failureListener);
+    return new ReplicaLoop(eventLoop, links.socket, clock, failureListener);
   }
 
   ReplicaInstance startReplica(NodeStorage storage, ReplicaLoop loop) throws IOException {

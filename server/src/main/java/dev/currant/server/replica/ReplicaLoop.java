@@ -7,20 +7,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one replica on the replica thread: it polls after each group of packets or tasks, and when
- * the replica's next timer is due, or once per heartbeat under {@link PollBatching}. Owned by that
- * thread, except for {@link #execute}.
+ * the replica's next timer is due. Owned by that thread, except for {@link #execute}.
  */
 final class ReplicaLoop implements Executor {
   private final EventLoop eventLoop;
   private final PeerSocket socket;
   private final Clock clock;
-  private final PollBatching batching;
   private final Consumer<Throwable> failureListener;
 
   private @Nullable Replica replica;
@@ -28,19 +25,11 @@ final class ReplicaLoop implements Executor {
   private @Nullable Future<?> timer;
   private long timerNanos;
 
-  /** After a sleep, the expired timer polls once for all packets and tasks. */
-  private boolean awaitingTimer;
-
   ReplicaLoop(
-      EventLoop eventLoop,
-      PeerSocket socket,
-      Clock clock,
-      PollBatching batching,
-      Consumer<Throwable> failureListener) {
+      EventLoop eventLoop, PeerSocket socket, Clock clock, Consumer<Throwable> failureListener) {
     this.eventLoop = eventLoop;
     this.socket = socket;
     this.clock = clock;
-    this.batching = batching;
     this.failureListener = failureListener;
   }
 
@@ -70,7 +59,6 @@ final class ReplicaLoop implements Executor {
   }
 
   void receivePacket(byte[] packet, int length) {
-    batching.countPacket();
     try {
       if (replica != null) {
         replica.receivePacket(packet, length);
@@ -83,14 +71,10 @@ final class ReplicaLoop implements Executor {
   void pollReplica() {
     pollQueued = false;
     try {
-      if (replica != null && !awaitingTimer) {
-        long startNanos = clock.getMonotonicNanos();
+      if (replica != null) {
         long nextPollNanos = replica.poll();
-        long sleepNanos = socket.flushPackets() ? batching.takeSleepNanos() : 0;
+        socket.flushPackets();
         scheduleTimer(nextPollNanos);
-        if (sleepNanos > 0 && nextPollNanos > clock.getMonotonicNanos()) {
-          sleepUntil(startNanos + sleepNanos);
-        }
       }
     } catch (RuntimeException | Error failure) {
       failReplica(failure);
@@ -103,7 +87,7 @@ final class ReplicaLoop implements Executor {
     } catch (RuntimeException | Error failure) {
       failReplica(failure);
     }
-    if (!pollQueued && !awaitingTimer && replica != null) {
+    if (!pollQueued && replica != null) {
       pollQueued = true;
       eventLoop.execute(this::pollReplica);
     }
@@ -129,16 +113,8 @@ final class ReplicaLoop implements Executor {
             this::expireTimer, dueNanos - clock.getMonotonicNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** Blocks the event loop, which serves nothing but the replica. */
-  private void sleepUntil(long wakeNanos) {
-    scheduleTimer(wakeNanos);
-    awaitingTimer = true;
-    LockSupport.parkNanos(wakeNanos - clock.getMonotonicNanos());
-  }
-
   private void expireTimer() {
     timer = null;
-    awaitingTimer = false;
     pollReplica();
   }
 }

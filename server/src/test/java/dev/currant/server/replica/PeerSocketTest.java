@@ -38,12 +38,7 @@ final class PeerSocketTest {
     }
     try (PeerSocket socket = new PeerSocket(eventLoop, address, null)) {
       ReplicaLoop loop =
-          new ReplicaLoop(
-              eventLoop,
-              socket,
-              new SystemClock(),
-              new PollBatching(0, () -> false),
-              countAtPoll::completeExceptionally);
+          new ReplicaLoop(eventLoop, socket, new SystemClock(), countAtPoll::completeExceptionally);
       eventLoop
           .submit(
               () -> {
