@@ -61,7 +61,8 @@ online. Their gain is the healthy write latency. Read replicas were built.
   and an artifact of the simulated freeze, were wrong; a stack trace at the 800th pending entry led to it.
 - **A short clock stop on a short link**, found by one of those 3,200 seeds. An offset's bounds ignored a shift within the tolerance,
   since the clock error covers it. On a link of 0.1 ms the causal bound is tighter and contains no clock error. It now takes the whole
-  shift. Earlier seeds rarely had such a link, and there the all-N rule probably hid it.
+  shift. Earlier seeds rarely had such a link, and there the all-N rule probably hid it. That fix was incomplete: a later seed slewed
+  a clock during the measurement itself, so the bound now includes the tolerance too.
 
 ## Cost
 

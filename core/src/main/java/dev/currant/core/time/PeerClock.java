@@ -193,9 +193,11 @@ public final class PeerClock {
   public long getHighestOffset(long nowNanos) {
     long estimate = combineEstimates(Math::max, nowNanos);
     long riseNanos = highestSampleSinceAdoption - adoptedSample;
-    // The tolerance is part of the clock error, so the causal bound of a short link has none.
+    // The clock error includes the tolerance, but the causal bound of a short link does not, and
+    // the
+    // offset may have moved by that much between the adopted report and the adopted sample.
     return Math.min(
-            riseNanos - adoptedReport,
+            riseNanos + toleranceNanos - adoptedReport,
             estimate + clockErrorNanos + Math.max(0, riseNanos - toleranceNanos))
         + getDrift(nowNanos);
   }

@@ -105,4 +105,21 @@ class PeerClockTest {
     exchangeHeartbeats(SECOND, 35 * MILLISECOND, 35 * MILLISECOND, 10 * SECOND);
     assertBoundsContainTrueOffset(5 * MILLISECOND);
   }
+
+  @Test
+  void highestOffsetCoversAShiftDuringTheMeasurementOfAShortLink() {
+    long delayNanos = 50_000;
+    long shiftNanos = 900_000;
+    PeerClock shortLinkClock = new PeerClock(2 * Times.MILLISECOND, 2 * Times.MILLISECOND);
+    long nowNanos = 0;
+    while (!shortLinkClock.hasOffset(nowNanos)) {
+      nowNanos += 2 * Times.MILLISECOND;
+      long offsetNanos = nowNanos < 120 * Times.MILLISECOND ? 0 : shiftNanos;
+      // The peer reports its best recent sample, which is from before the shift.
+      shortLinkClock.recordPacket(nowNanos + offsetNanos - delayNanos, -delayNanos, nowNanos);
+      shortLinkClock.recordStatus(-delayNanos, 0, nowNanos);
+    }
+
+    assertThat(shortLinkClock.getHighestOffset(nowNanos)).isGreaterThanOrEqualTo(shiftNanos);
+  }
 }
