@@ -94,6 +94,7 @@ public final class FaultSchedule {
       case Fault.Sequence sequence -> {
         for (Fault.OfNode step : sequence.steps()) {
           getInjector().runNodeFault(step);
+          Timeline.sleepSeconds(sequence.gapSeconds());
         }
       }
       case Fault.OfLink link -> getInjector().runLinkFault(link);

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Fault {
   double startSeconds();
 
-  double durationSeconds();
-
   /** The values of a fault's {@code kind} field. */
   enum Kind {
     /** SIGKILL, then a start on the same data directory. */
@@ -26,6 +24,7 @@ public sealed interface Fault {
     /** Delays the node's flushes and file reads. */
     SLOW_DISK,
     ROLLING_RESTART,
+    SEQUENCE,
     LINK,
     CUT,
     RANDOM,
@@ -52,8 +51,8 @@ public sealed interface Fault {
     }
   }
 
-  /** Runs each of {@code steps} when the period of the previous one has ended. */
-  record Sequence(double startSeconds, double durationSeconds, List<OfNode> steps)
+  /** Runs each of {@code steps} {@code gapSeconds} after the period of the previous one. */
+  record Sequence(double startSeconds, double gapSeconds, List<OfNode> steps)
       implements Fault {}
 
   /** Replaces the settings of the link between two regions. */

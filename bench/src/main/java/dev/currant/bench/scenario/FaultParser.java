@@ -2,6 +2,7 @@ package dev.currant.bench.scenario;
 
 import dev.currant.cluster.link.LinkSettings;
 import dev.currant.server.config.Topology;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Parses the entries of {@code faults}. */
@@ -28,24 +29,21 @@ final class FaultParser {
     double start = ScenarioParser.parseStartSeconds(fields, 0, base);
     double defaultDuration =
         switch (kind) {
-          case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART -> 0;
+          case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART, SEQUENCE -> 0;
           case PAUSE, SLOW_DISK, LINK, CUT, RANDOM, DECLARED -> base.durationSeconds() - start;
         };
     double duration =
-        fields.getNumber("duration_s", defaultDuration, 0, ScenarioParser.MAX_SECONDS);
+kind == Fault.Kind.SEQUENCE ? 0 : fields.getNumber("duration_s", defaultDuration, 0, ScenarioParser.MAX_SECONDS);
     Fault fault =
         switch (kind) {
           case KILL, PAUSE, WIPE, RESTORE, RESTART, SLOW_DISK ->
               parseNodeFault(
                   fields, kind, start, duration, fields.getBoolean("until_bulk_ends", false));
           case ROLLING_RESTART ->
-              new Fault.Sequence(
-                  start,
-                  duration,
-                  base.listNodePositions().stream()
-                      .map(
-                          node -> createNodeFault(Fault.Kind.RESTART, start, duration, node, false))
+              new Fault.Sequence(start, parseGapSeconds(fields), base.listNodePositions().stream()
+                      .map(node -> createNodeFault(Fault.Kind.RESTART, start, duration, node, false))
                       .toList());
+          case SEQUENCE -> new Fault.Sequence(start, parseGapSeconds(fields), parseSteps(fields));
           case LINK, CUT -> parseLinkFault(fields, kind, start, duration);
           case RANDOM ->
               new Fault.Drawn(
@@ -75,6 +73,22 @@ final class FaultParser {
       throw fields.createError("kind", "needs a write_quorum of at least 2");
     }
     return fault;
+  }
+
+  private static double parseGapSeconds(Fields fields) {
+    return fields.getNumber("gap_s", 0, 0, ScenarioParser.MAX_SECONDS);
+  }
+
+  private List<Fault.OfNode> parseSteps(Fields fields) {
+    fields.requireField("faults");
+    List<Fault.OfNode> steps = new ArrayList<>();
+    for (Fields stepFields : fields.getMappings("faults")) {
+      if (!(parseFault(stepFields) instanceof Fault.OfNode step)) {
+        throw stepFields.createError("kind", "must be a fault of one node inside a sequence");
+      }
+      steps.add(step);
+    }
+    return steps;
   }
 
   private Fault.OfNode parseNodeFault(
