@@ -7,6 +7,7 @@ traffic:
   - {kind: standard, reads_per_s: 100000, writes_per_s: 3000}
   - {kind: sale, first_rank: 5000, writes_per_s: 5000, read_percent: 20}
   - {kind: sessions, reads_per_s: 400, writes_per_s: 200, keys: 50, delete_percent: 10}
+  - {kind: sessions, name: own-key, reads_per_s: 400, writes_per_s: 200, keys: 10000}
 faults:
   - kind: sequence
     start_s: 10

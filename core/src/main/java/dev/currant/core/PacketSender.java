@@ -109,6 +109,9 @@ final class PacketSender {
             peer, promisedExtensionNanos[peer.index] + predictBacklogNanos(peer), nowNanos);
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
+      if (parts.peers.hasSuspectedVoterOtherThan(peer, nowNanos)) {
+        peer.pacer.recordVoterOutage(nowNanos);
+      }
       sender.sealSegment();
       sender.sendSegments(peer.writer, nowNanos);
       new Watermark(

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Peer {
   private static final long SILENCE_TIMEOUT_NANOS = 500 * MILLISECOND;
+  private static final long SUSPICION_TIMEOUT_NANOS = 50 * MILLISECOND;
   private static final long UNKNOWN_ROUND_TRIP_NANOS = 250 * MILLISECOND;
 
   /** A corrupt time field must not make the delay of a retry negative or overflow. */
@@ -215,6 +216,12 @@ public final class Peer {
 
   public boolean isReachableVoter(long nowNanos) {
     return status != null && status.voting() && isReachable(nowNanos);
+  }
+
+  /** Is true much sooner than {@link #isReachableVoter} is false, and more often by mistake. */
+  boolean isSuspectedVoter(long nowNanos) {
+    return !isReachableVoter(nowNanos)
+        || nowNanos - lastHeardNanos > SUSPICION_TIMEOUT_NANOS + local.config.getIdleExtensionNanos() + local.config.heartbeatNanos();
   }
 
   /** Returns the earliest local time that {@code peerNanos} can be, or the distant past. */

@@ -203,6 +203,10 @@ public final class PeerSet implements Iterable<Peer> {
     return countPeers(peer -> peer.isReachableVoter(nowNanos));
   }
 
+  public boolean hasSuspectedVoterOtherThan(Peer receiver, long nowNanos) {
+    return countPeers(peer -> peer.index != receiver.index && peer.isSuspectedVoter(nowNanos)) > 0;
+  }
+
   /** Returns whether fewer voters are reachable than a read needs. */
   public boolean isIsolated(long nowNanos) {
     return countReachableVoters(nowNanos) < local.config.getRequiredPeerCount();

@@ -29,12 +29,18 @@ final class Redundancy {
   /** The share of time for which a stream may stall behind a retransmission. */
   private static final double MAX_STALL_SHARE = 0.002;
 
+  /** The same while a voter is down, when every stall delays the receiver's reads. */
+  private static final double MAX_UNCOVERED_STALL_SHARE = 0.0001;
+
+  /** A voter that has returned may need this long until its own streams count again. */
+  private static final long VOTER_OUTAGE_MEMORY_NANOS = 3 * SECOND;
+
   /** Copies never take a link past this rate: a bulk load needs throughput more than low delay. */
   private static final double MAX_BYTES_PER_SECOND = 16e6;
 
   /**
    * On a busy link a third copy costs the replica thread more than the stalls that it prevents,
-   * which the other stream covers. It is sent while this many copies would fit.
+   * as long as another stream covers them. It is then sent while this many copies would fit.
    */
   private static final double MIN_HEADROOM_FOR_THIRD_COPY = 8;
 
@@ -46,6 +52,7 @@ final class Redundancy {
   private int repeatCount = 1;
   private long lastGapNanos = Times.DISTANT_PAST;
   private long burstNanos = Times.DISTANT_PAST;
+  private long voterOutageNanos = Times.DISTANT_PAST;
   private double capacityBytesPerSecond;
   private long capacityMemoryNanos = MIN_CAPACITY_MEMORY_NANOS;
   private long capacityExpiryNanos = Times.DISTANT_PAST;
@@ -89,6 +96,10 @@ final class Redundancy {
     capacityExpiryNanos = nowNanos + capacityMemoryNanos;
   }
 
+  void recordVoterOutage(long nowNanos) {
+    voterOutageNanos = nowNanos;
+  }
+
   /** Returns the rate, copies included, above which no copy is added. */
   double getMaxBytesPerSecond(long nowNanos) {
     return nowNanos < capacityExpiryNanos
@@ -102,13 +113,15 @@ final class Redundancy {
     boolean bursty = nowNanos - burstNanos < BURST_MEMORY_NANOS;
     delaysNanos = bursty ? BURST_LOSS_DELAYS_NANOS : RANDOM_LOSS_DELAYS_NANOS;
     int maxRepeatCount = (int) Math.min(delaysNanos.length, maxCopyCount - 1);
-    if (!bursty && maxCopyCount < MIN_HEADROOM_FOR_THIRD_COPY) {
+    boolean covered = nowNanos - voterOutageNanos >= VOTER_OUTAGE_MEMORY_NANOS;
+    double maxStallShare = covered ? MAX_STALL_SHARE : MAX_UNCOVERED_STALL_SHARE;
+    if (covered && !bursty && maxCopyCount < MIN_HEADROOM_FOR_THIRD_COPY) {
       maxRepeatCount = Math.min(1, maxRepeatCount);
     }
     double loss = Math.max(MIN_LOSS, averageLoss);
     double stallShare = loss * segmentsPerRoundTrip;
     repeatCount = 0;
-    while (repeatCount < maxRepeatCount && (bursty || stallShare > MAX_STALL_SHARE)) {
+    while (repeatCount < maxRepeatCount && (bursty || stallShare > maxStallShare)) {
       stallShare *= loss;
       repeatCount++;
     }

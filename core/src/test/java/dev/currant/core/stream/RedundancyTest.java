@@ -1,5 +1,6 @@
 package dev.currant.core.stream;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +18,16 @@ class RedundancyTest {
 
   private final Random random = new Random(1);
   private final LinkSimulation link = new LinkSimulation(random);
+
+  @ParameterizedTest
+  @CsvSource({"0.01, 7, 1, 2", "0.01, 7, 4, 1", "0.01, 2.5, 1, 1", "0, 7, 1, 1"})
+  void busyLossyLinkSendsThirdCopyOnlyDuringVoterOutage(
+      double loss, double maxCopyCount, int secondsAfterOutage, int expectedRepeatCount) {
+    Redundancy redundancy = new Redundancy();
+    redundancy.recordVoterOutage(0);
+    redundancy.chooseRepeats(loss, 150, maxCopyCount, secondsAfterOutage * SECOND);
+    assertThat(redundancy.getRepeatCount()).isEqualTo(expectedRepeatCount);
+  }
 
   @Test
   void masksIndependentLoss() {
