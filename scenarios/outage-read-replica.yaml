@@ -1,5 +1,5 @@
 # During a sale, a near and a far read replica are frozen, killed, given a slow disk and wiped, one at a
-# time. Run it with benchmarks/slow-disk/run.sh.
+# time. Run it with benchmarks/outage/run.sh.
 cluster: {shards: 1, read_replicas: 1, rtt_ms: [12, 70, 62], loss_percent: 1}
 duration_s: 20
 compare_replicas: true

@@ -9,6 +9,7 @@ import dev.currant.bench.measure.RequestStatistics;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Scenario;
+import dev.currant.bench.scenario.Traffic;
 import dev.currant.bench.series.GapSampler;
 import dev.currant.bench.series.TimeSeries;
 import dev.currant.history.HistoryChecker;
@@ -95,6 +96,7 @@ public final class BenchmarkRun {
     Integer differingShardCount = ReplicaComparison.compareReplicas(scenario, deployment, progress);
     int keyCount =
         scenario.traffic().stream()
+            .filter(traffic -> traffic.kind() != Traffic.Kind.IMPORT)
             .mapToInt(traffic -> traffic.firstKeyIndex() + traffic.keyCount())
             .reduce(catalogKeyCount, Math::max);
     progress.printLine("verifying %,d keys by quorum reads", keyCount);

@@ -82,7 +82,7 @@ public final class TrafficRun {
     this.bulk = bulk;
     this.tasks = tasks;
     this.progress = progress;
-    bulkTrafficEnd = new CountDownLatch(scenario.listTraffic(Traffic.Kind.BULK).size());
+    bulkTrafficEnd = new CountDownLatch(listBulkTraffic(scenario).size());
     faults =
         new FaultSchedule(
             scenario,
@@ -108,7 +108,7 @@ public final class TrafficRun {
     List<CompletableFuture<Void>> events =
         new ArrayList<>(faults.startFaults(timeline, random.split(), tasks));
     long catalogKeyCount = bulk.getSavedKeyCount();
-    for (Traffic entry : scenario.listTraffic(Traffic.Kind.BULK)) {
+    for (Traffic entry : listBulkTraffic(scenario)) {
       events.add(tasks.startTask(() -> runBulkTraffic(entry)));
     }
     timeline.sleepUntil(0);
@@ -141,12 +141,22 @@ public final class TrafficRun {
     return faults.getPeriods().stream().map(period -> period.buildSummary(timeline)).toList();
   }
 
+  private static List<Traffic> listBulkTraffic(Scenario scenario) {
+    return scenario.traffic().stream().filter(entry -> entry.kind().isBulk()).toList();
+  }
+
   private void runBulkTraffic(Traffic traffic) throws IOException, InterruptedException {
     timeline.sleepUntil(traffic.timing().startSeconds());
     progress.timeKeyPass(
         "saved",
         traffic.keyCount(),
-        () -> bulk.writeKeys(traffic.firstKeyIndex(), traffic.keyCount(), traffic.writeRegions()));
+        () -> {
+          if (traffic.kind() == Traffic.Kind.IMPORT) {
+            bulk.writeCatalogKeys(traffic.firstKeyIndex(), traffic.keyCount());
+          } else {
+            bulk.writeKeys(traffic.firstKeyIndex(), traffic.keyCount(), traffic.writeRegions());
+          }
+        });
     bulkPhases.add(
         new TrafficPhase(
             traffic.name(), traffic.timing().startSeconds(), timeline.getElapsedSeconds()));

@@ -131,7 +131,7 @@ final class FaultInjector {
     String directory = System.getenv("SLOW_DISK_DIRECTORY");
     if (directory == null) {
       throw new IllegalArgumentException(
-          "a fault of kind 'slow_disk' needs a preloaded library; run the scenario with benchmarks/slow-disk/run.sh");
+          "a fault of kind 'slow_disk' needs a preloaded library; run the scenario with benchmarks/outage/run.sh");
     }
     return Path.of(directory);
   }

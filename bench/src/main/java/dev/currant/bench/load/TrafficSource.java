@@ -123,7 +123,7 @@ final class TrafficSource {
                 scheduledNanos,
                 (sessionCall, keyIndex) -> client.sendWrite(sessionCall, keyIndex, isDelete));
         case REPRICE, FOLLOWERS -> sendSequentialWrite(client, call, isDelete, random);
-        case STANDARD, SALE, BULK ->
+        case STANDARD, SALE, BULK, IMPORT ->
             tasks.watchFuture(client.sendWrite(call, keys.sample(), isDelete));
       }
     };

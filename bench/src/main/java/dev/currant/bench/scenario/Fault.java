@@ -52,8 +52,7 @@ public sealed interface Fault {
   }
 
   /** Runs each of {@code steps} {@code gapSeconds} after the period of the previous one. */
-  record Sequence(double startSeconds, double gapSeconds, List<OfNode> steps)
-      implements Fault {}
+  record Sequence(double startSeconds, double gapSeconds, List<OfNode> steps) implements Fault {}
 
   /** Replaces the settings of the link between two regions. */
   record OfLink(

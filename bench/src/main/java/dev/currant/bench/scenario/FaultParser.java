@@ -33,15 +33,21 @@ final class FaultParser {
           case PAUSE, SLOW_DISK, LINK, CUT, RANDOM, DECLARED -> base.durationSeconds() - start;
         };
     double duration =
-kind == Fault.Kind.SEQUENCE ? 0 : fields.getNumber("duration_s", defaultDuration, 0, ScenarioParser.MAX_SECONDS);
+        kind == Fault.Kind.SEQUENCE
+            ? 0
+            : fields.getNumber("duration_s", defaultDuration, 0, ScenarioParser.MAX_SECONDS);
     Fault fault =
         switch (kind) {
           case KILL, PAUSE, WIPE, RESTORE, RESTART, SLOW_DISK ->
               parseNodeFault(
                   fields, kind, start, duration, fields.getBoolean("until_bulk_ends", false));
           case ROLLING_RESTART ->
-              new Fault.Sequence(start, parseGapSeconds(fields), base.listNodePositions().stream()
-                      .map(node -> createNodeFault(Fault.Kind.RESTART, start, duration, node, false))
+              new Fault.Sequence(
+                  start,
+                  parseGapSeconds(fields),
+                  base.listNodePositions().stream()
+                      .map(
+                          node -> createNodeFault(Fault.Kind.RESTART, start, duration, node, false))
                       .toList());
           case SEQUENCE -> new Fault.Sequence(start, parseGapSeconds(fields), parseSteps(fields));
           case LINK, CUT -> parseLinkFault(fields, kind, start, duration);

@@ -38,7 +38,13 @@ public record Traffic(
     /** Sessions that send each request from a random region, with the previous reply's token. */
     SESSIONS,
     /** One write of each key in the range, as fast as the cluster accepts them. */
-    BULK
+    BULK,
+    /** Like {@link #BULK}, but in batches, and for keys outside the checked history. */
+    IMPORT;
+
+    public boolean isBulk() {
+      return this == BULK || this == IMPORT;
+    }
   }
 
   /**

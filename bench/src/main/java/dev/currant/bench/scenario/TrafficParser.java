@@ -30,7 +30,7 @@ final class TrafficParser {
   /** Reads only the fields that the kind uses, so that any other is reported as unknown. */
   private Traffic parseEntry(Fields fields) {
     Traffic.Kind kind = fields.getConstant("kind", List.of(Traffic.Kind.values()));
-    boolean isBulk = kind == Traffic.Kind.BULK;
+    boolean isBulk = kind.isBulk();
     boolean hasReads = !isBulk && kind != Traffic.Kind.REPRICE;
     boolean hasReadRate = hasReads && kind != Traffic.Kind.FOLLOWERS;
     List<String> regions = base.cluster().listRegions();
@@ -62,12 +62,12 @@ final class TrafficParser {
         readsPerSecond,
         writesPerSecond,
         readRegions,
-        fields.getWordIndexes("write_regions", regions),
+        kind == Traffic.Kind.IMPORT ? List.of(0) : fields.getWordIndexes("write_regions", regions),
         hasReads ? fields.getNumbers("confidence", defaultConfidences, 0, 1) : defaultConfidences,
         hasReads && fields.getBoolean("quorum", false),
         isStandard ? fields.getInteger("page_size", 20, 1, Limits.MAX_KEYS_PER_COMMAND) : 1,
         isBulk ? 0 : fields.getNumber("delete_percent", 0, 0, 100) / 100,
-        isStandard ? 0 : parseFirstKeyIndex(fields, keyCount),
+        isStandard ? 0 : parseFirstKeyIndex(fields, kind, keyCount),
         keyCount);
   }
 
@@ -99,7 +99,11 @@ final class TrafficParser {
         fields.getNumber("ramp_s", 0, 0, ScenarioParser.MAX_SECONDS));
   }
 
-  private int parseFirstKeyIndex(Fields fields, int keyCount) {
+  private int parseFirstKeyIndex(Fields fields, Traffic.Kind kind, int keyCount) {
+    if (kind == Traffic.Kind.IMPORT) {
+      // No read reaches these indexes.
+      return ScenarioParser.MAX_KEY_COUNT;
+    }
     if (!fields.hasField("first_rank")) {
       if (keyCount > ScenarioParser.MAX_KEY_COUNT - nextNewKeyIndex) {
         throw fields.createError("keys", "raises the total above " + ScenarioParser.MAX_KEY_COUNT);

@@ -221,7 +221,10 @@ public final class Peer {
   /** Is true much sooner than {@link #isReachableVoter} is false, and more often by mistake. */
   boolean isSuspectedVoter(long nowNanos) {
     return !isReachableVoter(nowNanos)
-        || nowNanos - lastHeardNanos > SUSPICION_TIMEOUT_NANOS + local.config.getIdleExtensionNanos() + local.config.heartbeatNanos();
+        || nowNanos - lastHeardNanos
+            > SUSPICION_TIMEOUT_NANOS
+                + local.config.getIdleExtensionNanos()
+                + local.config.heartbeatNanos();
   }
 
   /** Returns the earliest local time that {@code peerNanos} can be, or the distant past. */

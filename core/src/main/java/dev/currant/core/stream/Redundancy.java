@@ -39,8 +39,8 @@ final class Redundancy {
   private static final double MAX_BYTES_PER_SECOND = 16e6;
 
   /**
-   * On a busy link a third copy costs the replica thread more than the stalls that it prevents,
-   * as long as another stream covers them. It is then sent while this many copies would fit.
+   * On a busy link a third copy costs the replica thread more than the stalls that it prevents, as
+   * long as another stream covers them. It is then sent while this many copies would fit.
    */
   private static final double MIN_HEADROOM_FOR_THIRD_COPY = 8;
 
