@@ -55,3 +55,13 @@ The earlier Java client sends no bounds. For the first 5 s of a connection's `CL
 clock. A client whose clock is behind would then be refused, so two facts limit the age: TCP delivers nothing after 20 minutes, and a
 request was sent after the reply to the last probe but one. That closes 1 where wall clocks agree within half of the deadline. Cases 2 to 4
 need the sender's help.
+
+## Callers that give up by themselves
+
+The independent check lost an acknowledged write in 1 of 8 trials with `setAsync(key).orTimeout(40 ms)` followed by `set(key)`, beside a node that was stopped for 170 ms. The fence knew only the client's own deadlines.
+Watching the future would miss `get(timeout)` and any derived future, so `WriteOrder` keeps a session's writes of one key in the order of their calls, whatever the caller does.
+Reading for that showed a second case: a refused write was sent again after a later one had been accepted. It now fails.
+
+The cost, not measured: when a node freezes, a session's writes of a key with an unanswered write wait for its expiry, half a deadline, instead of 20 ms. Other keys do not.
+
+A raw RESP client that times out by itself, sends no `BEFORE` and then writes through another node still loses (7 of 8 trials). No node can know that it gave up.

@@ -66,6 +66,7 @@ final class ShardRouter {
   private final @Nullable SharedMisses sharedMisses;
   private final Node[] nodes;
   private final Node localNode;
+  private final WriteOrder writeOrder = new WriteOrder(this);
   private final LocalCopies localCopies;
   private Topology appliedTopology;
   private final ReadDuplicator duplicator = new ReadDuplicator(this);
@@ -142,6 +143,9 @@ final class ShardRouter {
     if (request.isRead()) {
       hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + context.config.hedgeBudgetRatio);
     }
+    if (request instanceof WriteRequest write) {
+      writeOrder.addWrite(write);
+    }
     VersionTracker currentTracker = tracker;
     if (currentTracker != null) {
       request.captureMinimumVersions(currentTracker);
@@ -203,6 +207,9 @@ final class ShardRouter {
     request.refusedMask |= node.attemptBit;
     if (error.getCode() == ErrorCode.UNAVAILABLE) {
       routeRequest(request, nowNanos);
+      if (request instanceof WriteRequest write) {
+        writeOrder.resumeWrites(write);
+      }
     } else if (request.attemptMask == 0
         && !(request.isRead() && error.getCode() == ErrorCode.BUSY && hedgeRead(request))) {
       settleRequest(request, error, nowNanos);
@@ -246,7 +253,9 @@ final class ShardRouter {
       settleRequest(request, request.lastError, nowNanos);
       return;
     }
-    if (nowNanos >= request.deadlineNanos || request.isCancelled()) {
+    if (nowNanos >= request.deadlineNanos
+        || request.isCancelled()
+        || (request instanceof WriteRequest write && writeOrder.isSuperseded(write))) {
       settleRequest(request, createTimeoutError(request), nowNanos);
       return;
     }
@@ -293,7 +302,18 @@ final class ShardRouter {
             ThreadLocalRandom.current().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
         retryNanos = nowNanos + delayNanos;
       } else if (node != null) {
-        ensureAttempt(request, node, nowNanos);
+        long startNanos =
+            request instanceof WriteRequest write
+                ? writeOrder.reserveAttempt(write, node, nowNanos)
+                : nowNanos;
+        if (startNanos > nowNanos) {
+          retryNanos = startNanos;
+        } else {
+          ensureAttempt(request, node, nowNanos);
+          if (request instanceof WriteRequest write) {
+            writeOrder.resumeWrites(write);
+          }
+        }
       }
     }
     loop.timers.advanceTimer(
@@ -450,6 +470,8 @@ final class ShardRouter {
     loop.completeRequest(request, error);
     if (sharedMisses != null && request instanceof ReadRequest read) {
       sharedMisses.releaseWaitingReads(read);
+    } else if (request instanceof WriteRequest write) {
+      writeOrder.removeWrite(write, error);
     }
   }
 }

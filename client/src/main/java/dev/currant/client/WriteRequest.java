@@ -8,6 +8,11 @@ final class WriteRequest extends SingleKeyRequest<WriteResult> {
   private static final byte[] CSET = RespWriter.encodeArguments("CSET");
   private static final byte[] CDEL = RespWriter.encodeArguments("CDEL");
 
+  /** Set by {@link WriteOrder#addWrite}. */
+  WriteOrder.@Nullable Lane lane;
+
+  long sequence;
+
   private byte @Nullable [] value;
 
   WriteRequest(

@@ -3,7 +3,6 @@ package dev.currant.storage.log;
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ChangePosition;
-import dev.currant.protocol.Versions;
 import dev.currant.storage.io.EntryCodec;
 import dev.currant.storage.rows.CachedRowStore;
 import dev.currant.storage.rows.ImportProgress;
@@ -132,10 +131,8 @@ public final class ChangeReader {
       }
       remainingRowCount--;
       Entry current = rowStore.peekRow(logged.getKey());
-      if (!Versions.isBackfill(logged.getVersion()) || Versions.isBackfill(current.getVersion())) {
-        rowsByKey.put(key, current);
-        rowBytes += current.getSizeBytes();
-      }
+      rowsByKey.put(key, current);
+      rowBytes += current.getSizeBytes();
     }
   }
 }
