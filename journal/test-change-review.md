@@ -38,3 +38,37 @@ Two bulk writes that time out at the end of a phase with 135 of them failed the 
 Those writes still count against 99% in the phase that caused their failure. A unit test has one such write and seven similar requests that must stay in their phase.
 Even this exception can pass a run that the first rule fails, so each report also prints the lowest availability by the first rule, and
 [the final record](promise-check.md#the-final-check) gives it. The tightening was committed before those runs, and has had no second reviewer.
+
+## Abandoned writes in the simulation (`ec40182`, `2304cd7`)
+A model that wrote neither the product nor these changes reviewed them. **Verdict: the narrower rule matches the guarantees, but these
+are narrower than "no write whose sender gave up replaces a later one of its session". The availability exemption was too wide, and is now tightened.**
+
+### The rule applies only to senders of bounds
+The change excluded the failures of seeds 488 and 121687; it did not fix them. No node can: a raw token session that gives up tells the next node nothing about its first write.
+With the old rule restored, seeds 0 to 1,999 of `d2f910a` pass, so that case is rare while a client waits for the node's own `UNKNOWN`. It is common once a client has a timeout of its own.
+On real nodes with default settings, the local voter was paused for 170 ms, and the client gave up after 40 to 50 ms and wrote the key again:
+
+| client | acknowledged writes replaced, of 8 |
+| --- | --- |
+| Plain commands on one connection, or on a new one to the same node | 0 and 0 |
+| Java with `withDeadline`, this build and 72d2396 | 0 and 0 |
+| Java with `orTimeout` on the future, this build and 72d2396 | **1** and 0 |
+| Java with `cancel`, this build and 72d2396 | 0 and 0 |
+| A raw token session with `DEADLINE` and without `CLOCK`, which moves to another node | **7** |
+| Plain `SET`, and then another node | **7** |
+
+The load average was over 100, which slows the Java client's failover, so its zeros prove little: `cancel` and `orTimeout` had the same code in both builds.
+No simulated client completes a future by itself, so no seed could find that case. The client of 72d2396 also remains open to cases 2 to 4 of [abandoned writes](abandoned-writes.md#problem); that is from reading, not from a run.
+The promise for one connection rests on the server's `Dispatcher`, which only the promise check and the end-to-end tests run.
+
+### Refusals that availability leaves out
+Every refusal for an expired `BEFORE` was exempt, also of a write that had not stalled. A planted coordinator that refused **every** write with bounds, and so every write of the Java client, passed 300 of 300 seeds.
+Now such refusals are exempt only for one second after the first, in which a probe corrects the estimate. The same bug fails 13 of 40 seeds. This tightening has had no second reviewer.
+The exemption for `AFTER` stays: it covers only writes to another region, so a node that refuses wrongly still fails on its own region's.
+
+## Two estimator tests (`d1d9acb`)
+Reviewed by reading. **Verdict: the burst test is stricter, and the short-gap test is as strict about the estimator.**
+
+- The burst test failed its *lower* limit, which only shows that the burst reaches the budget. The upper limit and all promises now apply to three seeds instead of one, with acknowledgements closer to the horizon.
+- The short-gap test keeps its limits, and loses its reconnections. Their reads go to a quorum by a documented rule, whatever the estimator does. It did change a workload after a failure,
+  and the test no longer notices if confirming a new connection's clock becomes slower. That costs time, never an answer.

@@ -25,6 +25,11 @@ public final class AbandoningClient {
   private static final long MAX_PROBE_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
   private static final long MAX_WRITE_INTERVAL_NANOS = 100 * Durations.MILLISECOND;
 
+  /** A probe corrects a wrong estimate of the shard's clock within this time. */
+  private static final long MAX_WRONG_ESTIMATE_NANOS = Durations.SECOND;
+
+  private static final long NO_EXPIRY = Long.MAX_VALUE;
+
   private final Shard shard;
   private final Scenario scenario;
   private final SimulationContext context;
@@ -35,6 +40,9 @@ public final class AbandoningClient {
 
   /** Only a process that answered its last probe gets writes. */
   private final Set<NodeProcess> healthyProcesses = new HashSet<>();
+
+  /** When the first write without a stall expired, among those since the last saved one. */
+  private long firstExpiryNanos = NO_EXPIRY;
 
   public AbandoningClient(Shard shard, Clients clients, int regionIndex) {
     this.shard = shard;
@@ -143,6 +151,7 @@ public final class AbandoningClient {
     @Override
     public void replyToWrite(long version, long sessionClock) {
       if (acceptReply()) {
+        firstExpiryNanos = NO_EXPIRY;
         call.replyToWrite(version, sessionClock);
       }
     }
@@ -164,12 +173,14 @@ public final class AbandoningClient {
 
     /**
      * A late write has to be refused. So may one that reached another region without delay, and
-     * thus ahead of the clock that its AFTER came from.
+     * thus ahead of the clock that its AFTER came from, or one whose BEFORE missed a jump of it.
      */
     private boolean isExemptFromAvailability(String message) {
-      return stallNanos > 0
-          || message.startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)
-          || (call.nodeIndex != regionIndex && message.endsWith("AFTER"));
+      if (stallNanos == 0 && message.startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
+        firstExpiryNanos = Math.min(firstExpiryNanos, context.getNowNanos());
+        return call.sentNanos - firstExpiryNanos < MAX_WRONG_ESTIMATE_NANOS;
+      }
+      return stallNanos > 0 || (call.nodeIndex != regionIndex && message.endsWith("AFTER"));
     }
 
     private boolean acceptReply() {
