@@ -100,6 +100,7 @@ def count_outcomes(
             ):
                 kind = "writes" if request.command in WRITE_COMMANDS else "reads"
                 kind = "bulk writes" if request.is_bulk else kind
+                kind = f"Java {kind}" if request.java_client else kind
                 cause = None if by_send_time_only else find_responsible_phase(request, timeline)
                 outcomes[f"{(cause or phase).name} {kind}"][request.message or OK] += 1
     return outcomes

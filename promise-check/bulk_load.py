@@ -8,7 +8,7 @@ import re
 from cluster import Cluster
 from recorder import Command, Node, Recorder, Route
 from records import OK
-from workload import BULK_DEADLINE_MS, ITEM_KEYS, ITEM_WEIGHTS, Signals
+from workload import BULK_DEADLINE_MS, ITEM_KEYS, ITEM_WEIGHTS, Signals, repeat_action
 
 # The volume overwrites few keys, so that scans and the final reads stay short.
 FILLER_KEYS = [f"filler:{index}" for index in range(256)]
@@ -35,11 +35,7 @@ class BulkLoad:
 
     async def _run_client(self) -> None:
         await asyncio.sleep(self._random.uniform(0, MINIMUM_INTERVAL_S))
-        while not self._signals.stop.is_set():
-            if self._signals.suspend.is_set():
-                await asyncio.sleep(MINIMUM_INTERVAL_S)
-            else:
-                await asyncio.gather(self._follow_rows(), asyncio.sleep(MINIMUM_INTERVAL_S))
+        await repeat_action(self._signals, MINIMUM_INTERVAL_S, self._follow_rows)
 
     async def _follow_rows(self) -> None:
         """Writes filler, two keys that others read and write, and one that is written only once."""

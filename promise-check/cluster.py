@@ -44,8 +44,8 @@ async def wait_until(description: str, predicate: Callable[[], Awaitable[bool]])
         await asyncio.sleep(0.03)
 
 
-async def run_launcher(*arguments: str, launcher: Path = LAUNCHER) -> None:
-    """Runs `./currant`. Cancelling the call kills the process."""
+async def run_launcher(*arguments: str, launcher: Path = LAUNCHER) -> str:
+    """Runs `./currant` and returns its output. Cancelling the call kills the process."""
     process = await asyncio.create_subprocess_exec(
         launcher,
         *arguments,
@@ -61,6 +61,7 @@ async def run_launcher(*arguments: str, launcher: Path = LAUNCHER) -> None:
         raise
     if process.returncode != 0:
         raise ClusterError(f"{' '.join(arguments)} failed: {output.decode()}")
+    return output.decode()
 
 
 class Cluster:
@@ -77,8 +78,8 @@ class Cluster:
         self._down_since_ns: dict[str, int] = {}
         self._cut_since_ns: dict[str, int] = {}
 
-    async def run_command(self, *arguments: str, launcher: Path | None = None) -> None:
-        await run_launcher(
+    async def run_command(self, *arguments: str, launcher: Path | None = None) -> str:
+        return await run_launcher(
             "cluster",
             *arguments,
             f"--dir={self.directory}",
@@ -112,13 +113,25 @@ class Cluster:
         node = next(node for node in self.nodes if node.node_id == node_id)
         return await call_once(Route(node.region, node).get_endpoint(), list(arguments))
 
-    def pause_node(self, node_id: str) -> None:
+    def read_log(self, node_id: str) -> str:
+        return Path(self._read_nodes()[node_id]["log_file"]).read_text()
+
+    def record_start_of_outage(self, node_id: str) -> None:
         self._down_since_ns.setdefault(node_id, time.monotonic_ns())
+
+    async def recreate_read_replica(self, node_id: str) -> None:
+        self.record_start_of_outage(node_id)
+        await self.run_command("remove-read-replica", node_id)
+        await self.run_command("add-read-replica", node_id.split("-")[0])
+        await self.wait_until_serving(node_id)
+
+    def pause_node(self, node_id: str) -> None:
+        self.record_start_of_outage(node_id)
         os.kill(self._read_nodes()[node_id]["pid"], signal.SIGSTOP)
 
     async def resume_node(self, node_id: str) -> None:
         os.kill(self._read_nodes()[node_id]["pid"], signal.SIGCONT)
-        await self._wait_until_serving(node_id)
+        await self.wait_until_serving(node_id)
         self.timeline.pauses.append(
             next(item for item in reversed(self.timeline.unresponsive) if item.name == node_id)
         )
@@ -126,7 +139,7 @@ class Cluster:
     async def kill_nodes(self, *node_ids: str) -> None:
         pids = [self._read_nodes()[node_id]["pid"] for node_id in node_ids]
         for node_id, pid in zip(node_ids, pids):
-            self._down_since_ns.setdefault(node_id, time.monotonic_ns())
+            self.record_start_of_outage(node_id)
             os.kill(pid, signal.SIGKILL)
         await wait_for_exit(pids)
 
@@ -140,8 +153,8 @@ class Cluster:
         """Spawns the nodes, and returns when all of them serve."""
 
         async def restart_node(node_id: str) -> None:
-            await self._spawn_node(node_id)
-            await self._wait_until_serving(node_id)
+            await self.spawn_node(node_id)
+            await self.wait_until_serving(node_id)
 
         await asyncio.gather(*map(restart_node, node_ids))
 
@@ -188,11 +201,11 @@ class Cluster:
         by_name = {item.split("=")[0]: f"--set={item}" for item in [*defaults, *settings]}
         return list(by_name.values())
 
-    async def _spawn_node(self, node_id: str) -> None:
+    async def spawn_node(self, node_id: str) -> None:
         launcher = LAUNCHER if node_id in self.upgraded_node_ids else None
         await self.run_command("start-node", node_id, launcher=launcher)
 
-    async def _wait_until_serving(self, node_id: str) -> None:
+    async def wait_until_serving(self, node_id: str) -> None:
         start_ns = self._down_since_ns.pop(node_id)
         pid = self._read_nodes()[node_id]["pid"]
 
@@ -217,7 +230,8 @@ class Cluster:
         return json.loads((self.directory / "cluster.json").read_text())
 
     def _read_nodes(self) -> dict[str, Any]:
-        return {node["id"]: node for node in self._read_state()["nodes"]}
+        state = self._read_state()
+        return {node["id"]: node for node in [*state["nodes"], *state.get("read_replicas", [])]}
 
 
 async def wait_for_exit(pids: list[int]) -> None:

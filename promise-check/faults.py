@@ -111,30 +111,6 @@ class Faults:
             await self._cluster.drain_node(node.node_id)
             await self._cluster.restart_nodes(node.node_id)
 
-    async def upgrade_first_node(self) -> None:
-        await self._upgrade_nodes(1)
-
-    async def upgrade_all_nodes_but_one(self) -> None:
-        await self._upgrade_nodes(len(self._regions) - 2)
-
-    async def freeze_last_old_node(self) -> None:
-        """The upgraded nodes use their new formats meanwhile, until one of them is killed."""
-        (victim,) = self._list_old_node_ids()
-        upgraded = self._random.choice(sorted(self._cluster.upgraded_node_ids))
-        self._cluster.pause_node(victim)
-        await asyncio.sleep(3)
-        await self._cluster.kill_nodes(upgraded)
-        await self._cluster.resume_node(victim)
-        await asyncio.sleep(3)
-        await self._cluster.restart_nodes(upgraded)
-
-    async def upgrade_last_node_after_kill(self) -> None:
-        """The current release has to replay the previous one's log."""
-        (node_id,) = self._list_old_node_ids()
-        await self._cluster.kill_nodes(node_id)
-        self._cluster.upgraded_node_ids.add(node_id)
-        await self._cluster.restart_nodes(node_id)
-
     async def cut_one_link(self) -> None:
         links = [self._random.choice(self._links)]
         await self._cluster.change_links(links, "--cut", *self._random.choice([[], ["--one-way"]]))
@@ -145,16 +121,6 @@ class Faults:
         await self._cluster.change_links(self._links, "--loss-percent=2", "--jitter-ms=4")
         await asyncio.sleep(4)
         await self._cluster.change_links(self._links, "--restore")
-
-    async def _upgrade_nodes(self, node_count: int) -> None:
-        for node_id in self._random.sample(self._list_old_node_ids(), node_count):
-            await self._cluster.drain_node(node_id)
-            self._cluster.upgraded_node_ids.add(node_id)
-            await self._cluster.restart_nodes(node_id)
-
-    def _list_old_node_ids(self) -> list[str]:
-        node_ids = [node.node_id for node in self._cluster.nodes]
-        return [node_id for node_id in node_ids if node_id not in self._cluster.upgraded_node_ids]
 
     def _choose_minority(self) -> list[str]:
         return [f"{name}0" for name in self._random.sample(self._regions, self._write_quorum - 1)]

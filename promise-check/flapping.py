@@ -20,7 +20,7 @@ LAST_OUTAGE_S = 0.3
 
 
 class FlappingLinks:
-    """Region a writes and region c reads, on shard 0."""
+    """Region a writes and region c reads, on shard 0, and at read replicas if there are any."""
 
     def __init__(self, cluster: Cluster, recorder: Recorder, signals: Signals) -> None:
         self._cluster = cluster

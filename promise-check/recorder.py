@@ -43,6 +43,9 @@ class Node(NamedTuple):
     addresses: dict[str, str]
     secrets_directory: Path | None = None
 
+    def is_read_replica(self) -> bool:
+        return "-r" in self.node_id
+
 
 class Route(NamedTuple):
     """A client in `client_region` that talks to `node`."""
@@ -68,6 +71,7 @@ class Command:
     session: str = ""
     step: int = 0
     is_bulk: bool = False
+    is_backfill: bool = False
     role: str = WRITER
     after_clock: int | None = None
     before_clock: int | None = None
@@ -75,6 +79,9 @@ class Command:
     delay_s: float = 0
     # Overrides `padding_size` for single keys.
     padding_sizes: dict[str, int] = field(default_factory=dict)
+
+    def get_confidence(self) -> float:
+        return DEFAULT_CONFIDENCE if self.confidence is None else self.confidence
 
 
 class Result(NamedTuple):
@@ -103,7 +110,7 @@ class Recorder:
     ) -> asyncio.Future[Result]:
         """Sends `command` now: tagged on a shared connection, unless one is given."""
         connection = untagged_connection or self._get_tagged_connection(route, command)
-        value_ids = [self._create_value_id(command) for _ in command.keys]
+        value_ids = [self.create_value_id(command) for _ in command.keys]
         arguments = self._build_arguments(command, value_ids)
         result: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         self._outstanding[result] = connection
@@ -119,9 +126,7 @@ class Recorder:
                 node_id=route.node.node_id,
                 session=command.session,
                 step=command.step,
-                requested_confidence=(
-                    DEFAULT_CONFIDENCE if command.confidence is None else command.confidence
-                ),
+                requested_confidence=command.get_confidence(),
                 deadline_ms=command.deadline_ms or DEFAULT_DEADLINE_MS,
                 is_quorum=command.is_quorum,
                 is_local=command.is_local,
@@ -129,6 +134,7 @@ class Recorder:
                 shards=tuple({self.get_shard(key) for key in command.keys}),
                 is_bulk=command.is_bulk,
                 role=command.role,
+                is_backfill=command.is_backfill,
             )
             del self._outstanding[result]
             result.set_result(self._record_request(request, command.keys, value_ids, reply))
@@ -151,7 +157,7 @@ class Recorder:
             self._tagged_connections[index] = Connection(endpoint, is_tagged=True)
         return self._tagged_connections[index]
 
-    def _create_value_id(self, command: Command) -> str | None:
+    def create_value_id(self, command: Command) -> str | None:
         if command.name not in SET_COMMANDS:
             return None
         self._value_count += 1
@@ -176,6 +182,8 @@ class Recorder:
             arguments.append("LOCAL")
         if command.is_bulk:
             arguments.append("BULK")
+        if command.is_backfill:
+            arguments.append("BACKFILL")
         if command.has_clock:
             arguments += ["CLOCK", time.monotonic_ns() + self._epoch_offset_ns]
         if command.after_clock is not None:

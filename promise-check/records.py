@@ -7,6 +7,8 @@ OK = "OK"
 MALFORMED = "MALFORMED"
 DEFAULT_CONFIDENCE = 0.999
 DEFAULT_DEADLINE_MS = 1000
+# From docs/migration.md: every backfill has a lower version.
+FIRST_LIVE_VERSION = 0x16345785D8A00000
 CORRUPT_VALUE_ID = "corrupt"
 # Stands for any value: EXISTS and DEL report only that the key has one.
 PRESENT_VALUE_ID = "present"
@@ -34,6 +36,9 @@ class Request(NamedTuple):
     shards: tuple[int, ...] = (0,)
     is_bulk: bool = False
     role: str = WRITER
+    is_backfill: bool = False
+    # The Java client that made the call. Without a `session`, it used its default session.
+    java_client: str = ""
 
 
 class Write(NamedTuple):
@@ -76,6 +81,14 @@ class Export(NamedTuple):
     value_ids: dict[str, str | None]
 
 
+class FeedPass(NamedTuple):
+    """The rows of the CHANGES pages up to one that was caught up."""
+
+    start_ns: int
+    end_ns: int
+    changes: list[Read]
+
+
 class Interval(NamedTuple):
     name: str
     start_ns: int
@@ -89,6 +102,9 @@ class History:
     reads: list[Read] = field(default_factory=list)
     scans: list[Scan] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
+    feed_passes: list[FeedPass] = field(default_factory=list)
+    # The state of a client that held a lease on a key, and the nanoseconds that its write took.
+    leased_writes: list[tuple[str, int]] = field(default_factory=list)
     # Periods in which a workload process ran late: evidence of an overloaded machine.
     client_stalls: list[Interval] = field(default_factory=list)
 
@@ -97,6 +113,8 @@ class History:
         self.writes += other.writes
         self.reads += other.reads
         self.scans += other.scans
+        self.feed_passes += other.feed_passes
+        self.leased_writes += other.leased_writes
         self.client_stalls += other.client_stalls
 
 

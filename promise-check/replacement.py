@@ -83,7 +83,7 @@ class ConfiguredCluster(Cluster):
             shutil.rmtree(self.directory / "data" / node.node_id)
             await self.restart_nodes(node.node_id)
 
-    async def _spawn_node(self, node_id: str) -> None:
+    async def spawn_node(self, node_id: str) -> None:
         with (self.directory / f"{node_id}.log").open("ab") as log:
             self._processes[node_id] = subprocess.Popen(
                 [LAUNCHER, "server", f"--config={self.directory / node_id}.conf"],

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 import availability
+import client_checks
 import safety_checks
 from bursts import FOLLOWER_DEADLINE_MS
 from records import DEFAULT_CONFIDENCE, OK, Read, Write
@@ -14,6 +15,8 @@ from write_index import WriteIndex
 
 PRINTED_VIOLATION_COUNT = 3
 MINIMUM_SORTED_FILE_COUNT = 20
+MINIMUM_HIT_COUNT = 10_000
+MINIMUM_FEED_PASS_COUNT = 50
 
 
 def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], bool]:
@@ -38,10 +41,14 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "2 values, refused writes": safety_checks.check_values(history, index),
         "3 staleness windows": safety_checks.check_windows(groups),
         "4 sessions": safety_checks.check_sessions(session_operations, index),
+        "4 default sessions": client_checks.check_default_sessions(operations, index),
         "5 confidence": safety_checks.check_confidence(history.reads, index),
         "5 deadlines": availability.check_deadlines(history.requests, timeline),
         "scans": safety_checks.check_scans(history, index),
         "exports and backups": safety_checks.check_exports(history, index),
+        "backfills": client_checks.check_backfills(index),
+        "changes feed": client_checks.check_feed(history, index),
+        "writes of leased keys": client_checks.check_leased_writes(history),
         "reply shapes and codes": safety_checks.check_replies(history),
         "permissions": safety_checks.check_permissions(history, index),
         "availability": availability.check_availability(outcomes),
@@ -119,6 +126,12 @@ def check_coverage(
 def check_scenario_coverage(recording: Recording, scenario: Scenario) -> Iterator[str]:
     if scenario.has_bulk_load and recording.sorted_file_count < MINIMUM_SORTED_FILE_COUNT:
         yield f"the bulk load produced only {recording.sorted_file_count} sorted files"
+    hit_count = sum(read.path == "lease" for read in recording.history.reads)
+    if scenario.has_java_load and scenario.ack_hold == "always" and hit_count < MINIMUM_HIT_COUNT:
+        yield f"only {hit_count} hits of a near cache were recorded"
+    pass_count = len(recording.history.feed_passes)
+    if scenario.has_migration_load and pass_count < MINIMUM_FEED_PASS_COUNT:
+        yield f"the changes feed caught up only {pass_count} times"
     codes = {request.outcome for request in recording.history.requests}
     if scenario.is_secure and not {"NOAUTH", "NOPERM"} <= codes:
         yield "no request got NOAUTH, or none got NOPERM"
@@ -134,6 +147,11 @@ def describe_traffic(
     yield f"{len(history.reads)} reads: {dict(paths)}; {len(history.scans)} scans"
     if history.exports:
         yield f"rows per export: {[len(export.value_ids) for export in history.exports]}"
+    if history.feed_passes:
+        yield f"{len(history.feed_passes)} passes of the changes feed"
+    for state in sorted({state for state, _ in history.leased_writes}):
+        durations_ms = sorted(ns // 10**6 for name, ns in history.leased_writes if name == state)
+        yield f"writes of a key that a {state} client has leased, in ms: {durations_ms}"
     write_outcomes = Counter(write.request.outcome for write in history.writes)
     yield f"{len(history.writes)} writes: {dict(write_outcomes)}"
     saved_row_count = sum(w.request.is_bulk and w.request.outcome == OK for w in history.writes)
@@ -154,12 +172,16 @@ def describe_traffic(
         if scope == "all":
             worst_count = safety_checks.count_worst_window(flags)
             yield f"p={confidence}: {len(flags)} reads, {worst_count} stale in the worst window"
+    hit_times_ns = [read.request.send_ns for read in history.reads if read.path == "lease"]
+    kinds = [*availability.REQUEST_KINDS, "Java reads", "Java writes"]
     for phase in recording.timeline.phases:
-        counts = {kind: outcomes[f"{phase.name} {kind}"] for kind in availability.REQUEST_KINDS}
-        failures = [f"{c.total() - c[OK]} of {c.total()} {kind}" for kind, c in counts.items()]
+        counts = {kind: outcomes[f"{phase.name} {kind}"] for kind in kinds}
+        failures = [f"{c.total() - c[OK]} of {c.total()} {kind}" for kind, c in counts.items() if c]
         duration_s = (phase.end_ns - phase.start_ns) / 1e9
         stall_count = sum(
             phase.start_ns <= stall.end_ns < phase.end_ns for stall in history.client_stalls
         )
         note = f"; the machine stalled the clients {stall_count} times" if stall_count else ""
+        if hit_times_ns:
+            note += f"; {sum(phase.start_ns <= ns < phase.end_ns for ns in hit_times_ns)} hits"
         yield f"{phase.name}, {duration_s:.0f} s: {', '.join(failures)} failed{note}"

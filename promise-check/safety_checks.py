@@ -5,7 +5,17 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from recorder import WRITE_COMMANDS
-from records import ANONYMOUS, OK, PRESENT_VALUE_ID, READER, History, Read, Request, Write
+from records import (
+    ANONYMOUS,
+    FIRST_LIVE_VERSION,
+    OK,
+    PRESENT_VALUE_ID,
+    READER,
+    History,
+    Read,
+    Request,
+    Write,
+)
 from write_index import REFUSED_OUTCOMES, LowerBound, WriteIndex, get_lower_bound
 
 WINDOW_READ_COUNT = 100_000
@@ -31,7 +41,8 @@ def check_write_order(index: WriteIndex) -> Iterator[str]:
         if write.version is None:
             continue
         bound = index.get_acknowledged_bound(write.key, write.request.send_ns)
-        if write.version <= bound.version:
+        must_lose = write.request.is_backfill and bound.version >= FIRST_LIVE_VERSION
+        if write.version <= bound.version and not must_lose:
             yield f"version is not above acknowledged version {bound.version}: {write}"
         if index.by_version[write.key, write.version] is not write:
             yield f"version belongs to two writes: {write}"
@@ -150,7 +161,7 @@ def check_windows(groups: dict[tuple[float, str], list[bool]]) -> Iterator[str]:
 
 
 def check_confidence(reads: list[Read], index: WriteIndex) -> Iterator[str]:
-    """Promise 5, and that the paths `quorum` and `watermark` are never stale."""
+    """Promise 5, and that the paths `quorum`, `watermark` and `lease` are never stale."""
     for read in reads:
         if read.confidence is None:
             continue
@@ -158,8 +169,8 @@ def check_confidence(reads: list[Read], index: WriteIndex) -> Iterator[str]:
             yield f"confidence is below the requested one: {read}"
         if read.request.is_quorum and read.path != "quorum":
             yield f"QUORUM read took another path: {read}"
-        if read.request.requested_confidence == 1 and read.path == "estimate":
-            yield f"CONFIDENCE 1 took an estimate: {read}"
+        if read.request.requested_confidence == 1 and read.path in ("estimate", "lease"):
+            yield f"CONFIDENCE 1 took the path {read.path}: {read}"
         if (read.path != "estimate" or read.confidence == 1) and index.is_stale(read):
             bound = index.get_acknowledged_bound(read.key, read.request.send_ns)
             yield f"answer stated as certain is older than {bound}: {read}"
@@ -181,9 +192,7 @@ def check_sessions(operations: Iterable[Read | Write], index: WriteIndex) -> Ite
                     yield f"out of order after {bound}, step {overwritten_step}: {operation}"
             for operation in concurrent:
                 if isinstance(operation, Read):
-                    source = index.find_source(operation)
-                    bound = bound.merge_bound(LowerBound(operation.version or 0))
-                    bound = bound.merge_bound(get_lower_bound(source)) if source else bound
+                    bound = bound.merge_bound(index.get_session_bound(operation))
                 elif operation.request.outcome == OK:
                     bound, overwritten_step = bound.merge_bound(get_lower_bound(operation)), step
 

@@ -17,17 +17,22 @@ from cluster import Cluster, ClusterError, wait_until
 from faults import Faults
 from flapping import FlappingLinks
 from idle import IdlePeriods
+from java_load import JavaLoad
 from late_writes import LateWrites
+from lease_faults import LeaseFaults
+from migration_load import MigrationLoad
+from read_replica_faults import ReadReplicaFaults
 from recorder import Command, Node, Recorder, Route
 from records import OK, History, Interval, Read, Timeline
 from replacement import ConfiguredCluster
 from transfers import Transfers
+from upgrade import Upgrade
 from workload import ITEM_KEYS, Signals, Workload
 
 PHASE_TAIL_S = 2
 
 Phase = Callable[[], Awaitable[None]]
-LoadType = type[Workload] | type[BulkLoad]
+LoadType = type[Workload] | type[BulkLoad] | type[JavaLoad] | type[MigrationLoad]
 
 
 @dataclass(frozen=True)
@@ -37,29 +42,43 @@ class Scenario:
     round_trips_ms: str = "12,70,62"
     shard_count: int = 1
     settings: tuple[str, ...] = ()
-    phase_set: Literal["faults", "operations", "replacement", "upgrade"] = "faults"
+    phase_set: Literal["faults", "operations", "replacement", "upgrade", "mixed"] = "faults"
     has_bulk_load: bool = False
     is_secure: bool = False
+    has_java_load: bool = False
+    has_migration_load: bool = False
+    has_read_replicas: bool = False
+    # Empty for all phases.
+    phase_names: tuple[str, ...] = ()
+
+    def needs_previous_release(self) -> bool:
+        return self.phase_set in ("upgrade", "mixed")
 
 
+# Forces cache misses, stream overflows and snapshots.
+SMALL_BUFFERS = ("cache_size_mb=1", "stream_buffer_mb=4", "log_retention_mb=1")
 SCENARIOS = {
     "always": Scenario("always", shard_count=2),
     "five": Scenario("always", "abcde", "12,70,62,30,62,55,25,20,45,40"),
     "off": Scenario("off", shard_count=2),
     "adaptive": Scenario("adaptive"),
-    # Forces cache misses, stream overflows and snapshots.
-    "small-buffers": Scenario(
-        "always",
-        settings=("cache_size_mb=1", "stream_buffer_mb=4", "log_retention_mb=1"),
-    ),
+    "small-buffers": Scenario("always", settings=SMALL_BUFFERS),
     # The cache is too small for the load, so reads also find rows that wait for their file.
     "bulk": Scenario(
         "always", settings=("cache_size_mb=4", "log_retention_mb=256"), has_bulk_load=True
     ),
     "secure": Scenario("always", shard_count=2, is_secure=True),
-    "upgrade": Scenario("always", phase_set="upgrade"),
+    "upgrade": Scenario("always", shard_count=2, phase_set="upgrade"),
+    "upgrade-mixed": Scenario("always", phase_set="mixed"),
     "operations": Scenario("always", phase_set="operations"),
     "replacement": Scenario("always", phase_set="replacement"),
+    "near-cache": Scenario("always", shard_count=2, has_java_load=True, has_migration_load=True),
+    "near-cache-small": Scenario("always", settings=SMALL_BUFFERS, has_java_load=True),
+    "read-replicas": Scenario(
+        "always", has_java_load=True, has_migration_load=True, has_read_replicas=True
+    ),
+    # Without the hold, copies differ for longer, so only the session mechanisms keep the order.
+    "read-replicas-off": Scenario("off", has_java_load=True, has_read_replicas=True),
 }
 
 
@@ -73,9 +92,8 @@ class Recording:
 
 
 async def record_scenario(
-    name: str, seed: int, base_port: int, directory: Path, previous_launcher: Path | None
+    scenario: Scenario, seed: str, base_port: int, directory: Path, previous_launcher: Path | None
 ) -> Recording:
-    scenario = SCENARIOS[name]
     cluster = (
         ConfiguredCluster(directory / "cluster", scenario.regions, base_port)
         if scenario.phase_set == "replacement"
@@ -83,7 +101,7 @@ async def record_scenario(
     )
     recording = Recording(History(), cluster.timeline, [], [])
     transfers = Transfers(cluster, recording.history)
-    if scenario.phase_set == "upgrade" and previous_launcher is not None:
+    if scenario.needs_previous_release() and previous_launcher is not None:
         cluster.initial_launcher = previous_launcher
     try:
         security_settings = await cluster.create_secrets() if scenario.is_secure else []
@@ -92,9 +110,10 @@ async def record_scenario(
             f"--base-port={base_port}",
             f"--shards={scenario.shard_count}",
             f"--rtt-ms={scenario.round_trips_ms}",
+            *(["--read-replicas=1"] if scenario.has_read_replicas else []),
         )
         recording.history.add_history(await load_items(cluster))
-        await run_faults_under_load(scenario, cluster, f"{name}:{seed}", recording, transfers)
+        await run_faults_under_load(scenario, cluster, seed, recording, transfers)
         await wait_until("all replicas have equal digests", lambda: are_digests_equal(cluster))
         recording.final_reads = await read_all_replicas(cluster, recording.history)
     except ClusterError as error:
@@ -143,10 +162,14 @@ async def run_faults_under_load(
     scenario: Scenario, cluster: Cluster, seed: str, recording: Recording, transfers: Transfers
 ) -> None:
     context = multiprocessing.get_context("spawn")
-    signals = Signals(stop=context.Event(), suspend=context.Event())
+    signals = Signals(*(context.Event() for _ in Signals._fields))
     load_types: dict[str, LoadType] = dict.fromkeys(scenario.regions, Workload)
     if scenario.has_bulk_load:
         load_types["bulk"] = BulkLoad
+    if scenario.has_java_load:
+        load_types["java"] = JavaLoad
+    if scenario.has_migration_load:
+        load_types["migration"] = MigrationLoad
     files = {name: cluster.directory / f"history-{name}" for name in load_types}
     processes = [
         context.Process(
@@ -159,7 +182,12 @@ async def run_faults_under_load(
     recorder = Recorder("burst", cluster.nodes)
     file_counter = SortedFileCounter(cluster)
     phases = list_phases(scenario, cluster, seed, recorder, signals, transfers)
+
+    async def are_clients_connected() -> bool:
+        return not scenario.has_java_load or signals.java_connected.is_set()
+
     try:
+        await wait_until("the Java clients are connected", are_clients_connected)
         for phase in phases:
             start_ns = time.monotonic_ns()
             await phase()
@@ -212,21 +240,40 @@ def list_phases(
             transfers.export_after_freeze,
             transfers.back_up_under_load,
         ]
+    replica_faults = ReadReplicaFaults(cluster, seed)
+    if scenario.has_java_load:
+        lease_faults = LeaseFaults(cluster, recorder, seed)
+        phases += [
+            lease_faults.isolate_regions_briefly,
+            lease_faults.partition_one_region,
+            lease_faults.load_behind_paused_client,
+            lease_faults.stop_lease_holders,
+            replica_faults.add_and_remove_read_replica,
+        ]
+    if scenario.has_read_replicas:
+        phases += [
+            replica_faults.pause_copies_in_turn,
+            replica_faults.kill_voter_of_frozen_read_replica,
+            replica_faults.erase_all_read_replicas,
+            replica_faults.erase_one_region,
+            replica_faults.remove_and_add_read_replica,
+        ]
     random.Random(seed).shuffle(phases)
     if isinstance(cluster, ConfiguredCluster):
         phases = [cluster.replace_paused_node, cluster.erase_original_nodes, bursts.run_flash_sale]
-    if scenario.phase_set == "upgrade":
+    if scenario.needs_previous_release():
+        upgrade = Upgrade(cluster, seed)
+        is_mixed = scenario.phase_set == "mixed"
         phases = [
-            faults.upgrade_first_node,
+            upgrade.upgrade_nodes_in_turn if is_mixed else upgrade.upgrade_all_nodes,
             faults.freeze_nodes,
             faults.restore_old_disks,
-            faults.upgrade_all_nodes_but_one,
-            faults.freeze_last_old_node,
             faults.erase_all_copies_but_one,
             faults.lose_packets,
-            faults.upgrade_last_node_after_kill,
             faults.kill_all_nodes,
         ]
+    if scenario.phase_names:
+        phases = [phase for phase in phases if phase.__name__ in scenario.phase_names]
     return [faults.run_without_fault, *phases]
 
 

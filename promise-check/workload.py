@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from multiprocessing.synchronize import Event
 from typing import Any, NamedTuple
 
@@ -32,6 +32,17 @@ class Signals(NamedTuple):
 
     stop: Event
     suspend: Event
+    # Set by the Java load. The phases wait for it.
+    java_connected: Event
+
+
+async def repeat_action(
+    signals: Signals, interval_s: float, action: Callable[..., Awaitable[None]], *arguments: Any
+) -> None:
+    """Runs `action` in a closed loop, at most once per `interval_s`."""
+    while not signals.stop.is_set():
+        actions = [] if signals.suspend.is_set() else [action(*arguments)]
+        await asyncio.gather(*actions, asyncio.sleep(interval_s))
 
 
 class Workload:
@@ -40,7 +51,7 @@ class Workload:
         self._region = region
         self._nodes = nodes
         self._random = random.Random(f"{seed}:{region}")
-        self._stop_event, self._suspend_event = signals
+        self._stop_event, self._suspend_event = signals.stop, signals.suspend
         self._is_secure = nodes[0].secrets_directory is not None
         self._serial_numbers = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()

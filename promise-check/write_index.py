@@ -81,6 +81,12 @@ class WriteIndex:
             return bound
         return UpperBound(read.version, bound.ack_ns) if read.version else NEVER_WRITTEN
 
+    def get_session_bound(self, operation: Read | Write) -> LowerBound:
+        """Returns what a session has to reflect after a read or an acknowledged write."""
+        source = self.find_source(operation) if isinstance(operation, Read) else operation
+        bound = LowerBound(operation.version or 0)
+        return bound.merge_bound(get_lower_bound(source)) if source else bound
+
     def is_stale(self, read: Read) -> bool:
         bound = self.get_acknowledged_bound(read.key, read.request.send_ns)
         return bound.is_above(self.get_source_bound(read))
@@ -100,7 +106,8 @@ class WriteIndex:
 
 
 def get_lower_bound(write: Write) -> LowerBound:
-    return LowerBound(write.version or 0, write.request.send_ns)
+    """A backfill is not newer than the live writes before it, so only its version counts."""
+    return LowerBound(write.version or 0, 0 if write.request.is_backfill else write.request.send_ns)
 
 
 def get_upper_bound(write: Write) -> UpperBound:

@@ -1,0 +1,68 @@
+"""Checks of the Java client, of backfills and of the changes feed. Each yields its violations."""
+
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from records import FIRST_LIVE_VERSION, OK, History, Read, Write
+from write_index import NEVER_WRITTEN, LowerBound, WriteIndex, get_lower_bound
+
+# From docs/near-cache.md.
+LEASE_NS = 16_000_000
+
+
+def check_default_sessions(operations: Iterable[Read | Write], index: WriteIndex) -> Iterator[str]:
+    """No call of a Java client is older than one that had returned before it began."""
+    groups: dict[tuple[str, str], list[Read | Write]] = defaultdict(list)
+    for operation in operations:
+        request = operation.request
+        if request.java_client and not request.session and request.outcome == OK:
+            groups[request.java_client, operation.key].append(operation)
+    for group in groups.values():
+        unfinished = sorted(group, key=lambda operation: -operation.request.receive_ns)
+        bound = LowerBound()
+        for operation in sorted(group, key=lambda operation: operation.request.send_ns):
+            while unfinished[-1].request.receive_ns < operation.request.send_ns:
+                bound = bound.merge_bound(index.get_session_bound(unfinished.pop()))
+            if isinstance(operation, Read):
+                is_violation = bound.is_above(index.get_source_bound(operation))
+            else:
+                is_violation = operation.version is not None and operation.version <= bound.version
+            if is_violation:
+                yield f"out of order after {bound}: {operation}"
+
+
+def check_leased_writes(history: History) -> Iterator[str]:
+    """A paused or dead holder adds at most a lease to the median write of its key."""
+    durations_ns: dict[str, list[int]] = defaultdict(list)
+    for holder_state, duration_ns in history.leased_writes:
+        durations_ns[holder_state].append(duration_ns)
+    for holder_state, values in durations_ns.items():
+        delay_ns = statistics.median(values) - statistics.median(durations_ns["running"])
+        if delay_ns > LEASE_NS:
+            yield f"a {holder_state} client delayed writes by {delay_ns / 1e6:.0f} ms"
+
+
+def check_backfills(index: WriteIndex) -> Iterator[str]:
+    """Exactly the backfills have low versions. The other checks show that the highest one wins."""
+    for write in index.writes:
+        if write.version and write.request.is_backfill != (write.version < FIRST_LIVE_VERSION):
+            yield f"version is on the wrong side of {FIRST_LIVE_VERSION:x}: {write}"
+
+
+def check_feed(history: History, index: WriteIndex) -> Iterator[str]:
+    """A pass covers each write that was sent after the first pass, and acknowledged before it."""
+    if not history.feed_passes:
+        return
+    first_ns = history.feed_passes[0].end_ns
+    writes = [w for w in index.writes if w.request.outcome == OK and w.request.send_ns > first_ns]
+    writes.sort(key=lambda write: -write.request.receive_ns)
+    latest_changes: dict[str, Read] = {}
+    for feed_pass in history.feed_passes:
+        latest_changes.update((change.key, change) for change in feed_pass.changes)
+        while writes and writes[-1].request.receive_ns < feed_pass.start_ns:
+            write = writes.pop()
+            change = latest_changes.get(write.key)
+            bound = index.get_source_bound(change) if change else NEVER_WRITTEN
+            if get_lower_bound(write).is_above(bound):
+                yield f"pass at {feed_pass.start_ns} omits {write}; latest change: {change}"

@@ -1,0 +1,78 @@
+"""Backfills that race with live writes, and a reader of the changes feed, in their own process."""
+
+import asyncio
+import itertools
+import random
+import time
+
+from connection import call_once
+from recorder import Command, Node, Recorder, Route, apply_error
+from records import FeedPass, Read, Request
+from replies import parse_value_id, parse_version
+from resp import Argument, ErrorReply
+from workload import BULK_DEADLINE_MS, Signals, repeat_action
+
+
+class MigrationLoad:
+    def __init__(self, name: str, nodes: list[Node], seed: str, signals: Signals) -> None:
+        self.recorder = Recorder(name, nodes)
+        self._routes = [Route(node.region, node) for node in nodes]
+        self._random = random.Random(f"{seed}:{name}")
+        self._signals = signals
+        self._serial_numbers = itertools.count()
+        self._cursor = b"NOW"
+        self._session_option: list[Argument] = []
+
+    async def run_clients(self) -> None:
+        await asyncio.gather(
+            repeat_action(self._signals, 0.3, self._read_feed_pass),
+            *(repeat_action(self._signals, 0.3, self._backfill_key) for _ in range(8)),
+        )
+        await self.recorder.finish_requests(timeout_s=5)
+
+    async def _backfill_key(self) -> None:
+        keys = [f"backfill:{next(self._serial_numbers)}"]
+        commands = [
+            Command("CSET", keys, is_backfill=True),
+            Command("CMSET", keys, deadline_ms=BULK_DEADLINE_MS, is_bulk=True, is_backfill=True),
+            Command(self._random.choice(["CSET", "CDEL", "CGET"]), keys),
+        ]
+        for command in self._random.sample(commands, len(commands)):
+            future = self.recorder.submit_command(self._random.choice(self._routes), command)
+            await asyncio.wait([future], timeout=self._random.choice([0, 0.02, 1, 1]))
+            self.recorder.submit_command(self._random.choice(self._routes), Command("CGET", keys))
+
+    async def _read_feed_pass(self) -> None:
+        """Takes each page from a random node. All pages form one session."""
+        history, start_ns = self.recorder.history, time.monotonic_ns()
+        changes: list[Read] = []
+        while not self._signals.stop.is_set():
+            route = self._random.choice(self._routes)
+            count = self._random.choice([200, 5000])
+            arguments = ["CHANGES", self._cursor, "COUNT", count, *self._session_option]
+            send_ns = time.monotonic_ns()
+            reply = await call_once(route.get_endpoint(), arguments, timeout_s=1.5)
+            request = Request(
+                "CHANGES",
+                send_ns,
+                time.monotonic_ns(),
+                client_region=route.client_region,
+                node_id=route.node.node_id,
+                session="feed",
+                step=next(self._serial_numbers),
+                requested_confidence=0,
+            )
+            if isinstance(reply, ErrorReply):
+                if reply.get_code() == "ERR":
+                    history.requests.append(apply_error(request, reply))
+                await asyncio.sleep(0.05)
+                continue
+            self._cursor, is_caught_up, rows, token = reply
+            self._session_option = ["SESSION", token]
+            for key, value, version in rows:
+                value_id = parse_value_id(key.decode(), value)
+                changes.append(Read(request, key.decode(), value_id, parse_version(version)))
+            if is_caught_up:
+                history.reads += changes
+                history.feed_passes.append(FeedPass(start_ns, request.receive_ns, changes))
+                return
