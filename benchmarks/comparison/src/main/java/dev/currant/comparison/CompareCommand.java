@@ -5,10 +5,12 @@ import dev.currant.comparison.server.CassandraCluster;
 import dev.currant.comparison.server.CoreLayout;
 import dev.currant.comparison.server.CurrantCluster;
 import dev.currant.comparison.server.RespStore;
+import dev.currant.comparison.server.ValkeyRegions;
 import dev.currant.comparison.server.ValkeyServer;
 import dev.currant.comparison.server.Workspace;
 import dev.currant.comparison.suite.ClientSuite;
 import dev.currant.comparison.suite.MixSuite;
+import dev.currant.comparison.suite.NearCacheSuite;
 import dev.currant.comparison.suite.Report;
 import dev.currant.comparison.suite.Schedule;
 import dev.currant.comparison.suite.ValkeySuite;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +41,14 @@ final class CompareCommand implements Callable<Integer> {
   enum Suite {
     VALKEY,
     LETTUCE,
+    NEAR_CACHE,
     CASSANDRA_READS,
     CASSANDRA_WRITES,
     /** Currant's part of {@link #CASSANDRA_READS}. */
     CAPACITY
   }
+
+  private static final long DEFAULT_NEAR_CACHE_MB = 256;
 
   @Mixin private DatasetOptions datasetOptions = new DatasetOptions();
   @Mixin private PeerOptions peerOptions = new PeerOptions();
@@ -67,6 +73,11 @@ final class CompareCommand implements Callable<Integer> {
 
   @Option(names = "--writes-per-s", description = "Writes beside the reads, against Valkey.")
   private int writesPerSecond = 1000;
+
+  @Option(
+      names = "--near-cache-mb",
+      description = "Each Currant client's near cache. By default 256 in NEAR_CACHE, else 0.")
+  private @Nullable Long nearCacheMb;
 
   @Option(names = "--baseline", description = "Another checkout, to add to CASSANDRA_READS.")
   private @Nullable Path baselineCheckout;
@@ -116,9 +127,14 @@ final class CompareCommand implements Callable<Integer> {
             distributions,
             Duration.ofSeconds(durationSeconds),
             Duration.ofSeconds(warmUpSeconds));
+    long nearCacheBytes =
+        Objects.requireNonNullElse(
+                nearCacheMb, suite == Suite.NEAR_CACHE ? DEFAULT_NEAR_CACHE_MB : 0)
+            << 20;
     CurrantCluster currant =
         workspace
-            .addStore(new CurrantCluster(workspace, "Currant", PeerOptions.getCheckout()))
+            .addStore(
+                new CurrantCluster(workspace, "Currant", PeerOptions.getCheckout(), nearCacheBytes))
             .startCluster(basePort);
     switch (suite) {
       case VALKEY -> {
@@ -143,10 +159,18 @@ final class CompareCommand implements Callable<Integer> {
         command.addAll(datasetOptions.formatOptions());
         new ClientSuite(workspace, schedule, report, command).runSuite(currant);
       }
+      case NEAR_CACHE -> {
+        ValkeyRegions valkey =
+            workspace
+                .addStore(new ValkeyRegions(workspace, PeerOptions.getCheckout()))
+                .startServers(peerOptions.getValkeyProgram(), basePort + 40);
+        workspace.prepareDatasets();
+        new NearCacheSuite(workspace, schedule, report).runSuite(currant, valkey);
+      }
       case CASSANDRA_READS -> {
         List<CurrantCluster> currants = new ArrayList<>(List.of(currant));
         if (baselineCheckout != null) {
-          CurrantCluster baseline = new CurrantCluster(workspace, "baseline", baselineCheckout);
+          CurrantCluster baseline = new CurrantCluster(workspace, "baseline", baselineCheckout, 0);
           currants.add(workspace.addStore(baseline).startCluster(basePort + 40));
         }
         CassandraCluster cassandra = startCassandra(workspace, false);

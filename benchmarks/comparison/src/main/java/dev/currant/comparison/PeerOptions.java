@@ -31,7 +31,7 @@ final class PeerOptions {
 
   /** Fails before anything starts if a suite's program is missing. */
   void checkPrograms(List<Suite> suites) {
-    if (suites.contains(Suite.VALKEY)
+    if ((suites.contains(Suite.VALKEY) || suites.contains(Suite.NEAR_CACHE))
         && Stream.of((System.getenv("PATH") + ":").split(":", -1))
             .noneMatch(
                 directory -> Files.isExecutable(Path.of(directory).resolve(valkeyProgram)))) {

@@ -25,6 +25,9 @@ public record MixGenerator(
     KeyDistribution distribution) {
   private static final int PAGE_SIZE = 20;
   private static final double WRITES_PER_READ = 0.03;
+  private static final int SALE_KEY_INDEX = 0;
+  private static final double SALE_READS_PER_SECOND = 30_000;
+  private static final double SALE_WRITES_PER_SECOND = 5_000;
   private static final int MAX_OUTSTANDING_REQUESTS = 32_768;
 
   /** What the reads and the writes of one run achieved. */
@@ -36,12 +39,28 @@ public record MixGenerator(
    * that it would do if all regions read alike.
    */
   public Result runMix(double itemsPerSecond, Duration duration) throws InterruptedException {
-    return runMix(
-        itemsPerSecond, WRITES_PER_READ * itemsPerSecond * clients.writers().size(), duration);
+    return runMix(itemsPerSecond, computeWriteRate(itemsPerSecond), duration);
   }
 
   /** As {@link #runMix(double, Duration)}, with {@code writesPerSecond} in all regions together. */
   public Result runMix(double itemsPerSecond, double writesPerSecond, Duration duration)
+      throws InterruptedException {
+    return runSources(itemsPerSecond, writesPerSecond, /* hasSale= */ false, duration);
+  }
+
+  /** As {@link #runMix(double, Duration)}, beside a flash sale of one key. */
+  public Result runMixWithSale(double itemsPerSecond, Duration duration)
+      throws InterruptedException {
+    return runSources(
+        itemsPerSecond, computeWriteRate(itemsPerSecond), /* hasSale= */ true, duration);
+  }
+
+  private double computeWriteRate(double itemsPerSecond) {
+    return WRITES_PER_READ * itemsPerSecond * clients.writers().size();
+  }
+
+  private Result runSources(
+      double itemsPerSecond, double writesPerSecond, boolean hasSale, Duration duration)
       throws InterruptedException {
     RequestTracker reads = new RequestTracker(MAX_OUTSTANDING_REQUESTS);
     RequestTracker writes = new RequestTracker(MAX_OUTSTANDING_REQUESTS);
@@ -55,6 +74,16 @@ public record MixGenerator(
     }
     sources.addAll(
         createWriteSources(writesPerSecond / clients.writers().size(), duration, writes));
+    if (hasSale) {
+      StoreClient reader = clients.readers().getFirst();
+      StoreClient writer = clients.writers().getFirst();
+      LongConsumer readSender =
+          dueNanos -> reads.sendOrFail(dueNanos, 1, () -> reader.readItem(SALE_KEY_INDEX));
+      LongConsumer writeSender =
+          dueNanos -> writes.sendOrFail(dueNanos, 1, () -> writer.writeItem(SALE_KEY_INDEX));
+      sources.add(() -> runArrivals(SALE_READS_PER_SECOND, duration, readSender));
+      sources.add(() -> runArrivals(SALE_WRITES_PER_SECOND, duration, writeSender));
+    }
     Stopwatch stopwatch = new Stopwatch(processes);
     Parallel.runTasks(sources, Runnable::run);
     return new Result(

@@ -26,6 +26,10 @@ public interface StoreClient extends AutoCloseable {
     return 0;
   }
 
+  default long getCacheHitCount() {
+    return 0;
+  }
+
   @Override
   void close();
 }

@@ -1,72 +1,50 @@
 package dev.currant.comparison.server;
 
+import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
-import dev.currant.cluster.json.Json;
-import dev.currant.cluster.process.Polling;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
+import dev.currant.comparison.mix.ClientGroup;
 import dev.currant.comparison.mix.CurrantStoreClient;
 import dev.currant.comparison.mix.Loader;
 import dev.currant.comparison.mix.StoreClient;
+import dev.currant.comparison.mix.VersionedClient;
 import dev.currant.comparison.workload.Dataset;
 import dev.currant.server.config.Address;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.databind.JsonNode;
 
 /**
  * One shard in three regions, run through a checkout's command line, so that it can be of any
- * version. {@code cluster start} provides the topology and the link emulator. Each node is then
- * replaced by {@code server}, with default settings but for its share of the memory.
+ * version. Each node is a {@code server} with default settings but for its share of the memory.
  */
-public final class CurrantCluster implements RespStore {
+public final class CurrantCluster implements RespStore, CachingStore {
   private static final int LOAD_WINDOW_SIZE = 8192;
 
   private final Workspace workspace;
   private final String name;
-  private final String launcher;
-  private final Path directory;
+  private final EmulatedRegions regions;
+  private final long nearCacheBytes;
   private final List<Process> nodes = new ArrayList<>();
   private final List<String> addresses = new ArrayList<>();
-  private final List<ProcessHandle> linkEmulators = new ArrayList<>();
 
-  public CurrantCluster(Workspace workspace, String name, Path checkout) {
+  public CurrantCluster(Workspace workspace, String name, Path checkout, long nearCacheBytes) {
     this.workspace = workspace;
     this.name = name;
-    this.launcher = checkout.resolve("currant").toAbsolutePath().toString();
-    this.directory = workspace.directory.resolve(name);
+    this.regions = new EmulatedRegions(workspace, name, checkout);
+    this.nearCacheBytes = nearCacheBytes;
   }
 
   public CurrantCluster startCluster(int basePort) throws IOException, InterruptedException {
-    workspace.runCommand(
-        workspace.cores.all(),
-        List.of(
-            launcher,
-            "cluster",
-            "start",
-            "--dir",
-            directory.toString(),
-            "--base-port",
-            Integer.toString(basePort),
-            "--set",
-            "warm_up=false"));
-    JsonNode state = Json.MAPPER.readTree(directory.resolve("cluster.json"));
-    linkEmulators.add(ProcessHandle.of(state.get("emulator_pid").asLong()).orElseThrow());
-    for (JsonNode node : state.get("nodes")) {
-      ProcessHandle process = ProcessHandle.of(node.get("pid").asLong()).orElseThrow();
-      process.destroy();
-      Polling.waitUntil(() -> process.info().command().isEmpty(), Duration.ofMinutes(1));
-      addresses.add(node.get("addresses").get(node.get("region").asString()).asString());
-    }
-    for (JsonNode node : state.get("nodes")) {
-      nodes.add(startNode(node.get("id").asString()));
+    regions.startRegions(basePort);
+    for (int index = 0; index < ClientGroup.REGION_COUNT; index++) {
+      addresses.add(regions.getAddress(index, index));
+      nodes.add(startNode(regions.getNodeDirectory(index)));
     }
     for (int index = 0; index < nodes.size(); index++) {
       Address address = Address.parseAddress(addresses.get(index));
@@ -93,7 +71,12 @@ public final class CurrantCluster implements RespStore {
 
   @Override
   public List<ProcessHandle> getLinkEmulators() {
-    return linkEmulators;
+    return regions.getLinkEmulators();
+  }
+
+  @Override
+  public EmulatedRegions getRegions() {
+    return regions;
   }
 
   @Override
@@ -105,9 +88,18 @@ public final class CurrantCluster implements RespStore {
   }
 
   @Override
-  public StoreClient connectClient(int regionIndex) {
-    return new CurrantStoreClient(
-        CurrantClient.connect(addresses.get(regionIndex)), workspace.dataset);
+  public CurrantStoreClient connectClient(int regionIndex) {
+    ClientConfig config =
+        ClientConfig.createBuilder()
+            .addSeed(addresses.get(regionIndex))
+            .setNearCacheBytes(nearCacheBytes)
+            .build();
+    return new CurrantStoreClient(CurrantClient.connect(config), workspace.dataset);
+  }
+
+  @Override
+  public VersionedClient connectVersionedClient(int regionIndex) {
+    return connectClient(regionIndex);
   }
 
   @Override
@@ -119,23 +111,17 @@ public final class CurrantCluster implements RespStore {
   @Override
   public void close() throws IOException {
     nodes.forEach(Process::destroy);
-    new ProcessBuilder(launcher, "cluster", "stop", "--dir", directory.toString())
-        .redirectOutput(Redirect.DISCARD)
-        .redirectError(Redirect.DISCARD)
-        .start()
-        .onExit()
-        .join();
+    regions.close();
   }
 
-  private Process startNode(String nodeId) throws IOException {
-    Path nodeDirectory = directory.resolve(nodeId);
+  private Process startNode(Path nodeDirectory) throws IOException {
     List<String> settings = new ArrayList<>(Files.readAllLines(nodeDirectory.resolve("node.conf")));
     settings.removeIf(line -> line.matches("(io_threads|warm_up)=.*"));
     Path file = Files.write(nodeDirectory.resolve("default.conf"), settings);
     return workspace.startProcess(
         name + nodes.size(),
         workspace.cores.nodes().get(nodes.size()),
-        List.of(launcher, "server", "--config", file.toString()));
+        List.of(regions.launcher, "server", "--config", file.toString()));
   }
 
   /** Uses single writes, which every version of the server accepts. */

@@ -38,13 +38,23 @@ public final class ValkeyServer implements RespStore {
   }
 
   public ValkeyServer startReplicated() throws IOException {
+    startPrimary();
+    for (int index = 1; index <= REPLICA_COUNT; index++) {
+      startReplica(index, port);
+    }
+    return this;
+  }
+
+  ValkeyServer startPrimary() throws IOException {
     startProcess(
         0,
         "Ready to accept connections",
         "--appendonly yes --appendfsync always --auto-aof-rewrite-percentage 0 --repl-diskless-sync-delay 0");
-    for (int index = 1; index <= REPLICA_COUNT; index++) {
-      startProcess(index, "Finished with success", "--replicaof 127.0.0.1 " + port);
-    }
+    return this;
+  }
+
+  ValkeyServer startReplica(int index, int primaryPort) throws IOException {
+    startProcess(index, "Finished with success", "--replicaof 127.0.0.1 " + primaryPort);
     return this;
   }
 

@@ -14,6 +14,7 @@ final class TrialProbe {
   private final ClientGroup clients;
   private final long startRefusedCount;
   private final long startFailoverCount;
+  private final long startHitCount;
   private final ThreadTimes farNode;
   private final List<ThreadTimes> otherProcesses;
 
@@ -22,6 +23,7 @@ final class TrialProbe {
     this.clients = clients;
     this.startRefusedCount = store.fetchRefusedReadCount();
     this.startFailoverCount = countFailovers();
+    this.startHitCount = countCacheHits();
     this.farNode = new ThreadTimes(store.getNodes().getLast());
     this.otherProcesses =
         Stream.of(
@@ -34,14 +36,19 @@ final class TrialProbe {
   }
 
   String describeTrial() {
-    return "%d refused, %d failovers; far: %s; others: %s"
+    return "%d refused, %d failovers, %d cache hits; far: %s; others: %s"
         .formatted(
             store.fetchRefusedReadCount() - startRefusedCount,
             countFailovers() - startFailoverCount,
+            countCacheHits() - startHitCount,
             farNode.formatBusiestThreads(5),
             otherProcesses.stream()
                 .map(times -> times.formatBusiestThreads(1))
                 .collect(Collectors.joining(", ")));
+  }
+
+  private long countCacheHits() {
+    return clients.readers().stream().mapToLong(StoreClient::getCacheHitCount).sum();
   }
 
   private long countFailovers() {

@@ -87,7 +87,7 @@ public final class Dataset {
     }
   }
 
-  private int getValueBytes(int keyIndex) {
+  public int getValueBytes(int keyIndex) {
     return minValueBytes + ((keyIndex * 0x85EBCA6B) >>> 8) % (maxValueBytes - minValueBytes + 1);
   }
 
