@@ -18,5 +18,9 @@
       <groupId>dev.currant</groupId>
       <artifactId>currant-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
   </dependencies>
 </project>

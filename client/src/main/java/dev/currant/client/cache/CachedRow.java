@@ -4,30 +4,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One key in the {@link NearCache}. Thread-safe. */
 public final class CachedRow {
-  /** This object, the arrays' headers and padding, and its share of the table's slots. */
-  private static final int OVERHEAD_BYTES = 136;
+  /** This object, the arrays' headers, the boxed hash, and the nodes of the map and its policy. */
+  private static final int OVERHEAD_BYTES = 232;
 
-  private static final int MAX_USE_COUNT = 7;
-
-  final long hash;
-  final int sizeBytes;
   final byte[] key;
   final Renewal renewal;
   private final byte @Nullable [] value;
   private final long version;
 
-  /**
-   * Null until the key is listed in a grant or the row is removed; from then on the row gets no new
-   * lease.
-   */
+  /** Null until the key is listed in a grant; from then on the row gets no new lease. */
   private volatile @Nullable Lease finalLease;
 
-  /** Ranks rows for eviction. Concurrent updates may be lost. */
-  byte useCount;
-
-  CachedRow(byte[] key, long hash, byte @Nullable [] value, long version, Renewal renewal) {
-    this.hash = hash;
-    this.sizeBytes = OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+  CachedRow(byte[] key, byte @Nullable [] value, long version, Renewal renewal) {
     this.key = key.clone();
     this.value = value == null ? null : value.clone();
     this.version = version;
@@ -43,11 +31,8 @@ public final class CachedRow {
     return version;
   }
 
-  /** Writes nothing for a hot row, so that its readers share its cache line. */
-  void countUse() {
-    if (useCount < MAX_USE_COUNT) {
-      useCount++;
-    }
+  int getSizeBytes() {
+    return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
   }
 
   /** Reads in the reverse order of a grant's changes: its listings, and then its lease. */
@@ -62,10 +47,5 @@ public final class CachedRow {
     if (finalLease == null) {
       finalLease = lastLease.copyLease();
     }
-  }
-
-  /** A concurrent {@link #endRenewal} may win, which also ends the renewal. */
-  void revokeLease() {
-    finalLease = Lease.NONE;
   }
 }

@@ -4,8 +4,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The time for which cached rows are proven current. Thread-safe. */
 final class Lease {
-  static final Lease NONE = new Lease(0, 0, Long.MIN_VALUE, 0);
-
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   /** A refresh costs one packet, so it is sent only after more hits than that. */

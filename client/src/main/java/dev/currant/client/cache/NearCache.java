@@ -1,20 +1,34 @@
 package dev.currant.client.cache;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.currant.protocol.LeaseGrant;
 import java.util.Arrays;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one client has read, by {@link LeaseGrant#hashKey}. Thread-safe. */
 public final class NearCache {
-  final RowTable rows;
+  final ConcurrentMap<Long, CachedRow> rows;
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
   private final LongAdder lapsedLeaseCount = new LongAdder();
 
-  public NearCache(long maxBytes) {
-    this.rows = new RowTable(maxBytes);
+  /** {@code rows} may drop any row at any time. */
+  public NearCache(ConcurrentMap<Long, CachedRow> rows) {
+    this.rows = rows;
+  }
+
+  /** Eviction runs on the calling threads, so the cache starts none. */
+  public static NearCache createBounded(long maxBytes) {
+    return new NearCache(
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes)
+            .weigher((Long hash, CachedRow row) -> row.getSizeBytes())
+            .executor(Runnable::run)
+            .<Long, CachedRow>build()
+            .asMap());
   }
 
   /**
@@ -26,11 +40,10 @@ public final class NearCache {
    */
   public @Nullable CachedRow findRow(
       byte[] key, long sessionClock, long nowNanos, long wallMillis, Consumer<byte[]> refresher) {
-    CachedRow row = rows.peekRow(LeaseGrant.hashKey(key));
+    CachedRow row = rows.get(LeaseGrant.hashKey(key));
     if (row == null || !Arrays.equals(row.key, key)) {
       return null;
     }
-    row.countUse();
     Lease lease = row.getLease();
     if (!lease.isValid(nowNanos, wallMillis) || !lease.coversSession(sessionClock)) {
       if (lease.equals(row.renewal.lease)) {
@@ -43,10 +56,6 @@ public final class NearCache {
     }
     hitCount.increment();
     return row;
-  }
-
-  public void evictRow(byte[] key) {
-    rows.removeRow(LeaseGrant.hashKey(key));
   }
 
   /** Counts a key that goes to a node because {@link #findRow} returned null. */

@@ -93,13 +93,13 @@ public final class VersionTracker {
     if (cache == null || version < Math.max(recentVersion, olderVersions.getVersion(hash))) {
       return;
     }
-    CachedRow cachedRow = cache.rows.getRow(hash);
+    CachedRow cachedRow = cache.rows.get(hash);
     CachedRow newRow =
         leaseRequest == null ? null : leaseRequest.createRow(key, hash, value, version);
     if (newRow != null && (cachedRow == null || cachedRow.getVersion() <= version)) {
-      cache.rows.putRow(newRow);
+      cache.rows.put(hash, newRow);
     } else if (cachedRow != null && cachedRow.getVersion() < version) {
-      cache.rows.removeRow(hash);
+      cache.rows.remove(hash);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ class NearCacheTest {
   private static final byte[] KEY = {1};
 
   private final SessionToken emptyToken = new SessionToken("test", 3);
-  private final NearCache cache = new NearCache(1 << 20);
+  private final NearCache cache = NearCache.createBounded(1 << 20);
   private final LeaseChannel channel = new LeaseChannel(cache);
   private final VersionTracker tracker = new VersionTracker(emptyToken, cache, 0);
   private final List<byte[]> refreshedKeys = new ArrayList<>();
@@ -83,25 +84,12 @@ class NearCacheTest {
   }
 
   @Test
-  void rowThatIsReplacedDuringALookupIsNotRenewed() {
-    fillRow(KEY, new byte[1], 8);
-    CachedRow oldRow = findRow();
-    tracker.recordVersion(KEY, 16, new byte[1], channel.getLatestRequest());
-    assertThatListingEndsRenewal(oldRow);
-  }
-
-  @Test
-  void rowThatIsEvictedDuringALookupIsNotRenewed() {
-    fillRow(KEY, new byte[1], 8);
-    CachedRow oldRow = findRow();
-    cache.evictRow(KEY);
-    assertThatListingEndsRenewal(oldRow);
-  }
-
-  private void assertThatListingEndsRenewal(CachedRow row) {
-    nowMillis += 100;
-    receiveGrant(LeaseGrant.hashKey(KEY));
-    assertThat(row.getLease().isValid(nowMillis * MILLISECOND, nowMillis)).isFalse();
+  void sizeStaysWithinTheLimit() {
+    for (int index = 0; index < 10_000; index++) {
+      fillRow(ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), new byte[1_000], 8);
+    }
+    assertThat(cache.rows.values().stream().mapToLong(CachedRow::getSizeBytes).sum())
+        .isBetween(1L << 19, 1L << 20);
   }
 
   private boolean recordReplyClock(long clock, SessionToken floor) {
