@@ -12,7 +12,7 @@ public final class CachedRow {
   private final byte @Nullable [] value;
   private final long version;
 
-  /** Null until the key is listed in a grant; from then on the row gets no new lease. */
+  /** Null until the key is listed in a grant or the row is removed; then it gets no new lease. */
   private volatile @Nullable Lease finalLease;
 
   CachedRow(byte[] key, byte @Nullable [] value, long version, Renewal renewal) {
@@ -42,7 +42,15 @@ public final class CachedRow {
     return lastLease == null ? renewedLease : lastLease;
   }
 
-  /** Only the shard's I/O thread may call this method. */
+  /**
+   * No grant finds a row that has left the cache, but a lookup may still hold it. So this must be
+   * called before the next grant of its renewal is applied.
+   */
+  void recordRemoval() {
+    endRenewal(renewal.lease);
+  }
+
+  /** Of concurrent calls any may win, since each passes a lease that applies to the row. */
   void endRenewal(Lease lastLease) {
     if (finalLease == null) {
       finalLease = lastLease.copyLease();

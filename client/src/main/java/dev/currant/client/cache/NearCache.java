@@ -1,8 +1,10 @@
 package dev.currant.client.cache;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
 import dev.currant.protocol.LeaseGrant;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -15,7 +17,7 @@ public final class NearCache {
   private final LongAdder missCount = new LongAdder();
   private final LongAdder lapsedLeaseCount = new LongAdder();
 
-  /** {@code rows} may drop any row at any time. */
+  /** {@code rows} may drop any row, but not during a call of {@link #findRow}. */
   public NearCache(ConcurrentMap<Long, CachedRow> rows) {
     this.rows = rows;
   }
@@ -26,6 +28,9 @@ public final class NearCache {
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .weigher((Long hash, CachedRow row) -> row.getSizeBytes())
+            .evictionListener(
+                (@Nullable Long hash, @Nullable CachedRow row, RemovalCause cause) ->
+                    Objects.requireNonNull(row).recordRemoval())
             .executor(Runnable::run)
             .<Long, CachedRow>build()
             .asMap());

@@ -98,8 +98,12 @@ public final class VersionTracker {
         leaseRequest == null ? null : leaseRequest.createRow(key, hash, value, version);
     if (newRow != null && (cachedRow == null || cachedRow.getVersion() <= version)) {
       cache.rows.put(hash, newRow);
+      if (cachedRow != null) {
+        cachedRow.recordRemoval();
+      }
     } else if (cachedRow != null && cachedRow.getVersion() < version) {
       cache.rows.remove(hash);
+      cachedRow.recordRemoval();
     }
   }
 

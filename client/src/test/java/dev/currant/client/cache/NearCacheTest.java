@@ -85,11 +85,42 @@ class NearCacheTest {
 
   @Test
   void sizeStaysWithinTheLimit() {
-    for (int index = 0; index < 10_000; index++) {
-      fillRow(ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), new byte[1_000], 8);
-    }
+    overfillCache();
     assertThat(cache.rows.values().stream().mapToLong(CachedRow::getSizeBytes).sum())
         .isBetween(1L << 19, 1L << 20);
+  }
+
+  @Test
+  void rowThatIsReplacedDuringALookupIsNotRenewed() {
+    assertThatRemovalEndsRenewal(
+        () -> tracker.recordVersion(KEY, 16, new byte[1], channel.getLatestRequest()));
+  }
+
+  @Test
+  void rowThatIsOverwrittenDuringALookupIsNotRenewed() {
+    assertThatRemovalEndsRenewal(() -> tracker.recordVersion(KEY, 16, null, null));
+  }
+
+  @Test
+  void rowThatIsEvictedDuringALookupIsNotRenewed() {
+    assertThatRemovalEndsRenewal(() -> IntStream.range(0, 20).forEach(round -> overfillCache()));
+  }
+
+  /** A lookup finds the row, is descheduled, and reads its lease only after the next grant. */
+  private void assertThatRemovalEndsRenewal(Runnable removal) {
+    fillRow(KEY, new byte[500_000], 8);
+    CachedRow foundRow = findRow();
+    removal.run();
+    assertThat(cache.rows.values()).doesNotContain(foundRow);
+    nowMillis += 100;
+    receiveGrant(LeaseGrant.hashKey(KEY));
+    assertThat(foundRow.getLease().isValid(nowMillis * MILLISECOND, nowMillis)).isFalse();
+  }
+
+  private void overfillCache() {
+    for (int index = 0; index < 10_000; index++) {
+      fillRow(ByteBuffer.allocate(Integer.BYTES).putInt(index % 2_000).array(), new byte[1_000], 8);
+    }
   }
 
   private boolean recordReplyClock(long clock, SessionToken floor) {
