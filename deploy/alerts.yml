@@ -1,4 +1,4 @@
-# Prometheus alert rules for Currant. docs/monitoring.md describes the metrics.
+# Prometheus alert rules for Currant. docs/runbook.md has the remedies.
 groups:
   - name: currant
     rules:

@@ -64,3 +64,9 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Faults of the host](host-faults.md)
 - [Where stock clients assume Redis](stock-clients.md)
 - [Hot keys, slow commands and large replies](diagnosis.md)
+
+## Past runs
+
+- [Results up to release 72d2396](release-results.md)
+- [939 nodes on 1,000 machines, and 48 on one](many-nodes-results.md)
+- [The estimator with the error budget](estimator-results.md)

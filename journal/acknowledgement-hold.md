@@ -5,7 +5,7 @@ A write from `a` has two votes after 12 ms, and reaches `c` after 35. Without a 
 and only a third of its reads are cold enough to estimate.
 
 ## Options
-All three policies are built. The figures on real processes are in docs/results.md, and the simulated ones in docs/contributing/estimator-results.md.
+All three policies are built. The figures on real processes are in docs/results.md, and the simulated ones in journal/estimator-results.md.
 
 | policy | far read p99, ms | write p50 from a / b, ms | verdict |
 | --- | --- | --- | --- |

@@ -39,3 +39,16 @@ Neither exists yet.
   range that the node does not wholly own. The destination's floor for moved slots is their import clock (`ImportProgress` is per slot already; the reader takes the
   minimum over all). An older position must be read from the source's log up to the handoff, or expire. The source must never advance a range's `sinceClock` past the handoff,
   and the destination's clock must start above it.
+
+## The cost of an export
+
+A page costs one log flush, a read of the log since the cursor, and one row lookup per changed key. It holds at most 10,000 keys or about 4 MiB.
+
+| `export`, including the JVM's start | Keys in the cluster | Seconds |
+| --- | --- | --- |
+| `--since`, 10,000 changes, three runs | 10,000 | 0.9 to 1.1 |
+| The same | 2 million | 0.9 to 1.0 |
+| `--since`, 2 million deletes | 2 million | 16 |
+| Full | 2 million | 3.5 |
+
+One shard with read replicas on 12 vCPUs of AMD EPYC, with data in tmpfs, 100-byte values and caches of 128 MiB.

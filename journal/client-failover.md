@@ -95,3 +95,23 @@ Duplicates are capped at 23,000 requests/s per shard, and stop on a connection w
   (27.3 against 22 ms). A token that covers only what the reply needs, or a node that sends its clock to its peers before it
   puts it in a token, would remove the wait. The client cannot.
 - **Failover at a high rate or 1% loss** still misses the limit, as above. That needs redundant datagrams between client and node, with their own handshake and congestion control.
+
+## Figures up to release 72d2396
+
+The figures below are from a 32-vCPU AMD EPYC guest with Temurin 25, on loopback, while other work kept the load average at 45 to 70
+(about 10 for the runs marked \*).
+
+**Read latency when the local node fails**, at 10,000 reads/s on two shards, with round trips of 12, 70 and 62 ms.
+Each figure is one run's p99 in ms, counted from the signal.
+
+    benchmarks/comparison/run failover 127.0.0.1:7400 NODE_PID STOP 8000
+
+| Fault | Nearest round trip | First 100 ms | Whole fault | Other shard | 1 to 2 s after waking |
+| --- | --- | --- | --- | --- | --- |
+| Frozen for 8 s in `a` | 12 | 45.1\*, 19.9 | 18.9\*, 19.5 | 3.5\*, 4.6 | 3.8\*, 3.4 |
+| Frozen for 8 s in `c` | 62 | 67.4\*, 67.7 | 69.3\*, 66.4 | 4.7\*, 3.0 | 6.6\*, 1.4 |
+| Killed in `a`, first 4 s | 12 | 61.0, 27.9, 49.8 | 27.3, 19.0, 20.0 | 4.8 (first run) | |
+| Killed in `c`, first 4 s | 62 | 76.8 | 68.4 | 4.1 | |
+
+The first reads after a fault in `a` can exceed the round trip by more than 10 ms. Their session token may be newer than the last
+packet that `a` sent to `b`, so `b` has to wait for a packet from the far region.

@@ -96,3 +96,16 @@ Docker Compose makes such names, and DNS resolves them. The JDK's `HostnameCheck
 rejects them. Refusing them in the topology would have stopped clusters that work today without client TLS. For these names alone, the
 handshake checks the chain, and `TlsTrust` requires an equal DNS name in the certificate before any data is sent. Its test showed a second
 defect: on a non-blocking connection, a rejected certificate was reported as "the node closed the connection". A real node showed a third: `cluster status` uses BoringSSL, which sent the name as SNI, and the node's JDK ended the handshake.
+
+## Figures up to release 72d2396
+
+Reads per CPU-second of one node's process, in three alternating runs of `benchmarks/client-tls.sh /dev/shm/tls 7400`. They ran on
+10 of 32 vCPUs of AMD EPYC that other work oversubscribed, so compare within a row only.
+
+| Load, 200-byte values | Plaintext | TLS | Change per run |
+| --- | --- | --- | --- |
+| `redis-benchmark`, no pipeline | 31,000-46,000 | 20,000-31,000 | -36%, -33%, -31% |
+| `redis-benchmark`, pipeline of 32 | 392,000-700,000 | 319,000-585,000 | -19%, -22%, -17% |
+| Java client, standard mix | 61,000-83,000 | 59,000-67,000 | +1%, -21%, -20% |
+
+In the first seconds of TLS after a start, before it is compiled, the change was -60% to -69%.

@@ -51,3 +51,19 @@ average near 50; at ae7309a and about half that load they had 7.3 and 7.0 ms. `r
 ## Open: failover over a lossy link
 In `sale-freeze`, reads of the frozen node's keys have a p50 of 170 ms. They cross the 62 ms link on one TCP connection at thousands of segments a second, so at 1% loss it is always
 waiting for a retransmission. Spreading them over several connections, or forwarding them as datagrams, would help; neither was built.
+
+## The README's picture
+
+`benchmarks/hot-keys/plot.py` (Python with Matplotlib) draws the README's picture from three results. Each is one run of this command:
+
+```sh
+./currant bench scenarios/sale.yaml --keys 200000 --warm-up-s 12 --duration-s 42 --json sale.json
+```
+
+| column | further options | standard reads in `c`, p50 / p99 | sale key in `c`, p50 / p99 | stale reads, worst window | standard writes from `a`, p50 |
+| --- | --- | --- | --- | --- | --- |
+| left | | 0.69 / 3.3 ms | 0.71 / 3.7 ms | 0 | 51.7 ms |
+| middle | `--set ack_hold=off` | 31.9 / 37.4 ms | 33.5 / 42.5 ms | 2 | 19.6 ms |
+| right | `--set ack_hold=off --confidence 0` | 0.60 / 3.2 ms | 0.59 / 3.1 ms | 23,901 | 19.6 ms |
+
+The runs had 16 of 32 vCPUs of AMD EPYC, with other work on the rest. Every promise held in all three.

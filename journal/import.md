@@ -110,3 +110,44 @@ goes to that descriptor with `write`: reopening `/dev/stdout` had its own offset
 
 **An existing `NAME.partial` gave the backup its mode.** Changing the mode would not help against a reader that has it open, so it is deleted
 and created anew, under a separate lock file.
+
+## Figures up to release 72d2396
+
+Import sends [`BULK`](../docs/commands.md) writes, which each node paces so that reads stay fast. The cluster therefore sets the rate.
+
+One shard with default settings and round trips of 12/70/62 ms; rows of 16 + 100 to 300 bytes. The three nodes, the link emulator and the
+importer shared an idle machine with 32 vCPUs of AMD EPYC.
+
+| 20 million rows | Commit | Rows/s | Read p99 (worst 10 s) |
+| --- | --- | --- | --- |
+| Alone, data in tmpfs | e6a2812 | 565,000 and 671,000 | |
+| Alone, three replicas on one disk | f20c4db | 309,000 | |
+| Beside 50,000 reads/s for 50 of its 64 s, data in tmpfs | f20c4db | 314,000; about 280,000 during the reads | 4.9 ms (9.0) |
+
+Each figure is one run. With one replica dead and the other two on one disk, 25 million rows ran at 500,000, 566,000 and 497,000 rows/s (3f4523d).
+
+```sh
+benchmarks/import.sh /dev/shm/import 14000 20000000            # needs 40 GB
+benchmarks/import.sh /dev/shm/import 14000 20000000 50000 50   # beside reads
+```
+
+With everything on 6 vCPUs, 5 million rows ran at 210,000 to 270,000 rows/s alone, and 2 million beside 10,000 reads/s raised read p99 to 17 ms.
+Use `--rate` if the nodes have no spare cores, or if a link between regions has under 100 Mbit/s. Lossy links need [BBR](../docs/deployment.md): at 1% loss,
+the same 6 vCPUs saved 242,000 rows/s with it, and 48,000 with CUBIC.
+
+The importing side alone, against a mock node that discards rows:
+
+| 10 million rows of 16 + 100 to 300 bytes | Rows/s in three runs | CPU per row | Resident memory |
+| --- | --- | --- | --- |
+| CSV | 914,000, 1,145,000, 951,000 | 2.8-3.7 µs | 0.74 GB |
+| JSON Lines | 752,000, 917,000, 624,000 | 3.7-4.6 µs | 0.76 GB |
+
+Measured on 10 vCPUs of AMD EPYC that other work kept busy (load average 38 to 63). With a load average of 21, both formats reached
+1.05 to 1.16 million rows/s.
+
+```sh
+export JAVA_HOME=/path/to/jdk-25
+./currant --version && mvn -q -pl transfer -am test-compile
+$JAVA_HOME/bin/java -cp 'transfer/target/test-classes:.build/latest/lib/*' dev.currant.transfer.MockNode &   # prints its address
+./currant import rows.csv --address 127.0.0.1:PORT
+```

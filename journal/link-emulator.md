@@ -81,3 +81,13 @@ A 48 MiB transfer followed by a half-close was sometimes reset, with `epoll_ctl`
 waits for no event is deleted from the epoll set but stays recorded as added, so the next change is a modification of a missing entry.
 It needs a half-closed socket and then a blocked write or a resumed read. `halfClosedClientReceivesALargeReply` reproduces it;
 `HalfCloseSafeIoHandler` keeps the socket in the set, and can go when that test passes without it.
+
+## Accuracy at release 72d2396
+
+On a shared 32-vCPU AMD EPYC virtual machine, at a configured one-way delay of 35 ms; loopback alone takes 0.03 to 0.07 ms.
+
+| Load | One-way delay, p50 | p99 |
+| --- | --- | --- |
+| 500 datagrams/s | 35.25 ms | 36.1 ms |
+| 210,000 datagrams/s over 6 links, none lost | 35.35 ms | 38.6 to 40.1 ms |
+| 2,000 datagrams/s beside 473 MB/s of TCP on another link | 35.20 ms | 37.9 ms |

@@ -87,3 +87,31 @@ The goal of low allocation is only partly met. Encrypting or decrypting a datagr
 none for refusing a replay; the JDK's `Cipher` must be initialized again for each nonce. Avoiding that would take a native library.
 TLS carries a quarter to a half of a plain loopback connection's rate. That is above a 1 Gbit/s link's, but a large catch-up with and
 without TLS was not timed.
+
+## Figures up to release 72d2396
+
+Measured on 32 vCPUs of AMD EPYC that other work kept busy (load average 55 to 105).
+
+| Operation | CPU time | Allocated |
+| --- | --- | --- |
+| Encrypt and decrypt a packet of 150 bytes | 1.1-1.7 µs | 2.1 KB |
+| The same for 1,340 bytes | 1.3-2.0 µs | 2.1 KB |
+| Refuse a replay of the current session | under 0.1 µs | under 0.1 KB |
+| Refuse junk | 0.3-0.4 µs | under 0.1 KB |
+| Refuse 1,398 bytes behind a copied header | 2.0-5.3 µs | 2-4 KB |
+
+One TLS connection on loopback carried 283-583 MB/s, and a plain one 752-1,145 MB/s. A snapshot uses up to eight.
+
+```sh
+export JAVA_HOME=/path/to/jdk-25
+mvn -q -pl server -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+$JAVA_HOME/bin/java -Xmx1g -XX:+UseZGC -cp server/target/classes:server/target/test-classes:$(cat server/target/classpath) \
+  dev.currant.server.security.SecurityBenchmark
+```
+
+In the standard mix, encryption changed the servers' CPU time by -1% to +20% in three pairs of runs, and latency showed no consistent difference.
+Each pair is this command with seed 1, 2 or 3, with and without `--set cluster_secret_file=none`:
+
+```sh
+chrt -r 5 ./currant bench scenarios/standard.yaml --shards 1 --keys 50000 --warm-up-s 15 --duration-s 15 --seed 1
+```

@@ -152,3 +152,58 @@ Each figure is the median of six runs of `RowCacheBenchmark`, with values of 100
 | The same with raw addresses instead of checked segments | 328 | 227 |
 
 Single runs varied by 100 ns, and 29 ns are 2% of an item. Raw addresses would turn a bug into a crash, so neither was kept.
+
+## Figures up to release 72d2396
+
+At commit 129df33 unless stated, on 32 vCPUs of AMD EPYC.
+
+### Request shapes
+
+`benchmarks/read-path.sh shapes` with `KEYS=50000`. One node of three, with all its threads on one core; closed loop, every value checked. The default shape is
+200-byte values, pages of 20 and 50 connections. Thousands of items per CPU-second:
+
+| Shape | `GET` | `MGET` |
+| --- | --- | --- |
+| Default | 67 | 955 |
+| Pages of 1, 5, 100, 500 | | 70, 248, 1,941, 2,581 |
+| 1, 4, 500, 2,000 connections | 21, 41, 70, 55 | |
+| Values of 10 bytes | 76 | 1,117 |
+| Values of 4 KB | 65 | 404 |
+| Values of 100 KB | 27 | 20 |
+| `CGET` and `CMGET` with `QUORUM`, 500 connections | 28 | 193 |
+| Half of the keys forwarded to another shard, one replica each | 30 | 262 |
+
+Pages of very large values are the weakest shape, at 0.6 to 0.7 of Valkey's rate. A page is forwarded as one command per shard and 31 keys; a cluster-aware client avoids forwarding.
+
+### One core and four
+
+`benchmarks/read-path.sh cores` at f20c4db, beside two other benchmarks. One node of three with its default I/O threads (1 and 3), 5 million keys, 200 connections, no writes. Thousands of items per second:
+
+| Request | One core | Four cores | Ratio (target 3.2) |
+| --- | --- | --- | --- |
+| `MGET` of 20 | 516 | 2,287 | 4.4 |
+| `GET`, pipeline 16 | 598 | 1,893 | **3.17** |
+| `GET` | 46 | 202 | 4.4 |
+
+Three I/O threads can give more than three times one, because all other threads share the single core. The default leaves the fourth core to writes and watermarks. A node that
+gets few writes can use it with `io_threads=4`, which gave ratios of 4.8, 3.6 and 7.5 at b179508.
+
+### Memory
+
+A cached row takes 49 bytes beyond its key and value, index included (5 million rows of 216 bytes; `cache_used_bytes` over `cache_rows`, which that run prints). The target is under 64.
+
+`benchmarks/read-path.sh soak` ran for 31 minutes at ccfb44b: three nodes with `cache_size_mb=256` and a heap of 512 MiB, and 25 passes that each rewrite a million keys with another value size and
+then read them. The measured node's resident memory was 1,004 MiB after the first pass, 1,013 MiB after five minutes and 1,017 MiB at the end, with a peak of 1,055 MiB. The budget is the cache, the heap and 1 GiB, or 1,792 MiB.
+
+### A cache for a tenth of the keys
+
+`benchmarks/read-path.sh small-cache` at f20c4db, beside two other benchmarks: 50 million keys, of which the cache held 5.04 million. One replica on three cores, Zipf 0.99, closed loop, a minute after the load.
+Of all reads, 29% went to RocksDB, whose files were in memory. The target is a p99 of 10 ms.
+
+| Connections | `GET`, items/s | p99, ms | `MGET` of 20, items/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| 4 | 21,000 | 0.5 | 99,000 | 5.0 |
+| 16 | 66,000 | 1.6 | 215,000 | 9.0 |
+| 50 | 107,000 | 3.2 | 294,000 | **11.2** |
+
+The node used 2.4 of its cores even at the lowest rate, probably for compaction. `scenarios/small-cache.yaml`, which sends the standard mix to three such replicas in open loop, has not been run to its end.

@@ -56,3 +56,25 @@ check on fills, and the eviction after an import.
 ## Closing
 Unmapping under a lock-free reader would crash the process. Closing zeroes the index and returns the pages with `madvise`; the
 address range is freed only when it is unreachable.
+
+## Figures up to release 72d2396
+
+A virtual machine with 32 AMD EPYC vCPUs and ext4, shared with other work (load average 5 to 125). Keys have 16 bytes and values 200.
+These time the storage module alone, without RESP, the gate or replication.
+
+| measure | result |
+| --- | --- |
+| Cache read, 5 million rows, uniform keys, pages of 20, prefetched | 232 to 278 ns of CPU (718 to 844 without prefetching) |
+| Hits with a cache for a tenth of the keys, Zipf 0.99 | 78% |
+| Catch-up on 5 million rows, over loopback, with 30,000 live writes/s | 1.9 to 3.1 s |
+| The same on 15 million rows | 5.4 to 9.9 s |
+| The same on 50 million rows, at a load average of 70 to 125 | 54.0, 60.0, 83.6 s |
+
+```sh
+export JAVA_HOME=/path/to/jdk-25
+mvn -q -pl storage -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+run="$JAVA_HOME/bin/java -Xmx3g -XX:+UseZGC --enable-native-access=ALL-UNNAMED
+  -cp storage/target/classes:storage/target/test-classes:$(cat storage/target/classpath)"
+$run dev.currant.storage.cache.RowCacheBenchmark
+$run dev.currant.storage.CatchUpBenchmark /tmp/catch-up 50000000 2   # needs 50 GB
+```

@@ -11,7 +11,7 @@ from the diffs, the docs and the code at `fb6eef5`, and ran no tests. One change
 | `bench` has `fault and bulk load` rows without a latency limit (`402389e`) | **Weaker and unjustified** | These reads were subject to the 10 ms `fault_read_p99_ms` limit and now have only the success limit, while the journal records a read p99 of 190 to 200 ms beside a bulk load. `docs/contributing/benchmarking.md` describes the exemption, but no product documentation says that bulk writes suspend the latency target. |
 | `compare_replicas` compares `DIGEST` (`402389e`) | As strict, for stored rows | The digest covers the count, keys, versions and values of all stored rows, where the old check compared only the versions of the scenario's keys, and a missing digest fails the run. It no longer reads each key through every replica's read path, so it does not check what a replica serves from its cache. |
 | New rates and timing in `scenarios/overload.yaml` (`5a8f3ce`) | As strict, relative to peak goodput | The highest read rate fell from 2.4 to 1.4 million/s, now on 200,000 keys and one core per node, but it still lasts 60 s, the limit is still 80%, and a run fails unless it offers twice its peak goodput. The change hid no failure: the two runs recorded with it missed the limit, at 66% and 65%. |
-| The adaptive hold test's warm-up is 45 s instead of 25 s (`4dfcdfe`) | Weaker but justified by documented behaviour | `d032445` fixed an undercount of refused reads, so the already documented 0.3% rule releases the shard after about 40 s; the assertions and seed are unchanged. The test now accepts a release that is 20 s later, and the "45 seconds" in `docs/contributing/estimator-results.md` was written after the change, so it is not independent evidence. |
+| The adaptive hold test's warm-up is 45 s instead of 25 s (`4dfcdfe`) | Weaker but justified by documented behaviour | `d032445` fixed an undercount of refused reads, so the already documented 0.3% rule releases the shard after about 40 s; the assertions and seed are unchanged. The test now accepts a release that is 20 s later, and the "45 seconds" in `journal/estimator-results.md` was written after the change, so it is not independent evidence. |
 
 ## Recommended changes
 

@@ -2,7 +2,7 @@
 
 ## Problem
 The main job had run on 102 nodes with several cores. With 300 shards a node has one core, and a client's connection carries about 100 reads/s, so nearly
-every read is a packet of its own. [The docs](../docs/many-nodes.md) have the results and the hardware. Every figure is from one run unless stated.
+every read is a packet of its own. [The docs](many-nodes-results.md) have the results and the hardware. Every figure is from one run unless stated.
 
 ## What grew with the cluster
 All were found by reading the code. Except for the last, their gains were not measured singly.
@@ -105,7 +105,7 @@ Its cost in a one-core node's peak throughput was not measured.
 The split build had the connections of the large run but not its destinations. This test had 313 one-core nodes in one region, without replicas, and six load machines (four with four cores,
 two with eight). A small driver sent the standard mix through the client, without checking values. The nodes got under a third of their full load, so the delay is the load machines'.
 
-**The tunnel saturates between 15,000 and 20,000 packets/s, and its cost depends on the destinations** ([figures](../docs/many-nodes.md#what-a-client-machine-can-send)). Two of its threads carry most of the work,
+**The tunnel saturates between 15,000 and 20,000 packets/s, and its cost depends on the destinations** ([figures](many-nodes-results.md#what-a-client-machine-can-send)). Two of its threads carry most of the work,
 so eight cores did no better than four. Send rules at 33,000 reads/s, as medians over the machines; the last four were rotated, with two periods of 5 s on each machine:
 
 | interval | read p50 / p99, ms | |

@@ -1,4 +1,4 @@
-# The main job on 939 nodes, for a cluster on separate machines. See docs/many-nodes.md.
+# The main job on 939 nodes, for a cluster on separate machines. See journal/many-nodes-results.md.
 # With --seed 1, the sale key is in the 13th most read shard. The faults are injected from outside.
 cluster: {shards: 313, loss_percent: 0.1}
 catalog: {keys: 100000000}

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** Replaces a node of a cluster that {@link Deployment} configured. See docs/replace-node.md. */
+/** Replaces a node of a cluster that {@link Deployment} configured. See docs/runbook.md. */
 public final class NodeReplacement {
 
   private static final Pattern VERSION_SUFFIX = Pattern.compile("\\.v[0-9]+$");

@@ -1,2 +1,2 @@
-/** Scenario files: their model and their parser. docs/benchmarking.md has the format. */
+/** Scenario files: their model and their parser. docs/contributing/scenarios.md has the format. */
 package dev.currant.bench.scenario;

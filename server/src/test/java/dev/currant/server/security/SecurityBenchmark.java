@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 
-/** Times datagram protection and one bulk connection. docs/security.md has the command. */
+/** Times datagram protection and one bulk connection. journal/peer-security.md has the command. */
 final class SecurityBenchmark implements SecureLink.Listener {
   private static final int DATAGRAM_COUNT = 300_000;
   private static final int FRAME_BYTES = 1 << 20;

@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
-/** Times the row cache on one thread. docs/storage.md has the command. */
+/** Times the row cache on one thread. journal/row-cache.md has the command. */
 final class RowCacheBenchmark {
   private static final int KEY_COUNT = 5_000_000;
   private static final int KEY_BYTES = 16;

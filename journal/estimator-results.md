@@ -11,7 +11,7 @@ reads/s of cold keys. One run each at 0803f8f, on 12 cores; no read was stale.
 | 0.99 | 166 | 99.0 | 334 |
 | 0.999 | 16 | 13.3 | 34 |
 
-A node estimates at most one share per gap. [Read performance](../performance.md#the-estimator) has the CPU cost.
+A node estimates at most one share per gap. [Read performance](../docs/performance.md#the-estimator) has the CPU cost.
 
 ## Simulated traffic
 
@@ -20,7 +20,7 @@ A node estimates at most one share per gap. [Read performance](../performance.md
 simulation/run-estimator-variant no-audit --scenario followers_1000    # without one part
 ```
 
-One shard of a million keys runs in the [simulation](simulation.md), at round trips of 12/70/62 ms and 1% loss. Each region
+One shard of a million keys runs in the [simulation](../docs/contributing/simulation.md), at round trips of 12/70/62 ms and 1% loss. Each region
 reads 20,000 keys/s (Zipf 0.99, p = 0.999) against 1,800 writes/s in all. `TrafficScenario` describes every event. A follower
 reads a key in the far region right after its acknowledgement.
 
@@ -65,4 +65,4 @@ The estimates of all 108 runs, by stated confidence. Risks are per million reads
 | `always` | 0.999 | 8,359 | 27 | 390 | **3,230** |
 
 Bold exceeds the stated risk. A sudden burst is stale at whatever confidence calm traffic has earned, and only the
-[error budget](estimator.md#error-budget) bounds it.
+[error budget](../docs/contributing/estimator.md#error-budget) bounds it.

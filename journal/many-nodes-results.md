@@ -6,7 +6,7 @@ The load machines' network [was saturated](#what-a-client-machine-can-send): at 
 
 ## Three sizes
 
-![Throughput and read p99 against the number of nodes](images/many-nodes.png)
+![Throughput and read p99 against the number of nodes](many-nodes.png)
 
 The standard mix at about 2,200 reads/s per node, with round trips of 12, 70 and 62 ms, 0.1% loss, TLS and default settings. Each column is 50 s without faults
 from one run at 977d32a, after a warm-up of 60 to 80 s. The offered load was fixed, so the throughput is no maximum.
@@ -29,7 +29,7 @@ from one run at 977d32a, after a warm-up of 60 to 80 s. The offered load was fix
 | Threads per node | 59 | 51 | 59 |
 | Sockets per node: clients + others | 3 + 8 | 6 + 8 | 60 + 8 |
 
-The machines were virtual (AMD EPYC, 4 GiB per core, shared hosts whose speeds differ by up to a factor of 2), with [idle polling off](scale.md#virtual-machines).
+The machines were virtual (AMD EPYC, 4 GiB per core, shared hosts whose speeds differ by up to a factor of 2), with [idle polling off](../docs/scale.md#virtual-machines).
 Their traffic crossed user-space tunnels, which took 14 to 19% of a node's core beside Currant's 25%.
 [Status and loading](#status-and-loading) are faster in the current code, which has not run on 1,000 machines.
 
@@ -39,7 +39,7 @@ Their traffic crossed user-space tunnels, which took 14 to 19% of a node's core 
 ./currant bench scenarios/thousand-nodes.yaml --topology conf/topology.json --hub hub1:7000 --processes 60 --seed 1   # the hub
 ```
 
-[Benchmarking from several machines](distributed-benchmark.md) has the method. None of 502 million reads was stale, and all replicas compared equal at the end.
+[Benchmarking from several machines](../docs/distributed-benchmark.md) has the method. None of 502 million reads was stale, and all replicas compared equal at the end.
 Read p99 is the median over the period's half seconds.
 
 | period | read p99 in a / b / c, ms | failed item reads | failed writes |
@@ -95,7 +95,7 @@ For 939, the topology listed each of 313 nodes three times. A node costs the com
 | A sale of 5,000 writes/s, with 4,000 reads/s per region | 72% of the sale's writes and 38% of its reads failed. Every promise held. |
 | 29,000 reads/s from 33 connections, as for the most read key at 2 million reads/s | 99% of them failed. |
 
-On one core [`heartbeat_ms`](settings.md) defaults to 8, and the compiler inlines less. A new node still compiles for about a minute on the core that serves, so raise its load gradually.
+On one core [`heartbeat_ms`](../docs/settings.md) defaults to 8, and the compiler inlines less. A new node still compiles for about a minute on the core that serves, so raise its load gradually.
 
 ## 48 nodes on one machine
 
@@ -119,4 +119,4 @@ for each treats them as one-core nodes. Three runs at 41678fb:
 At da4bfa5 the cluster started in 19 s, and a minute later an idle node took 5.9% of a core and 680 MiB.
 `benchmarks/many-nodes/thread-cpu.py 8 COMMAND` prints the cores by thread for every 8 s of a command.
 
-[The journal](../journal/thousand-nodes.md) has the rehearsals and the alternatives.
+[The journal](thousand-nodes.md) has the rehearsals and the alternatives.
