@@ -1,10 +1,12 @@
 """Checks that requests succeed, and get a timely reply, whenever the faults allow it."""
 
+import dataclasses
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from recorder import WRITE_COMMANDS
-from records import DEFAULT_DEADLINE_MS, OK, Interval, Request, Timeline
+from records import DEFAULT_DEADLINE_MS, OK, Interval, Request, Timeline, find_overlapping
 from safety_checks import find_denial
 
 MINIMUM_SUCCESS_RATIO = 0.99
@@ -14,14 +16,6 @@ REPLY_GRACE_MS = 2000
 # From docs/commands.md: after a pause of 300 ms, a node refuses writes for 100 ms.
 LONG_PAUSE_NS = 300_000_000
 WRITE_REFUSAL_NS = 100_000_000
-
-
-def find_overlapping(intervals: list[Interval], request: Request) -> set[str]:
-    return {
-        interval.name
-        for interval in intervals
-        if interval.start_ns <= request.receive_ns and request.send_ns <= interval.end_ns
-    }
 
 
 def is_connected(first_region: str, second_region: str, cuts: set[str]) -> bool:
@@ -78,6 +72,22 @@ def find_responsible_phase(request: Request, timeline: Timeline) -> Interval | N
     return next(phases, None)
 
 
+def select_faults(timeline: Timeline, requests: list[Request]) -> Timeline:
+    """Drops the outages and cuts that lie before or after all of `requests`."""
+    start_ns = min((request.send_ns for request in requests), default=0)
+    end_ns = max((request.receive_ns for request in requests), default=0)
+
+    def select_intervals(intervals: list[Interval]) -> list[Interval]:
+        return [item for item in intervals if item.start_ns <= end_ns and start_ns <= item.end_ns]
+
+    return dataclasses.replace(
+        timeline,
+        unresponsive=select_intervals(timeline.unresponsive),
+        not_serving=select_intervals(timeline.not_serving),
+        cuts=select_intervals(timeline.cuts),
+    )
+
+
 def count_outcomes(
     requests: list[Request], timeline: Timeline, by_send_time_only: bool = False
 ) -> dict[str, Counter[str]]:
@@ -87,16 +97,19 @@ def count_outcomes(
     are left out.
     """
     outcomes: dict[str, Counter[str]] = defaultdict(Counter)
+    requests = sorted(requests, key=lambda request: request.send_ns)
+    send_times = [request.send_ns for request in requests]
     for phase in timeline.phases:
-        for request in requests:
+        start, end = bisect_left(send_times, phase.start_ns), bisect_left(send_times, phase.end_ns)
+        faults = select_faults(timeline, requests[start:end])
+        for request in requests[start:end]:
             if (
-                phase.start_ns <= request.send_ns < phase.end_ns
-                and not request.is_local
+                not request.is_local
                 and request.deadline_ms >= DEFAULT_DEADLINE_MS
                 and find_denial(request) is None
                 and not is_documented_refusal(request, timeline)
-                and is_node_reachable(request, timeline)
-                and is_quorum_reachable(request, timeline)
+                and is_node_reachable(request, faults)
+                and is_quorum_reachable(request, faults)
             ):
                 kind = "writes" if request.command in WRITE_COMMANDS else "reads"
                 kind = "bulk writes" if request.is_bulk else kind

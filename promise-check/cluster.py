@@ -122,6 +122,8 @@ class Cluster:
     async def recreate_read_replica(self, node_id: str) -> None:
         self.record_start_of_outage(node_id)
         await self.run_command("remove-read-replica", node_id)
+        removal = Interval(node_id, self._down_since_ns[node_id], time.monotonic_ns())
+        self.timeline.redirections.append(removal)
         await self.run_command("add-read-replica", node_id.split("-")[0])
         await self.wait_until_serving(node_id)
 

@@ -115,7 +115,7 @@ class JavaClient:
             int(send_ns),
             int(receive_ns),
             outcome,
-            message="" if outcome == OK else " ".join([outcome, *fields]),
+            message="" if outcome == OK else " ".join(fields) or outcome,
             client_region=self.name[0],
             # A read depends on no single node. A write may fail with the local voter.
             node_id=f"{self.name[0]}{shard}" if is_write else self.name,

@@ -1,5 +1,6 @@
 """The recorded history. All times are CLOCK_MONOTONIC nanoseconds, shared by all processes."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -95,6 +96,14 @@ class Interval(NamedTuple):
     end_ns: int
 
 
+def find_overlapping(intervals: Iterable[Interval], request: Request) -> set[str]:
+    return {
+        interval.name
+        for interval in intervals
+        if interval.start_ns <= request.receive_ns and request.send_ns <= interval.end_ns
+    }
+
+
 @dataclass
 class History:
     requests: list[Request] = field(default_factory=list)
@@ -131,4 +140,6 @@ class Timeline:
     unresponsive: list[Interval] = field(default_factory=list)
     not_serving: list[Interval] = field(default_factory=list)
     pauses: list[Interval] = field(default_factory=list)
+    # A node that stops beside another copy in its region may redirect untagged commands.
+    redirections: list[Interval] = field(default_factory=list)
     cuts: list[Interval] = field(default_factory=list)

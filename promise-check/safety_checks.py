@@ -2,7 +2,7 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from recorder import WRITE_COMMANDS
 from records import (
@@ -12,9 +12,11 @@ from records import (
     PRESENT_VALUE_ID,
     READER,
     History,
+    Interval,
     Read,
     Request,
     Write,
+    find_overlapping,
 )
 from write_index import REFUSED_OUTCOMES, LowerBound, WriteIndex, get_lower_bound
 
@@ -239,10 +241,12 @@ def check_exports(history: History, index: WriteIndex) -> Iterator[str]:
             yield f"row is stale or missing: {read}"
 
 
-def check_replies(history: History) -> Iterator[str]:
+def check_replies(history: History, redirections: Sequence[Interval] = ()) -> Iterator[str]:
     """Every reply has the documented shape, and an error code that fits its command."""
     for request in {*history.requests, *(write.request for write in history.writes)}:
         outcomes = WRITE_OUTCOMES if request.command in WRITE_COMMANDS else READ_OUTCOMES
+        if not request.is_tagged and request.node_id in find_overlapping(redirections, request):
+            outcomes = (*outcomes, "MOVED")
         if find_denial(request) is None and request.outcome not in outcomes:
             yield f"unexpected reply: {request}"
 

@@ -235,6 +235,13 @@ class ReplyTest(unittest.TestCase):
             history = History(requests=[Request(command, 0, 1, code)])
             self.assertEqual(expected_count, len(list(safety_checks.check_replies(history))))
 
+    def test_only_a_stopping_node_redirects_and_only_untagged_commands(self) -> None:
+        for is_tagged, send_ns, expected_count in [(False, 5, 0), (True, 5, 1), (False, 20, 1)]:
+            request = Request("SET", send_ns, send_ns + 1, "MOVED", is_tagged=is_tagged)
+            history, redirections = History(requests=[request]), [Interval("a0", 0, 10)]
+            violations = list(safety_checks.check_replies(history, redirections))
+            self.assertEqual(expected_count, len(violations))
+
     def test_error_codes_of_single_rows(self) -> None:
         row = build_write("x", None, 0, outcome="DEADLINE")
         history = History(requests=[Request("CMSET", 0, 1, "BUSY")], writes=[row])

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from records import OK, PRESENT_VALUE_ID, History, Read, Write
 
-REFUSED_OUTCOMES = ("UNAVAILABLE", "BUSY", "NOT_SENT", "ERR", "NOAUTH", "NOPERM")
+REFUSED_OUTCOMES = ("UNAVAILABLE", "BUSY", "NOT_SENT", "ERR", "NOAUTH", "NOPERM", "MOVED")
 
 
 class UpperBound(NamedTuple):
