@@ -252,6 +252,16 @@ class ScriptedFaultTest {
   }
 
   @Test
+  void heavyLossOnOneLinkStopsNoBulkWrite() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.maxValueBytes = 12_000;
+    addTraffic(scenario, 8, 100, 1000);
+    scenario.faults.add(new Fault(FaultKind.HEAVY_LOSS, 2 * SECOND, 6 * SECOND, 1, FAR_NODE, 700));
+
+    runAndCheck(scenario);
+  }
+
+  @Test
   void linkThatBecomesFasterIsNotTakenForAPause() {
     Scenario scenario = createThreeRegionScenario();
     addTraffic(scenario, 6, 500, 500);
