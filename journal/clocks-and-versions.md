@@ -73,3 +73,13 @@ In a smaller set with `CLOCK`, none did.
 A link that really became faster by r costs at most r - 1 ms of waiting until the next measurement, and nothing for the packets that are
 themselves faster. That cost was not measured on separate machines. What the clock slews between a peer's last packet and the end of
 its promise is still covered only by `clock_error`: at 83,333 ppm that is 4 ms in 45, during the 100 ms before the offset is voided. No seed has shown it.
+
+## A slew behind a backlog
+
+Three of about 90,000 seeds at 3e3699f gave stale reads at confidence 1, all with a slewed clock. All three passed with a fix for short links that had just landed, which proved nothing: any change moves a seed.
+Two were read replicas on such links. The third, seed 7509720, was a voter, with an error of 56 ms. It had been frozen while a peer's clock gained 61 ms, and then worked off a backlog that
+made every packet at least 55 ms late. No sample rose by more than the tolerated 6 ms, so it kept the old offset. The code of 72d2396 has the same hole.
+
+The peer's report had fallen by the whole 61 ms, but that counted only against confirmation, since a slower link lowers it too. Promises and version floors now charge the fall beyond the tolerance.
+The price is a shorter horizon from a peer while the link to it has a standing queue, until the next measurement. A report is a maximum over one or two periods, so a slew that is still
+going on behind a backlog is seen that much later.

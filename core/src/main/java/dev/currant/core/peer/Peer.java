@@ -229,7 +229,9 @@ public final class Peer {
 
   /** Returns the earliest local time that {@code peerNanos} can be, or the distant past. */
   public long convertToEarliest(long peerNanos, long nowNanos) {
-    return clock.hasOffset(nowNanos) ? peerNanos - clock.getHighestOffset(nowNanos) : DISTANT_PAST;
+    return clock.hasOffset(nowNanos)
+        ? peerNanos - clock.getHighestPromiseOffset(nowNanos)
+        : DISTANT_PAST;
   }
 
   /** Returns the latest local time that {@code peerNanos} can be. */

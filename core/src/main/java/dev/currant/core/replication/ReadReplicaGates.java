@@ -137,6 +137,6 @@ public final class ReadReplicaGates {
     }
     gates.stream = convertible ? voter.getIncoming() : null;
     gates.validSincePeerNanos = voter.clock.getValidSincePeerNanos();
-    gates.offsetNanos = convertible ? voter.clock.getHighestOffset(nowNanos) : 0;
+    gates.offsetNanos = convertible ? voter.clock.getHighestPromiseOffset(nowNanos) : 0;
   }
 }

@@ -245,7 +245,11 @@ public final class WriteCoordinator {
         || peer.convertToEarliest(promiseEndNanos, nowNanos) <= nowNanos) {
       return NO_FLOOR;
     }
-    return nowNanos + peer.clock.getHighestOffset(nowNanos) + status.shardOffsetNanos();
+    long offsetNanos = peer.clock.getHighestPromiseOffset(nowNanos);
+    // A version that is further ahead would wait longer for its votes than a round trip takes.
+    return offsetNanos - peer.clock.getHighestOffset(nowNanos) > peer.getRoundTripNanos()
+        ? NO_FLOOR
+        : nowNanos + offsetNanos + status.shardOffsetNanos();
   }
 
   private void stampAfterRoundTrip(WriteRequest write) {

@@ -36,6 +36,7 @@ public final class PeerClock {
   private long adoptedSample;
   private long adoptedReport;
   private long highestSampleSinceAdoption;
+  private long latestReport;
   private long adoptedNanos = Times.DISTANT_PAST;
   private long adoptedWallClockOffset;
   private long wallClockOffset;
@@ -82,6 +83,7 @@ public final class PeerClock {
    */
   public void recordStatus(long report, long wallClockOffset, long nowNanos) {
     this.wallClockOffset = wallClockOffset;
+    latestReport = report == WindowedMaximum.EMPTY ? latestReport : report;
     long sample = recentSamples.getMaximum(nowNanos);
     if (report == WindowedMaximum.EMPTY || sample + report > toleranceNanos) {
       anchorNanos = Times.DISTANT_FUTURE;
@@ -194,12 +196,22 @@ public final class PeerClock {
     long estimate = combineEstimates(Math::max, nowNanos);
     long riseNanos = highestSampleSinceAdoption - adoptedSample;
     // The clock error includes the tolerance, but the causal bound of a short link does not, and
-    // the
-    // offset may have moved by that much between the adopted report and the adopted sample.
+    // the offset may have moved by that much between the adopted report and the adopted sample.
     return Math.min(
             riseNanos + toleranceNanos - adoptedReport,
             estimate + clockErrorNanos + Math.max(0, riseNanos - toleranceNanos))
         + getDrift(nowNanos);
+  }
+
+  /**
+   * As {@link #getHighestOffset}, for the times in a peer's promises. A backlog of arriving packets
+   * hides a rise, but not the fall of the peer's report that goes with it. That fall is charged,
+   * although it may only be a slower link.
+   */
+  public long getHighestPromiseOffset(long nowNanos) {
+    long unseenRiseNanos =
+        adoptedReport - latestReport - (highestSampleSinceAdoption - adoptedSample);
+    return getHighestOffset(nowNanos) + Math.max(0, unseenRiseNanos - getMaxShiftNanos(nowNanos));
   }
 
   private boolean matchesAdoptedReport(long report, long nowNanos) {

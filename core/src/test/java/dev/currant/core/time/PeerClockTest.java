@@ -122,4 +122,16 @@ class PeerClockTest {
 
     assertThat(shortLinkClock.getHighestOffset(nowNanos)).isGreaterThanOrEqualTo(shiftNanos);
   }
+
+  @Test
+  void riseThatABacklogHidesIsChargedToPromises() {
+    exchangeHeartbeats(SECOND, 31 * MILLISECOND, 31 * MILLISECOND, 0);
+    trueOffset += 60 * MILLISECOND;
+
+    exchangeHeartbeats(100 * MILLISECOND, 95 * MILLISECOND, 31 * MILLISECOND, -60 * MILLISECOND);
+
+    assertThat(clock.hasOffset(nowNanos)).isTrue();
+    assertThat(clock.getHighestPromiseOffset(nowNanos))
+        .isBetween(trueOffset, trueOffset + 2 * CLOCK_ERROR);
+  }
 }
