@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -70,6 +72,7 @@ final class ClientDriver {
     private final RequestOptions options;
     private final List<String> keys;
     private final String[] values;
+    private final long callerTimeoutMillis;
     private final StringBuffer output;
     private final long startNanos;
 
@@ -82,6 +85,8 @@ final class ClientDriver {
               .withDeadline(Duration.ofMillis(Long.parseLong(fields[5])));
       this.keys = List.of(fields[6].split(","));
       this.values = fields[7].split(",");
+      this.callerTimeoutMillis =
+          fields[8].equals(ABSENT) ? Integer.MAX_VALUE : Long.parseLong(fields[8]);
       this.output = new StringBuffer(fields[0]);
       this.startNanos = System.nanoTime();
     }
@@ -96,6 +101,7 @@ final class ClientDriver {
             case "CSET" ->
                 commands
                     .setAsync(key, HEX.parseHex(values[0]), options)
+                    .orTimeout(callerTimeoutMillis, TimeUnit.MILLISECONDS)
                     .whenComplete(this::recordResult);
             case "CMSET" -> CompletableFuture.runAsync(this::writeRows, BLOCKING_THREADS);
             case "POLL" -> CompletableFuture.runAsync(this::pollKeys, BLOCKING_THREADS);
@@ -220,6 +226,9 @@ final class ClientDriver {
     }
     if (outcome instanceof CompletionException wrapper) {
       return formatOutcome(wrapper.getCause());
+    }
+    if (outcome instanceof TimeoutException) {
+      return "UNKNOWN the caller stopped waiting";
     }
     return outcome instanceof CurrantException error
         ? error.getCode() + " " + error.getMessage()

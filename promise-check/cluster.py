@@ -147,7 +147,7 @@ class Cluster:
 
     async def drain_node(self, node_id: str) -> None:
         pid = self._read_nodes()[node_id]["pid"]
-        self._down_since_ns[node_id] = time.monotonic_ns() + DRAIN_DELAY_NS
+        self._down_since_ns.setdefault(node_id, time.monotonic_ns() + DRAIN_DELAY_NS)
         os.kill(pid, signal.SIGTERM)
         await wait_for_exit([pid])
 

@@ -1,8 +1,8 @@
 """Runs the Java client in ClientDriver.java, and records its calls.
 
 An input line has these fields: call id, command name, session, token to import, confidence,
-deadline, keys and hexadecimal values. An output line has the call id, the items and the exported
-token, separated by tabs. An item is a key index, two times and an outcome.
+deadline, keys, hexadecimal values and the caller's timeout. An output line has the call id, the
+items and the exported token, separated by tabs. An item is a key index, two times and an outcome.
 """
 
 import asyncio
@@ -86,6 +86,7 @@ class JavaClient:
             str(command.deadline_ms or DEFAULT_DEADLINE_MS),
             ",".join(command.keys),
             ",".join(values),
+            str(command.caller_timeout_ms or ABSENT),
         ]
         if self._output_task.done():
             raise ClusterError(f"Java client {self.name} has exited")
@@ -122,7 +123,7 @@ class JavaClient:
             session=command.session,
             step=command.step,
             requested_confidence=command.get_confidence(),
-            deadline_ms=command.deadline_ms or DEFAULT_DEADLINE_MS,
+            deadline_ms=command.caller_timeout_ms or command.deadline_ms or DEFAULT_DEADLINE_MS,
             # A `BulkWriter` repeats refused rows past their deadline.
             is_tagged=not command.is_bulk,
             shards=(shard,),

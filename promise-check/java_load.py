@@ -43,7 +43,8 @@ class JavaLoad:
                 *(repeat_action(signals, 0.1, self._poll_keys, c) for c in clients[:-1]),
                 *(repeat_action(signals, 0.02, self._repeat_read, c) for c in clients * 2),
                 *(repeat_action(signals, 0.1, self._read_own_write, c) for c in clients * 2),
-                *(repeat_action(signals, 0.1, self._overwrite_abandoned_write, c) for c in clients),
+                *(repeat_action(signals, 0.1, self._abandon_write, c) for c in clients),
+                *(repeat_action(signals, 0.2, self._overlap_writes, c) for c in clients),
             )
         finally:
             await asyncio.gather(*(client.kill_process() for client in clients))
@@ -86,15 +87,27 @@ class JavaLoad:
         for command in (self._build_read(keys), write, self._build_read(keys)):
             await client.run_command(command)
 
-    async def _overwrite_abandoned_write(self, client: JavaClient) -> None:
+    async def _abandon_write(self, client: JavaClient) -> None:
         """Uses a new key, so the final reads show a first write that was stamped late."""
         key = f"abandoned:{next(self._serial_numbers)}"
         deadline_ms = self._random.choice([2, 10, 40, 150, None])
         first = Command("CSET", [key], deadline_ms=deadline_ms, session=key)
+        if self._random.random() < 0.5:
+            first.deadline_ms, first.caller_timeout_ms = None, deadline_ms
         if (await client.run_command(first)).outcome != OK:
             second = self._build_write([key])
             second.session, second.step = key, 1
             await client.run_command(second)
+
+    async def _overlap_writes(self, client: JavaClient) -> None:
+        """A session's writes of one key have to take effect in the order of their calls."""
+        key = f"overlapping:{next(self._serial_numbers)}"
+        tasks = []
+        for step in range(5):
+            command = Command("CSET", [key], session=key, step=step)
+            tasks.append(asyncio.create_task(client.run_command(command)))
+            await asyncio.sleep(self._random.choice([0, 0.01, 0.06]))
+        await asyncio.gather(*tasks)
 
     async def _run_moving_session(self) -> None:
         """Starts without a token, so it can hit at once, and then moves among clients and nodes."""

@@ -5,6 +5,7 @@ import itertools
 
 from cluster import Cluster
 from connection import Connection
+from java_client import JavaClient
 from recorder import Command, Recorder, Route
 from workload import Signals
 
@@ -13,6 +14,8 @@ DEADLINE_MS = 900
 # Longer than the deadline and the session's next write.
 DELAY_S = 1.6
 LINK_STALL_S = 1.5
+# Longer than a failover, and shorter than the pause after which a node refuses writes.
+VOTER_PAUSE_S = 0.2
 COMMAND_PAIRS = [("CSET", "CSET"), ("CSET", "CDEL"), ("CDEL", "CSET")]
 
 
@@ -42,6 +45,29 @@ class LateWrites:
                 await self._delay_forwarded_writes()
             finally:
                 self._suspend_event.clear()
+
+    async def overwrite_behind_paused_voter(self) -> None:
+        """A Java client's first write waits in the socket of a0, and the second can go to b0."""
+        client = JavaClient("a-overwriting", self._recorder)
+
+        async def write_twice(deadline_ms: int | None, caller_timeout_ms: int | None) -> None:
+            key = next(self._keys)
+            first = Command("CSET", [key], session=key)
+            first.deadline_ms, first.caller_timeout_ms = deadline_ms, caller_timeout_ms
+            await client.run_command(first)
+            await client.run_command(Command("CSET", [key], session=key, step=1))
+
+        await client.start_process()
+        try:
+            await write_twice(None, None)
+            for _ in range(4):
+                self._cluster.pause_node("a0")
+                writes = asyncio.gather(write_twice(40, None), write_twice(None, 40))
+                await asyncio.sleep(VOTER_PAUSE_S)
+                await self._cluster.resume_node("a0")
+                await asyncio.gather(writes, asyncio.sleep(1))
+        finally:
+            await client.kill_process()
 
     async def _delay_client_write(
         self, route: Route, names: tuple[str, str], has_bounds: bool

@@ -77,6 +77,8 @@ class Command:
     before_clock: int | None = None
     # The bytes leave this late, as on a stalled link, and the client gives up at its deadline.
     delay_s: float = 0
+    # The caller of a Java client's CSET completes the future itself after this time.
+    caller_timeout_ms: int | None = None
     # Overrides `padding_size` for single keys.
     padding_sizes: dict[str, int] = field(default_factory=dict)
 

@@ -216,6 +216,7 @@ def list_phases(
     transfers: Transfers,
 ) -> list[Phase]:
     faults, bursts = Faults(cluster, seed), Bursts(recorder)
+    late_writes = LateWrites(cluster, recorder, signals)
     phases: list[Phase] = [
         IdlePeriods(cluster, recorder, signals, seed).end_idle_periods,
         FlappingLinks(cluster, recorder, signals).follow_bursts_behind_flapping_links,
@@ -229,7 +230,7 @@ def list_phases(
         faults.erase_all_copies_but_one,
         faults.kill_all_nodes,
         faults.cut_one_link,
-        LateWrites(cluster, recorder, signals).delay_writes_on_fresh_connections,
+        late_writes.delay_writes_on_fresh_connections,
         faults.lose_packets,
     ]
     if scenario.phase_set == "operations":
@@ -244,6 +245,7 @@ def list_phases(
     if scenario.has_java_load:
         lease_faults = LeaseFaults(cluster, recorder, seed)
         phases += [
+            late_writes.overwrite_behind_paused_voter,
             lease_faults.isolate_regions_briefly,
             lease_faults.partition_one_region,
             lease_faults.load_behind_paused_client,
