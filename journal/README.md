@@ -36,6 +36,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The load generator and the demo's load](load-generator.md)
 - [Overload](overload.md)
 - [Write admission](write-admission.md)
+- [CPU time of the replica and log threads](cpu-time.md)
 - [Comparing with other stores](peer-comparison.md)
 - [Peer security](peer-security.md)
 - [An independent check of the promises](promise-check.md)

@@ -43,6 +43,25 @@ Rejected on paper:
 - **Refuse only at the head of the queue.** At 160,000 in flight that is 300,000 refusals a second on the replica thread, which is the bottleneck.
 - **A window of unacknowledged writes.** Two near replicas would then outrun the far one, and its reads would fail.
 
+## Refusals cost a core
+
+Three runs on an idle machine did not confirm the table above. A driver that resends at once got a million refusals a second, which took one core of the five.
+Cheaper refusals would only make that loop faster, so `RefusalLimiter` reads such connections more slowly, at 200,000 refusals a second per I/O thread.
+
+| goodput in thousands per second | 16,000 in flight | 64,000 | 160,000 | read p50 at that node, ms |
+| --- | --- | --- | --- | --- |
+| 72d2396 | 97, 102, 113 | 40, 32, 29 | 10, 17, 17 | 84 to 492 |
+| Unlimited refusals | 97, 131, 108 | 73, 98, 83 | 75, 77, 103 | 7 to 11 |
+| **Limited refusals** | 96, 128, 135 | 87, 122, 127 | 100, 122, 131 | 0.8 to 1.9 |
+
+In the last row no write got `UNKNOWN`, and no other client's request failed. `BUSY` took a median of 120 to 130 ms at 64,000 in flight, and 410 to 450 ms at 160,000.
+
+## Bulk writes beside a lossy link
+
+Bulk writes at first needed room in every stream. Heavy loss lowers a stream's rate to 1 MB/s, where 20 ms is 20 KB, so it stayed full: three simulation seeds failed their availability check. They now keep 0.5 MB/s while any stream has room.
+
 ## What remains
 
-A client that resends at once gets 1.2 million refusals a second, which fill its I/O thread. Other reads on that thread then have a median of 9 ms instead of 1; before, it was 190.
+- Read p99 is 25 to 170 ms whenever writes saturate the cores, with or without excess load.
+- On four busy cores (49,000 to 62,000 writes/s) the queue outlasts half of the default deadline, and up to 7% of a light client's writes at the overloaded node failed.
+- The refusals for a dead replica did not recur on real processes at 72d2396 in four runs, probably because the stream's rate had grown before the kill. Only the deterministic test shows them, and no disk was filled.

@@ -71,7 +71,8 @@ final class CpuTimeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Dataset dataset = new Dataset(keyCount, 100, 300);
-    try (StoreClient client = connectClient(ClientKind.JAVA, addresses.getFirst(), dataset)) {
+    try (StoreClient client =
+        connectClient(clientKinds.getFirst(), addresses.getFirst(), dataset)) {
       new Loader(keyCount, LOAD_WINDOW_SIZE, client::writeItem).sendWrites();
     }
     List<ProcessHandle> nodes =
