@@ -84,7 +84,8 @@ public final class Node implements AutoCloseable {
             new IoThread(
                 "currant-io" + index,
                 resources,
-                config.getSettings().getBoolean(Setting.IO_URING)));
+                config.getSettings().getBoolean(Setting.IO_URING),
+                config.getSettings().getNanos(Setting.POLL_INTERVAL_MS)));
         addCloseStep(ioThreads.getLast().getEventLoop());
       }
       EventLoop replicaLoop = openEventLoop("currant-replica");

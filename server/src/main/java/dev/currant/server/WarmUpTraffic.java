@@ -5,6 +5,7 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.resp.RespWriter;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -15,13 +16,17 @@ import java.util.concurrent.locks.LockSupport;
 /** Sends a mix of all read and write commands to the first node of a topology. */
 final class WarmUpTraffic {
   private static final long START_TIMEOUT_NANOS = 30_000_000_000L;
-  private static final long MIN_TRAFFIC_NANOS = 1_500_000_000;
 
   /** Reached only on a starved machine, where interpreted code would miss deadlines. */
   private static final long MAX_TRAFFIC_NANOS = 20_000_000_000L;
 
   /** About four times the calls after which the JIT compiler optimizes a method. */
   private static final long MIN_COMMAND_COUNT = 20_000;
+
+  /** The traffic ends after a period in which the JIT compiler was mostly idle. */
+  private static final long PERIOD_NANOS = 500_000_000;
+
+  private static final double MAX_COMPILER_LOAD = Integer.getInteger("x.load", 50) / 100.0;
 
   /** Several readable sockets take other code than one does. */
   private static final int CONNECTION_COUNT = 4;
@@ -58,7 +63,7 @@ final class WarmUpTraffic {
   /** Returns the number of commands that were sent while the node was serving. */
   long sendTraffic() throws IOException {
     List<Socket> sockets = new ArrayList<>();
-    try {
+    try (Socket writeSocket = new Socket(address.host(), address.port())) {
       while (sockets.size() < CONNECTION_COUNT) {
         sockets.add(new Socket(address.host(), address.port()));
         sockets.getLast().setTcpNoDelay(true);
@@ -67,9 +72,17 @@ final class WarmUpTraffic {
       waitUntilServing(sockets.getFirst());
       long commandCount = 0;
       long startNanos = System.nanoTime();
-      while (needsMoreTraffic(commandCount, System.nanoTime() - startNanos)) {
-        commandCount += runRound(sockets.subList(0, 1 + random.nextInt(CONNECTION_COUNT)));
-      }
+      double compilerLoad;
+      do {
+        long periodStartNanos = System.nanoTime();
+        long compileNanos = getCompileNanos();
+        while (System.nanoTime() - periodStartNanos < PERIOD_NANOS) {
+          commandCount += runRound(sockets.subList(0, 1 + random.nextInt(CONNECTION_COUNT)));
+          sendUntaggedWrite(writeSocket);
+        }
+        compilerLoad =
+            (double) (getCompileNanos() - compileNanos) / (System.nanoTime() - periodStartNanos);
+      } while (needsMoreTraffic(commandCount, compilerLoad, System.nanoTime() - startNanos));
       return commandCount;
     } finally {
       for (Socket socket : sockets) {
@@ -78,16 +91,29 @@ final class WarmUpTraffic {
     }
   }
 
-  static boolean needsMoreTraffic(long commandCount, long elapsedNanos) {
-    return elapsedNanos
-        < (commandCount < MIN_COMMAND_COUNT ? MAX_TRAFFIC_NANOS : MIN_TRAFFIC_NANOS);
+  static boolean needsMoreTraffic(long commandCount, double compilerLoad, long elapsedNanos) {
+    return elapsedNanos < MAX_TRAFFIC_NANOS
+        && (commandCount < MIN_COMMAND_COUNT || compilerLoad > MAX_COMPILER_LOAD);
   }
 
-  /** Returns the number of commands. A quarter of the sockets get only the end mark. */
+  /** Returns 0 in a JVM without a JIT compiler. */
+  private static long getCompileNanos() {
+    var compiler = ManagementFactory.getCompilationMXBean();
+    return compiler == null ? 0 : compiler.getTotalCompilationTime() * 1_000_000;
+  }
+
+  /** Does not wait for the reply, which would delay the next round. */
+  private void sendUntaggedWrite(Socket socket) throws IOException {
+    addCommand(List.of("SET", createKey(), createValue()));
+    socket.getOutputStream().write(writer.removeBytes(0));
+    socket.getInputStream().skipNBytes(socket.getInputStream().available());
+  }
+
+  /** Returns the number of commands. Most sockets get few, so that code per packet runs often. */
   private int runRound(List<Socket> sockets) throws IOException {
     int commandCount = 0;
     for (Socket socket : sockets) {
-      int count = random.nextInt(4) == 0 ? 0 : random.nextInt(MAX_COMMANDS_PER_ROUND);
+      int count = random.nextInt(random.nextInt(4) == 0 ? MAX_COMMANDS_PER_ROUND : 3);
       for (int index = 0; index < count; index++) {
         addCommand(createCommand());
       }
@@ -115,32 +141,58 @@ final class WarmUpTraffic {
     throw new IOException("the temporary nodes did not start in time");
   }
 
-  /** Untagged commands delay the end of a round, so those that wait for a disk are rare. */
   private List<String> createCommand() {
-    List<String> command = new ArrayList<>();
-    boolean tagged = random.nextInt(8) > 0;
-    if (tagged) {
-      command.addAll(List.of("TAG", Integer.toString(random.nextInt(1_000_000))));
+    return random.nextInt(4) == 0 ? createUntaggedRead() : createTaggedCommand();
+  }
+
+  /** An untagged read that waits delays the end of its round, so it avoids the hot key and misses. */
+  private List<String> createUntaggedRead() {
+    boolean isPage = random.nextInt(8) == 0;
+    List<String> command = new ArrayList<>(List.of(isPage ? "MGET" : "GET"));
+    for (int index = 0; index < (isPage ? PAGE_KEY_COUNT : 1); index++) {
+      command.add(
+          random.nextInt(50) == 0 ? createKey() : formatKey(random.nextInt(1, KEY_COUNT)));
     }
-    int choice = random.nextInt(tagged ? 10 : 500);
+    return command;
+  }
+
+  private List<String> createTaggedCommand() {
+    List<String> command = new ArrayList<>(List.of("TAG", "" + random.nextInt(1_000_000)));
+    // As with the Java client, consecutive commands often have equal options.
+    long clock = (System.nanoTime() + epochOffsetNanos) / 100_000 * 100_000;
+    int choice = random.nextInt(100);
     if (choice == 0) {
-      command.addAll(List.of(tagged ? "CSET" : "SET", createKey(), createValue()));
-    } else if (choice % 8 == 1) {
-      command.addAll(tagged ? List.of("CMGET", "" + PAGE_KEY_COUNT) : List.of("MGET"));
+      command.addAll(List.of("LEASE", "LOCAL", "CLOCK", "" + clock));
+      return command;
+    } else if (choice < 15) {
+      addWrite(command);
+      command.addAll(List.of("AFTER", "0", "BEFORE", "" + (Long.MAX_VALUE - 1)));
+    } else if (choice < 25) {
+      command.addAll(List.of("CMGET", "" + PAGE_KEY_COUNT));
       for (int index = 0; index < PAGE_KEY_COUNT; index++) {
         command.add(createKey());
       }
     } else {
-      command.addAll(List.of(tagged ? "CGET" : "GET", createKey()));
-    }
-    if (tagged) {
-      command.addAll(List.of("CONFIDENCE", "0.999", "DEADLINE", "1000", "SESSION", token, "LOCAL"));
-      command.addAll(List.of("CLOCK", Long.toString(System.nanoTime() + epochOffsetNanos)));
-      if (random.nextInt(50) == 0) {
-        command.add("QUORUM");
+      command.addAll(List.of("CGET", createKey()));
+      if (choice < 28) {
+        command.addAll(choice == 25 ? List.of("QUORUM") : List.of("CONFIDENCE", "0.99"));
       }
     }
+    command.addAll(List.of("DEADLINE", "1000", "LOCAL", "CLOCK", "" + clock));
+    command.addAll(List.of("SESSION", token));
     return command;
+  }
+
+  private void addWrite(List<String> command) {
+    if (random.nextInt(100) > 0) {
+      command.addAll(List.of("CSET", createKey(), createValue()));
+      return;
+    }
+    command.addAll(List.of("CMSET", "" + PAGE_KEY_COUNT));
+    for (int index = 0; index < PAGE_KEY_COUNT; index++) {
+      command.addAll(List.of(createKey(), createValue()));
+    }
+    command.add("BULK");
   }
 
   private String createValue() {
@@ -151,7 +203,10 @@ final class WarmUpTraffic {
   /** Includes one hot key, whose writes overlap, and keys that miss the row cache. */
   private String createKey() {
     int choice = random.nextInt(100);
-    int index = choice < 10 ? 0 : random.nextInt(choice < 98 ? KEY_COUNT : Integer.MAX_VALUE);
+    return formatKey(choice < 10 ? 0 : random.nextInt(choice < 98 ? KEY_COUNT : Integer.MAX_VALUE));
+  }
+
+  private static String formatKey(int index) {
     // Hashing takes whole words and the remaining bytes through different code.
     return "warm-up-key:".repeat(index % 3) + index;
   }

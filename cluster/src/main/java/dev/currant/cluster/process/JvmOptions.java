@@ -31,13 +31,9 @@ public final class JvmOptions {
           "-XX:+PerfDisableSharedMem",
           "-XX:+UseZGC");
 
-  /** Less inlining halves the compiler's CPU time. See journal/thousand-nodes.md. */
-  private static final List<String> SINGLE_CORE_OPTIONS =
-      List.of(
-          "-D" + NodeConfig.SINGLE_CORE_PROPERTY + "=true",
-          "-XX:FreqInlineSize=70",
-          "-XX:InlineSmallCode=600",
-          "-XX:MaxInlineLevel=6");
+  /** Less inlining halves the JIT compiler's CPU time. See journal/jit-compilation.md. */
+  private static final List<String> INLINING_OPTIONS =
+      List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=600");
 
   private JvmOptions() {}
 
@@ -56,8 +52,9 @@ public final class JvmOptions {
   /** Returns the options of a node; those in CURRANT_NODE_JAVA_OPTIONS come last and override. */
   public static List<String> createNodeOptions(MachineResources share, boolean hasSingleCore) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    options.addAll(INLINING_OPTIONS);
     if (hasSingleCore) {
-      options.addAll(SINGLE_CORE_OPTIONS);
+      options.add("-D" + NodeConfig.SINGLE_CORE_PROPERTY + "=true");
     }
     options.addAll(
         createHeapOptions(

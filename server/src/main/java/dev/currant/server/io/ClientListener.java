@@ -51,10 +51,11 @@ public final class ClientListener implements AutoCloseable {
 
   private static void openConnection(Channel channel, Worker worker) {
     Connection connection = new Connection(channel, worker.thread(), worker.handlerFactory());
+    SocketInput input = new SocketInput(channel, worker.thread(), connection);
     if (worker.tls() != null) {
-      channel.pipeline().addLast(new TlsDetector(worker.tls(), connection));
+      channel.pipeline().addLast(new TlsDetector(worker.tls(), connection, input));
     }
-    channel.pipeline().addLast(connection);
+    channel.pipeline().addLast(input);
   }
 
   /** Sends a plaintext error reply and closes {@code channel}. */

@@ -4,37 +4,22 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.CommandBatch;
 import dev.currant.server.resp.RequestParser;
 import dev.currant.server.resp.RespWriter;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
-import io.netty.handler.codec.DecoderException;
 import io.netty.util.NetUtil;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One client socket: it feeds commands to a {@link CommandHandler}, sends the replies of each
  * socket read with one write, and stops reading while its queues are full. Owned by its I/O thread.
  */
-public final class Connection extends ChannelInboundHandlerAdapter {
-  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+public final class Connection {
   private static final long EVICTION_TIMEOUT_NANOS = 1_000_000_000;
 
   /** A client that reads no reply for this long may be blocked in sending its pipeline. */
   private static final long READ_AHEAD_DELAY_NANOS = 100_000_000;
-
-  /** Longer input has enough keys to prefetch by itself, and is not parsed twice. */
-  private static final int MAX_PREVIEW_BYTES = 200;
 
   private final Channel channel;
   private final IoThread thread;
@@ -49,9 +34,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final CommandHandler handler;
   private final Authentication authentication = new Authentication();
 
-  private @Nullable Socket directSocket;
-  private boolean directInputEnded;
-  private boolean encrypted;
   private boolean resp3;
   private boolean paused;
   private boolean diskSlow;
@@ -142,53 +124,30 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     flushes.scheduleFlush();
   }
 
-  /** Decrypted input hides the size of socket reads, so the caller reports them from now on. */
-  void expectEncryptedInput() {
-    encrypted = true;
+  void beginSocketRead() {
+    lastReadNanos = System.nanoTime();
+    lastProgressNanos = lastReadNanos;
   }
 
   /** Called once the input of one socket read has been handled. */
   void observeSocketRead(int byteCount) {
     if (byteCount < IoThread.READ_BYTES) {
       stalledInput.markDrained(paused, lastReadNanos);
+    } else {
+      thread.pollPacer.skipNextSleep();
     }
   }
 
-  boolean acceptsDirectInput() {
-    return !paused && !directInputEnded && channel.isActive();
+  boolean isPaused() {
+    return paused;
   }
 
-  /** Passes the keys of a short input to the prefetcher; {@code last} starts the prefetch. */
-  void previewDirectInput(SocketBatch receives, int index, boolean last) {
-    int byteCount = receives.getResult(index);
-    if (byteCount > 0 && byteCount <= MAX_PREVIEW_BYTES && backlog.isEmpty()) {
-      receives.copyReceivedBytes(index, thread.inputBuffer);
-      thread.previewParser.previewCommands(thread.inputBuffer, byteCount, thread.getBatch());
-      handler.previewBatch();
-    }
-    if (last) {
-      handler.prefetchRows();
-    }
+  boolean hasInputBacklog() {
+    return !backlog.isEmpty();
   }
 
-  /** Executes the result at {@code index} of {@code receives}. */
-  void receiveDirectInput(SocketBatch receives, int index) {
-    int byteCount = receives.getResult(index);
-    if (byteCount <= 0) {
-      // The next poll reports an ended socket again, and Netty then handles it.
-      directInputEnded = byteCount == SocketBatch.ENDED;
-      return;
-    }
-    lastReadNanos = System.nanoTime();
-    lastProgressNanos = lastReadNanos;
-    try {
-      receives.copyReceivedBytes(index, thread.inputBuffer);
-      receiveInput(byteCount);
-      sendImmediateReplies();
-      observeSocketRead(byteCount);
-    } catch (RuntimeException | Error failure) {
-      channel.pipeline().fireExceptionCaught(failure);
-    }
+  SocketOutput getOutput() {
+    return output;
   }
 
   void runTick(long nowNanos) {
@@ -237,72 +196,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     lastProgressNanos = System.nanoTime();
   }
 
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    thread.connections.add(this);
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    thread.connections.remove(this);
-    if (directSocket != null) {
-      thread.directIo.removeConnection(directSocket, this);
-    }
+  void discardInput() {
     ignoringInput = true;
     backlog.consumeBytes(backlog.getEnd());
   }
 
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf data = (ByteBuf) message;
-    int byteCount = data.readableBytes();
-    lastReadNanos = System.nanoTime();
-    lastProgressNanos = lastReadNanos;
-    try {
-      while (data.isReadable()) {
-        int length = Math.min(data.readableBytes(), IoThread.READ_BYTES);
-        data.readBytes(thread.inputBuffer, 0, length);
-        receiveInput(length);
-      }
-    } finally {
-      data.release();
-    }
-    sendImmediateReplies();
-    if (!encrypted) {
-      observeSocketRead(byteCount);
-      startDirectIo();
-    }
-  }
-
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
-      closeWhenIdle();
-    }
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
-      LOG.error("closing the connection from {}", channel.remoteAddress(), cause);
-    }
-    // The writer is shared: another connection must not send this one's partial output.
-    writer.clearBytes();
-    closeImmediately();
-  }
-
-  private void startDirectIo() {
-    if (directSocket == null
-        && channel.isActive()
-        && channel instanceof UnixChannel unixChannel
-        && unixChannel.fd() instanceof Socket socket) {
-      directSocket = socket;
-      thread.directIo.addConnection(socket, this);
-      output.setDirectSocket(socket);
-    }
-  }
-
-  private void receiveInput(int length) {
+  /** Takes the first {@code length} bytes of the thread's input buffer. */
+  void receiveInput(int length) {
     receivedBytes += length;
     quantum.beginQuantum();
     if (backlog.isEmpty()) {
@@ -320,7 +220,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     executeBacklog(lastReadNanos);
   }
 
-  private void sendImmediateReplies() {
+  void sendImmediateReplies() {
     if (writer.getSize() > 0) {
       replies.appendDeferredReplies(lastReadNanos);
       flushes.cancelDeferredFlush();
@@ -367,6 +267,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private int executeBatch(CommandBatch batch, int parsedEnd) {
+    thread.pollPacer.countCommands(batch.getCommandCount());
     handler.prepareBatch();
     for (int index = 0; index < batch.getCommandCount(); index++) {
       if (index > 0 && !canExecute()) {
@@ -419,6 +320,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void observeProgress() {
+    thread.pollPacer.skipNextSleep();
     channel.config().setAutoRead(!paused);
     lastProgressNanos = System.nanoTime();
     if (paused || closingWhenIdle || replies.hasOmittedValues()) {
@@ -462,7 +364,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void closeImmediately() {
+  void closeImmediately() {
     ignoringInput = true;
     var _ = channel.close();
   }

@@ -16,11 +16,11 @@ final class DirectIo {
   static final int MAX_QUEUED_SEND_BYTES = 32 << 10;
 
   private final boolean ringEnabled;
-  private final IntObjectHashMap<Connection> connectionsByDescriptor = new IntObjectHashMap<>();
+  private final IntObjectHashMap<SocketInput> inputsByDescriptor = new IntObjectHashMap<>();
   private final SocketBatch receives =
       new SocketBatch(false, SocketBatch.MAX_SOCKET_COUNT * IoThread.READ_BYTES);
   private final SocketBatch sends = new SocketBatch(true, 2 * SocketOutput.CHUNK_BYTES);
-  private final List<Connection> readyConnections = new ArrayList<>();
+  private final List<SocketInput> readyInputs = new ArrayList<>();
   private final List<SocketOutput> queuedOutputs = new ArrayList<>();
   private @Nullable IoUring ring;
   private boolean executingInput;
@@ -40,48 +40,48 @@ final class DirectIo {
     }
   }
 
-  void addConnection(Socket socket, Connection connection) {
-    connectionsByDescriptor.put(socket.intValue(), connection);
+  void addInput(Socket socket, SocketInput input) {
+    inputsByDescriptor.put(socket.intValue(), input);
   }
 
-  void removeConnection(Socket socket, Connection connection) {
-    if (connection.equals(connectionsByDescriptor.get(socket.intValue()))) {
-      connectionsByDescriptor.remove(socket.intValue());
+  void removeInput(Socket socket, SocketInput input) {
+    if (input.equals(inputsByDescriptor.get(socket.intValue()))) {
+      inputsByDescriptor.remove(socket.intValue());
     }
   }
 
   /** Takes a readable socket; returns false if Netty must read it. */
   boolean queueReceive(Socket socket) {
-    Connection connection = connectionsByDescriptor.get(socket.intValue());
-    if (connection == null || !connection.acceptsDirectInput()) {
+    SocketInput input = inputsByDescriptor.get(socket.intValue());
+    if (input == null || !input.acceptsDirectInput()) {
       return false;
     }
     if (!receives.hasRoom(IoThread.READ_BYTES)) {
       executeInput();
     }
     receives.addReceive(socket, IoThread.READ_BYTES);
-    readyConnections.add(connection);
+    readyInputs.add(input);
     return true;
   }
 
   /** Serves the sockets of {@link #queueReceive}. */
   void executeInput() {
-    if (readyConnections.isEmpty()) {
+    if (readyInputs.isEmpty()) {
       return;
     }
     executingInput = true;
     try {
       receives.transferBytes(ring);
-      int count = readyConnections.size();
+      int count = readyInputs.size();
       for (int index = 0; count > 1 && index < count; index++) {
-        readyConnections.get(index).previewDirectInput(receives, index, index == count - 1);
+        readyInputs.get(index).previewDirectInput(receives, index, index == count - 1);
       }
       for (int index = 0; index < count; index++) {
-        readyConnections.get(index).receiveDirectInput(receives, index);
+        readyInputs.get(index).receiveDirectInput(receives, index);
       }
     } finally {
       executingInput = false;
-      readyConnections.clear();
+      readyInputs.clear();
       receives.clearSockets();
     }
     flushSends();

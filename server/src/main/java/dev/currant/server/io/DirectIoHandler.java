@@ -10,17 +10,20 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * Offers {@link DirectIo} each epoll event that only says that a socket is readable, and times the
+ * Offers {@link DirectIo} each epoll event that only says that a socket is readable, and paces and times the
  * waits for events.
  */
 final class DirectIoHandler extends DelegatingIoHandler {
   private final DirectIo directIo;
+  private final PollPacer pollPacer;
   private final SaturationDetector saturationDetector;
 
-  DirectIoHandler(IoHandler delegate, DirectIo directIo, SaturationDetector saturationDetector) {
+  DirectIoHandler(IoHandler delegate, DirectIo directIo, SaturationDetector saturationDetector, PollPacer pollPacer) {
     super(delegate);
+    this.pollPacer = pollPacer;
     this.saturationDetector = saturationDetector;
     this.directIo = directIo;
   }
@@ -41,7 +44,12 @@ final class DirectIoHandler extends DelegatingIoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    saturationDetector.beginWait(System.nanoTime());
+    long nowNanos = System.nanoTime();
+    saturationDetector.beginWait(nowNanos);
+    if (context.canBlock()) {
+      // Outside epoll, neither a packet nor a task wakes the thread.
+      LockSupport.parkNanos(pollPacer.takeSleepNanos(nowNanos));
+    }
     int eventCount = super.run(context);
     endWait();
     directIo.executeInput();
@@ -56,7 +64,9 @@ final class DirectIoHandler extends DelegatingIoHandler {
 
   private void endWait() {
     if (saturationDetector.isWaiting()) {
-      saturationDetector.endWait(System.nanoTime());
+      long nowNanos = System.nanoTime();
+      saturationDetector.endWait(nowNanos);
+      pollPacer.observePoll(nowNanos);
     }
   }
 

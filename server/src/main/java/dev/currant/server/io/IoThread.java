@@ -20,6 +20,7 @@ public final class IoThread {
   final byte[] inputBuffer = new byte[READ_BYTES];
   final ClientResources resources;
   final DirectIo directIo;
+  final PollPacer pollPacer;
   final RequestParser previewParser = new RequestParser();
   final RefusalLimiter refusalLimiter = new RefusalLimiter(System.nanoTime());
   final Set<Connection> connections = new HashSet<>();
@@ -33,11 +34,12 @@ public final class IoThread {
   private volatile boolean lagging;
 
   /** Starts the thread. The caller must shut {@link #getEventLoop} down. */
-  public IoThread(String threadName, ClientResources resources, boolean ioUringEnabled) {
+  public IoThread(String threadName, ClientResources resources, boolean ioUringEnabled, long pollIntervalNanos) {
+    this.pollPacer = new PollPacer(pollIntervalNanos, System.nanoTime());
     this.directIo = new DirectIo(ioUringEnabled);
     this.eventLoop =
         Transport.createEventLoop(
-            threadName, handler -> new DirectIoHandler(handler, directIo, saturationDetector));
+            threadName, handler -> new DirectIoHandler(handler, directIo, saturationDetector, pollPacer));
     this.resources = resources;
     this.stallDetector = new StallDetector(System.nanoTime(), resources.stallCount::increment);
     var _ =
@@ -85,6 +87,7 @@ public final class IoThread {
   private void runTick() {
     long nowNanos = System.nanoTime();
     stallDetector.observeTick(nowNanos);
+    pollPacer.observeTick(nowNanos);
     saturationDetector.observeTick(nowNanos - lastTickNanos);
     lagging = nowNanos - lastTickNanos > StallDetector.TICK_NANOS + MAX_TICK_DELAY_NANOS;
     // Netty reports a closed channel in a later task, so the set does not change here.

@@ -24,9 +24,11 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
 
   private final ListenerTls tls;
   private final Connection connection;
+  private final SocketInput input;
   private boolean detected;
 
-  TlsDetector(ListenerTls tls, Connection connection) {
+  TlsDetector(ListenerTls tls, Connection connection, SocketInput input) {
+    this.input = input;
     this.tls = tls;
     this.connection = connection;
   }
@@ -40,7 +42,7 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
         return;
       }
       detected = true;
-      connection.expectEncryptedInput();
+      input.expectEncryptedInput();
       context.pipeline().addAfter(context.name(), null, new HandshakeSelector());
     }
     int byteCount = data.readableBytes();

@@ -1,0 +1,143 @@
+package dev.currant.server.io;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes a socket's bytes and events to its {@link Connection}, from Netty's pipeline or from
+ * {@link DirectIo}. Owned by the connection's I/O thread.
+ */
+final class SocketInput extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketInput.class);
+
+  /** Longer input has enough keys to prefetch by itself, and is not parsed twice. */
+  private static final int MAX_PREVIEW_BYTES = Integer.getInteger("x.preview", 200);
+
+  private static final boolean DIRECT = !Transport.NETTY_IO_URING && !Boolean.getBoolean("x.nodirect");
+  private final Channel channel;
+  private final IoThread thread;
+  private final Connection connection;
+  private @Nullable Socket directSocket;
+  private boolean directInputEnded;
+  private boolean encrypted;
+
+  SocketInput(Channel channel, IoThread thread, Connection connection) {
+    this.channel = channel;
+    this.thread = thread;
+    this.connection = connection;
+  }
+
+  /** Decrypted input hides the size of socket reads, so the caller reports them from now on. */
+  void expectEncryptedInput() {
+    encrypted = true;
+  }
+
+  boolean acceptsDirectInput() {
+    return !connection.isPaused() && !directInputEnded && channel.isActive();
+  }
+
+  /** Passes the keys of a short input to the prefetcher; {@code last} starts the prefetch. */
+  void previewDirectInput(SocketBatch receives, int index, boolean last) {
+    int byteCount = receives.getResult(index);
+    if (byteCount > 0 && byteCount <= MAX_PREVIEW_BYTES && !connection.hasInputBacklog()) {
+      receives.copyReceivedBytes(index, thread.inputBuffer);
+      thread.previewParser.previewCommands(thread.inputBuffer, byteCount, thread.getBatch());
+      connection.getHandler().previewBatch();
+    }
+    if (last) {
+      connection.getHandler().prefetchRows();
+    }
+  }
+
+  /** Executes the result at {@code index} of {@code receives}. */
+  void receiveDirectInput(SocketBatch receives, int index) {
+    int byteCount = receives.getResult(index);
+    if (byteCount <= 0) {
+      // The next poll reports an ended socket again, and Netty then handles it.
+      directInputEnded = byteCount == SocketBatch.ENDED;
+      return;
+    }
+    connection.beginSocketRead();
+    try {
+      receives.copyReceivedBytes(index, thread.inputBuffer);
+      connection.receiveInput(byteCount);
+      connection.sendImmediateReplies();
+      connection.observeSocketRead(byteCount);
+    } catch (RuntimeException | Error failure) {
+      channel.pipeline().fireExceptionCaught(failure);
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    thread.connections.add(connection);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    thread.connections.remove(connection);
+    if (directSocket != null) {
+      thread.directIo.removeInput(directSocket, this);
+    }
+    connection.discardInput();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf data = (ByteBuf) message;
+    int byteCount = data.readableBytes();
+    connection.beginSocketRead();
+    try {
+      while (data.isReadable()) {
+        int length = Math.min(data.readableBytes(), IoThread.READ_BYTES);
+        data.readBytes(thread.inputBuffer, 0, length);
+        connection.receiveInput(length);
+      }
+    } finally {
+      data.release();
+    }
+    connection.sendImmediateReplies();
+    if (!encrypted) {
+      connection.observeSocketRead(byteCount);
+      startDirectIo();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      connection.closeWhenIdle();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("closing the connection from {}", channel.remoteAddress(), cause);
+    }
+    // The writer is shared: another connection must not send this one's partial output.
+    thread.getWriter().clearBytes();
+    connection.closeImmediately();
+  }
+
+  private void startDirectIo() {
+    if (directSocket == null && DIRECT
+        && channel.isActive()
+        && channel instanceof UnixChannel unixChannel
+        && unixChannel.fd() instanceof Socket socket) {
+      directSocket = socket;
+      thread.directIo.addInput(socket, this);
+      connection.getOutput().setDirectSocket(socket);
+    }
+  }
+}
