@@ -5,7 +5,6 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.resp.RespWriter;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -16,17 +15,13 @@ import java.util.concurrent.locks.LockSupport;
 /** Sends a mix of all read and write commands to the first node of a topology. */
 final class WarmUpTraffic {
   private static final long START_TIMEOUT_NANOS = 30_000_000_000L;
+  private static final long MIN_TRAFFIC_NANOS = 1_500_000_000;
 
   /** Reached only on a starved machine, where interpreted code would miss deadlines. */
   private static final long MAX_TRAFFIC_NANOS = 20_000_000_000L;
 
   /** About four times the calls after which the JIT compiler optimizes a method. */
   private static final long MIN_COMMAND_COUNT = 20_000;
-
-  /** The traffic ends after a period in which the JIT compiler was mostly idle. */
-  private static final long PERIOD_NANOS = 500_000_000;
-
-  private static final double MAX_COMPILER_LOAD = Integer.getInteger("x.load", 50) / 100.0;
 
   /** Several readable sockets take other code than one does. */
   private static final int CONNECTION_COUNT = 4;
@@ -72,17 +67,10 @@ final class WarmUpTraffic {
       waitUntilServing(sockets.getFirst());
       long commandCount = 0;
       long startNanos = System.nanoTime();
-      double compilerLoad;
-      do {
-        long periodStartNanos = System.nanoTime();
-        long compileNanos = getCompileNanos();
-        while (System.nanoTime() - periodStartNanos < PERIOD_NANOS) {
-          commandCount += runRound(sockets.subList(0, 1 + random.nextInt(CONNECTION_COUNT)));
-          sendUntaggedWrite(writeSocket);
-        }
-        compilerLoad =
-            (double) (getCompileNanos() - compileNanos) / (System.nanoTime() - periodStartNanos);
-      } while (needsMoreTraffic(commandCount, compilerLoad, System.nanoTime() - startNanos));
+      while (needsMoreTraffic(commandCount, System.nanoTime() - startNanos)) {
+        commandCount += runRound(sockets.subList(0, 1 + random.nextInt(CONNECTION_COUNT)));
+        sendUntaggedWrite(writeSocket);
+      }
       return commandCount;
     } finally {
       for (Socket socket : sockets) {
@@ -91,15 +79,9 @@ final class WarmUpTraffic {
     }
   }
 
-  static boolean needsMoreTraffic(long commandCount, double compilerLoad, long elapsedNanos) {
-    return elapsedNanos < MAX_TRAFFIC_NANOS
-        && (commandCount < MIN_COMMAND_COUNT || compilerLoad > MAX_COMPILER_LOAD);
-  }
-
-  /** Returns 0 in a JVM without a JIT compiler. */
-  private static long getCompileNanos() {
-    var compiler = ManagementFactory.getCompilationMXBean();
-    return compiler == null ? 0 : compiler.getTotalCompilationTime() * 1_000_000;
+  static boolean needsMoreTraffic(long commandCount, long elapsedNanos) {
+    return elapsedNanos
+        < (commandCount < MIN_COMMAND_COUNT ? MAX_TRAFFIC_NANOS : MIN_TRAFFIC_NANOS);
   }
 
   /** Does not wait for the reply, which would delay the next round. */

@@ -8,15 +8,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class WarmUpTrafficTest {
   @ParameterizedTest
-  @CsvSource({
-    "20000, 0.1, 2, false",
-    "30000, 0.9, 2, true",
-    "3000, 0.1, 15, true",
-    "3000, 0.9, 20, false"
-  })
-  void trafficEndsWhenTheCompilerIsIdleOrAtTheTimeout(
-      long commandCount, double compilerLoad, long seconds, boolean expected) {
-    assertThat(WarmUpTraffic.needsMoreTraffic(commandCount, compilerLoad, seconds * SECOND))
-        .isEqualTo(expected);
+  @CsvSource({"30000, 1, true", "20000, 2, false", "3000, 15, true", "3000, 20, false"})
+  void slowMachineWarmsUpLongerButNotForever(long commandCount, long seconds, boolean expected) {
+    assertThat(WarmUpTraffic.needsMoreTraffic(commandCount, seconds * SECOND)).isEqualTo(expected);
   }
 }

@@ -32,8 +32,11 @@ public final class JvmOptions {
           "-XX:+UseZGC");
 
   /** Less inlining halves the JIT compiler's CPU time. See journal/jit-compilation.md. */
-  private static final List<String> INLINING_OPTIONS =
+  private static final List<String> REDUCED_INLINING_OPTIONS =
       List.of("-XX:FreqInlineSize=70", "-XX:InlineSmallCode=600");
+
+  /** A node of this size has a core for the compiler, and pipelines gain up to a tenth. */
+  private static final int MIN_FULL_INLINING_CORE_COUNT = 4;
 
   private JvmOptions() {}
 
@@ -52,7 +55,9 @@ public final class JvmOptions {
   /** Returns the options of a node; those in CURRANT_NODE_JAVA_OPTIONS come last and override. */
   public static List<String> createNodeOptions(MachineResources share, boolean hasSingleCore) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
-    options.addAll(INLINING_OPTIONS);
+    if (share.coreCount() < MIN_FULL_INLINING_CORE_COUNT) {
+      options.addAll(REDUCED_INLINING_OPTIONS);
+    }
     if (hasSingleCore) {
       options.add("-D" + NodeConfig.SINGLE_CORE_PROPERTY + "=true");
     }

@@ -14,7 +14,6 @@ final class ReplyCadence {
   /** Sparse random arrivals rarely have this many short gaps in a row. */
   static final int MIN_SHORT_GAP_COUNT = 4;
 
-  static final boolean OFF = Boolean.getBoolean("x.nocadence");
   private long lastReplyNanos;
   private int shortGapCount;
 
@@ -27,7 +26,7 @@ final class ReplyCadence {
 
   /** Returns whether the reply to a request from {@code queuedNanos} should wait for the next. */
   boolean shouldDeferReply(long queuedNanos, long nowNanos) {
-    return !OFF && shortGapCount == MIN_SHORT_GAP_COUNT
+    return shortGapCount == MIN_SHORT_GAP_COUNT
         && nowNanos - lastReplyNanos < MAX_GAP_NANOS
         && nowNanos - queuedNanos >= MIN_REQUEST_NANOS;
   }

@@ -21,9 +21,8 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(SocketInput.class);
 
   /** Longer input has enough keys to prefetch by itself, and is not parsed twice. */
-  private static final int MAX_PREVIEW_BYTES = Integer.getInteger("x.preview", 200);
+  private static final int MAX_PREVIEW_BYTES = 200;
 
-  private static final boolean DIRECT = !Transport.NETTY_IO_URING && !Boolean.getBoolean("x.nodirect");
   private final Channel channel;
   private final IoThread thread;
   private final Connection connection;
@@ -131,7 +130,7 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
   }
 
   private void startDirectIo() {
-    if (directSocket == null && DIRECT
+    if (directSocket == null
         && channel.isActive()
         && channel instanceof UnixChannel unixChannel
         && unixChannel.fd() instanceof Socket socket) {

@@ -25,8 +25,6 @@ import java.util.function.UnaryOperator;
 
 /** Creates event loops and channels: epoll where it is available, otherwise NIO. */
 public final class Transport {
-  static final boolean NETTY_IO_URING = Boolean.getBoolean("x.uring");
-
   private Transport() {}
 
   public static boolean isEpoll() {
@@ -39,10 +37,6 @@ public final class Transport {
 
   /** {@code epollDecorator} is applied only where epoll is available. */
   static EventLoop createEventLoop(String threadName, UnaryOperator<IoHandler> epollDecorator) {
-    if (NETTY_IO_URING && threadName.startsWith("currant-io")) {
-      return new BoundedTaskEventLoop(
-          createThreadFactory(threadName, false), io.netty.channel.uring.IoUringIoHandler.newFactory());
-    }
     return new BoundedTaskEventLoop(
         createThreadFactory(threadName, false),
         isEpoll()
@@ -64,11 +58,11 @@ public final class Transport {
   }
 
   public static ServerSocketChannel createServerChannel() {
-    return NETTY_IO_URING ? new io.netty.channel.uring.IoUringServerSocketChannel() : isEpoll() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    return isEpoll() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
   public static SocketChannel createSocketChannel() {
-    return NETTY_IO_URING && Thread.currentThread().getName().startsWith("currant-io") ? new io.netty.channel.uring.IoUringSocketChannel() : isEpoll() ? new EpollSocketChannel() : new NioSocketChannel();
+    return isEpoll() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
   public static DatagramChannel createDatagramChannel() {
