@@ -127,13 +127,14 @@ final class WarmUpTraffic {
     return random.nextInt(4) == 0 ? createUntaggedRead() : createTaggedCommand();
   }
 
-  /** An untagged read that waits delays the end of its round, so it avoids the hot key and misses. */
+  /**
+   * An untagged read that waits delays the end of its round, so it avoids the hot key and misses.
+   */
   private List<String> createUntaggedRead() {
     boolean isPage = random.nextInt(8) == 0;
     List<String> command = new ArrayList<>(List.of(isPage ? "MGET" : "GET"));
     for (int index = 0; index < (isPage ? PAGE_KEY_COUNT : 1); index++) {
-      command.add(
-          random.nextInt(50) == 0 ? createKey() : formatKey(random.nextInt(1, KEY_COUNT)));
+      command.add(random.nextInt(50) == 0 ? createKey() : formatKey(random.nextInt(1, KEY_COUNT)));
     }
     return command;
   }

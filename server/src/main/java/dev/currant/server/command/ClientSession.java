@@ -62,18 +62,8 @@ final class ClientSession implements CommandHandler {
   }
 
   @Override
-  public void previewBatch() {
-    executor.previewBatch();
-  }
-
-  @Override
   public boolean isDiskSlow() {
     return executor.isDiskSlow();
-  }
-
-  @Override
-  public void prefetchRows() {
-    executor.prefetchRows();
   }
 
   @Override

@@ -100,16 +100,10 @@ public final class CommandExecutor {
   void prepareBatch() {
     keyCommands.beginBatch();
     if (batch.getCommandCount() > 1) {
-      previewBatch();
       prefetchRows();
     } else {
       identifyCommands(null);
     }
-  }
-
-  /** The view may be an earlier task's, which is harmless: a closed cache stays mapped. */
-  void previewBatch() {
-    identifyCommands(dispatcher.getServingView());
   }
 
   boolean isDiskSlow() {
@@ -117,8 +111,10 @@ public final class CommandExecutor {
     return instance != null && instance.replica().isDiskSlow();
   }
 
-  void prefetchRows() {
+  /** The view may be an earlier task's, which is harmless: a closed cache stays mapped. */
+  private void prefetchRows() {
     LocalReplicaView replica = dispatcher.getServingView();
+    identifyCommands(replica);
     if (replica != null) {
       replica.prefetcher().prefetchRows();
     }

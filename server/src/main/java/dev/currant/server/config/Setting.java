@@ -130,7 +130,7 @@ public enum Setting {
   POLL_INTERVAL_MS(
       "0.7",
       createDecimal("0", "2"),
-      "How long a busy I/O thread may [collect requests](performance.md#poll-pacing) before it answers them. 0 gives the lowest latency, at more CPU time."),
+      "How long a busy I/O thread may collect requests before it answers them. 0 gives the lowest latency, at more CPU time."),
   IO_URING(
       "true",
       createBoolean(),

@@ -5,15 +5,6 @@ public interface CommandHandler {
   /** Called after input has arrived and before any of it is executed. */
   void beginInput(long nowNanos);
 
-  /**
-   * Notes the keys of {@link IoThread#getBatch}, which is a preview of input that will be executed
-   * soon. It must change no result.
-   */
-  void previewBatch();
-
-  /** Prefetches the rows of the keys that all handlers of this thread have previewed. */
-  void prefetchRows();
-
   /** Returns whether reads may be waiting for the disk rather than for CPU time. */
   boolean isDiskSlow();
 

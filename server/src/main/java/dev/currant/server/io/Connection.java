@@ -142,10 +142,6 @@ public final class Connection {
     return paused;
   }
 
-  boolean hasInputBacklog() {
-    return !backlog.isEmpty();
-  }
-
   SocketOutput getOutput() {
     return output;
   }

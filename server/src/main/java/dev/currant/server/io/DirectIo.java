@@ -72,11 +72,7 @@ final class DirectIo {
     executingInput = true;
     try {
       receives.transferBytes(ring);
-      int count = readyInputs.size();
-      for (int index = 0; count > 1 && index < count; index++) {
-        readyInputs.get(index).previewDirectInput(receives, index, index == count - 1);
-      }
-      for (int index = 0; index < count; index++) {
+      for (int index = 0; index < readyInputs.size(); index++) {
         readyInputs.get(index).receiveDirectInput(receives, index);
       }
     } finally {

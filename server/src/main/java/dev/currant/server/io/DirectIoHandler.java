@@ -13,15 +13,19 @@ import io.netty.channel.unix.Socket;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Offers {@link DirectIo} each epoll event that only says that a socket is readable, and paces and times the
- * waits for events.
+ * Offers {@link DirectIo} each epoll event that only says that a socket is readable, and paces and
+ * times the waits for events.
  */
 final class DirectIoHandler extends DelegatingIoHandler {
   private final DirectIo directIo;
   private final PollPacer pollPacer;
   private final SaturationDetector saturationDetector;
 
-  DirectIoHandler(IoHandler delegate, DirectIo directIo, SaturationDetector saturationDetector, PollPacer pollPacer) {
+  DirectIoHandler(
+      IoHandler delegate,
+      DirectIo directIo,
+      SaturationDetector saturationDetector,
+      PollPacer pollPacer) {
     super(delegate);
     this.pollPacer = pollPacer;
     this.saturationDetector = saturationDetector;

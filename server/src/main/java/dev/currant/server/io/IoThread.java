@@ -1,7 +1,6 @@
 package dev.currant.server.io;
 
 import dev.currant.server.resp.CommandBatch;
-import dev.currant.server.resp.RequestParser;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.EventLoop;
 import java.util.HashSet;
@@ -21,7 +20,6 @@ public final class IoThread {
   final ClientResources resources;
   final DirectIo directIo;
   final PollPacer pollPacer;
-  final RequestParser previewParser = new RequestParser();
   final RefusalLimiter refusalLimiter = new RefusalLimiter(System.nanoTime());
   final Set<Connection> connections = new HashSet<>();
 
@@ -34,12 +32,17 @@ public final class IoThread {
   private volatile boolean lagging;
 
   /** Starts the thread. The caller must shut {@link #getEventLoop} down. */
-  public IoThread(String threadName, ClientResources resources, boolean ioUringEnabled, long pollIntervalNanos) {
+  public IoThread(
+      String threadName,
+      ClientResources resources,
+      boolean ioUringEnabled,
+      long pollIntervalNanos) {
     this.pollPacer = new PollPacer(pollIntervalNanos, System.nanoTime());
     this.directIo = new DirectIo(ioUringEnabled);
     this.eventLoop =
         Transport.createEventLoop(
-            threadName, handler -> new DirectIoHandler(handler, directIo, saturationDetector, pollPacer));
+            threadName,
+            handler -> new DirectIoHandler(handler, directIo, saturationDetector, pollPacer));
     this.resources = resources;
     this.stallDetector = new StallDetector(System.nanoTime(), resources.stallCount::increment);
     var _ =

@@ -20,9 +20,6 @@ import org.slf4j.LoggerFactory;
 final class SocketInput extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(SocketInput.class);
 
-  /** Longer input has enough keys to prefetch by itself, and is not parsed twice. */
-  private static final int MAX_PREVIEW_BYTES = 200;
-
   private final Channel channel;
   private final IoThread thread;
   private final Connection connection;
@@ -43,19 +40,6 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
 
   boolean acceptsDirectInput() {
     return !connection.isPaused() && !directInputEnded && channel.isActive();
-  }
-
-  /** Passes the keys of a short input to the prefetcher; {@code last} starts the prefetch. */
-  void previewDirectInput(SocketBatch receives, int index, boolean last) {
-    int byteCount = receives.getResult(index);
-    if (byteCount > 0 && byteCount <= MAX_PREVIEW_BYTES && !connection.hasInputBacklog()) {
-      receives.copyReceivedBytes(index, thread.inputBuffer);
-      thread.previewParser.previewCommands(thread.inputBuffer, byteCount, thread.getBatch());
-      connection.getHandler().previewBatch();
-    }
-    if (last) {
-      connection.getHandler().prefetchRows();
-    }
   }
 
   /** Executes the result at {@code index} of {@code receives}. */

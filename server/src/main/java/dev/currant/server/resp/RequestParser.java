@@ -78,15 +78,6 @@ public final class RequestParser {
     return failed ? limit : position;
   }
 
-  /** Fills {@code batch} from {@code input} alone, as if nothing had been parsed before. */
-  public void previewCommands(byte[] input, int length, CommandBatch batch) {
-    discardByteCount = 0;
-    discardArgumentCount = 0;
-    checkedByteCount = 0;
-    failed = false;
-    parseCommands(input, 0, length, batch);
-  }
-
   /** Returns true if another command may follow in the same batch. */
   private boolean parseArray(CommandBatch batch) {
     int start = position;
