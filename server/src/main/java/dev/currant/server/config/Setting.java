@@ -110,7 +110,7 @@ public enum Setting {
   HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
-      "Added to the measured propagation delay to give the acknowledgement hold."),
+      "Added to the measured propagation delay to give the acknowledgement hold. A read replica gets at most 32 ms."),
   MAX_HOLD_MS(
       formatMillis(ReplicaConfig.DEFAULT_MAX_HOLD_NANOS),
       createDecimal("0", "10000"),
