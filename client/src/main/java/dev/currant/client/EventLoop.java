@@ -33,7 +33,6 @@ final class EventLoop extends Thread {
   private final AtomicBoolean needsWakeup = new AtomicBoolean();
   private final IterationPacer pacer;
   private volatile boolean stopping;
- long answeredStart;
 
   EventLoop(ClientContext context, int loopIndex) throws IOException {
     super("currant-client-io-" + loopIndex);
@@ -126,7 +125,7 @@ final class EventLoop extends Thread {
     try (selector) {
       try {
         while (!stopping) {
-          pollSockets(); Exp.flags = Exp.at(System.nanoTime());
+          pollSockets();
           long nowNanos = context.clock.getNanos();
           timers.expireTimers(nowNanos);
           pacer.recordIteration(nowNanos);
@@ -149,7 +148,7 @@ final class EventLoop extends Thread {
     // A dependent action may have set the interrupt status, which would make select spin.
     Thread.interrupted();
     if (pacer.isPacing()) {
-      LockSupport.parkNanos(pacer.getNextIterationNanos() + (Exp.on(32) ? 300_000 : 0) - (Exp.on(128) ? 200_000 : 0) - context.clock.getNanos());
+      LockSupport.parkNanos(pacer.getNextIterationNanos() - context.clock.getNanos());
       selector.selectNow(this::handleReadiness);
       return;
     }

@@ -128,7 +128,7 @@ final class FailureDetector {
     long delayNanos =
         roundTripNanos
             + Math.max(
-                (Exp.on(64) ? 10 * NANOS_PER_MILLI : PROBE_DELAY_NANOS) << probeDelayShift,
+                PROBE_DELAY_NANOS << probeDelayShift,
                 PROBE_DELAY_TO_MEAN_RATIO * delay.getMeanNanos());
     return Math.min(periodicProbeNanos, silenceStartNanos + delayNanos);
   }

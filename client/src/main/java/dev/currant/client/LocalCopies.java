@@ -91,7 +91,7 @@ final class LocalCopies {
     }
     read.timedMask = selected.attemptBit;
     read.timingStartNanos = nowNanos;
-    read.localHedgeNanos = nowNanos + hedgePolicy.getDelayNanos() + (Exp.on(8) ? 2_000_000 : 0);
+    read.localHedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
     if (nowNanos >= nextSampleNanos) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
       for (Node node = selectCopy(read.timedMask);
@@ -105,22 +105,12 @@ final class LocalCopies {
 
   /** Sends a read that has outlasted the hedge delay to another copy, if the budget allows. */
   void hedgeRead(Request read, long nowNanos) {
-    if (Exp.on(4096) && router.loop.answeredStart < read.timingStartNanos) { read.localHedgeNanos = nowNanos + 1_500_000; return; }
     read.localHedgeNanos = NEVER;
-    if (!Exp.on(8192)) copies.forEach(node -> recordReply(read, node, /* succeeded= */ false, nowNanos));
+    copies.forEach(node -> recordReply(read, node, /* succeeded= */ false, nowNanos));
     Node other = selectCopy(read.attemptMask | read.refusedMask);
-    if (other != null && !Exp.on(16) && hedgePolicy.tryHedge(nowNanos)) {
+    if (other != null && hedgePolicy.tryHedge(nowNanos)) {
       router.context.hedgedReadCount.increment();
       other.enqueueRequest(read);
-      if (Exp.on(1)) {
-        for (Request later = read.nextRequest; later != null; later = later.nextRequest) {
-          if (later.localHedgeNanos != NEVER && later.sentMask != 0 && ((later.attemptMask | later.refusedMask) & other.attemptBit) == 0) {
-            later.localHedgeNanos = NEVER;
-            router.context.hedgedReadCount.increment();
-            other.enqueueRequest(later);
-          }
-        }
-      }
     }
   }
 
@@ -128,7 +118,6 @@ final class LocalCopies {
   void recordReply(Request read, Node node, boolean succeeded, long nowNanos) {
     if ((read.timedMask & node.attemptBit) != 0) {
       read.timedMask &= ~node.attemptBit;
- if (succeeded) router.loop.answeredStart = Math.max(router.loop.answeredStart, read.timingStartNanos);
       node.readLatency.recordSample(
           succeeded ? nowNanos - read.timingStartNanos : ReadLatency.LATE_NANOS, nowNanos);
     }
@@ -141,7 +130,6 @@ final class LocalCopies {
 
   private void updatePreference(long nowNanos) {
     long toleranceNanos = hasNearCache ? CACHED_LATENCY_TOLERANCE_NANOS : LATENCY_TOLERANCE_NANOS;
-    if (Exp.on(2048)) { toleranceNanos *= 10; }
     boolean turnEnded = !hasNearCache && nowNanos >= turnEndNanos;
     long requiredNanos =
         copies.get(preferredIndex).readLatency.getMeanNanos()

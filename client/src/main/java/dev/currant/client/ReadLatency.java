@@ -27,7 +27,7 @@ final class ReadLatency {
     }
     double weight = (nowNanos - Math.max(lastLateNanos, lastTimelyNanos)) / MEMORY_NANOS;
     meanNanos +=
-        Math.min(MAX_WEIGHT, Math.max(Exp.on(8192) ? 0.005 : MIN_WEIGHT, weight))
+        Math.min(MAX_WEIGHT, Math.max(MIN_WEIGHT, weight))
             * (Math.min(LATE_NANOS, latencyNanos) - meanNanos);
     if (late) {
       lastLateNanos = nowNanos;

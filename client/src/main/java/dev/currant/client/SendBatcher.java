@@ -60,8 +60,7 @@ final class SendBatcher {
           Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1))
               * (hasManyShards ? 2 : 1);
     }
-    if (Exp.on(4)) { intervalNanos = 1 << 20; }
- if (standingDelayNanos >= MIN_CONGESTED_DELAY_NANOS * (Exp.on(2) ? 8 : 1)) {
+    if (standingDelayNanos >= MIN_CONGESTED_DELAY_NANOS) {
       intervalNanos = Math.max(intervalNanos, Long.highestOneBit(2 * standingDelayNanos));
     }
     long unalignedIntervalNanos =
@@ -73,9 +72,7 @@ final class SendBatcher {
       nextSendNanos = nowNanos + unalignedIntervalNanos;
     } else {
       // An interval's last nanosecond, since a timer fires at the end of the tick that holds it.
-      if (Exp.on(256)) { intervalNanos = Math.max(intervalNanos, 1 << 22); }
-      if (Exp.on(512)) { intervalNanos = Math.max(intervalNanos, 3 << 20); }
-      nextSendNanos = ((nowNanos + 1) / intervalNanos + 1) * intervalNanos - 1;
+      nextSendNanos = (nowNanos + 1) | (intervalNanos - 1);
     }
   }
 

@@ -142,7 +142,6 @@ public final class LoadProcess {
     verifyKeys(bulk, writtenKeys);
     analyzer.requestDrain();
     tasks.waitForResult(analysis);
-    result.statistics().buildRows().stream().filter(r -> r.group().windowIndex() < 0 && !r.group().isWrite()).forEach(r -> progress.printLine("V %s %f %f %f", r.group().trafficName(), r.summary().p50Millis(), r.summary().p99Millis(), 100.0 * r.summary().leaseItemCount() / r.summary().itemCount()));
     return new ProcessResult(
         result.measuredSeconds(),
         result.statistics().exportCounts(),

@@ -39,7 +39,7 @@ public final class RequestStatistics {
   /** Creates statistics that read {@code faultPeriods} while another thread appends to it. */
   public RequestStatistics(Scenario scenario, Timeline timeline, List<FaultPeriod> faultPeriods) {
     this.scenario = scenario;
-    this.timeline = timeline; dev.currant.client.Exp.originNanos = timeline.originNanos();
+    this.timeline = timeline;
     this.faultPeriods = faultPeriods;
     this.intervals = new IntervalStatistics(scenario, timeline);
     int regionCount = scenario.cluster().listRegions().size();
@@ -160,7 +160,7 @@ public final class RequestStatistics {
     }
     Condition condition =
         classifier.classifyRequest(sample.regionIndex(), sample.shards(), overlappingPeriods);
-    String name = scenario.traffic().get(sample.trafficIndex()).name() + dev.currant.client.Exp.at(sample.scheduledNanos());
+    String name = scenario.traffic().get(sample.trafficIndex()).name();
     int windowIndex =
         (int) (timeline.convertToSeconds(sample.scheduledNanos()) / RequestGroup.WINDOW_SECONDS);
     for (int index : new int[] {RequestGroup.WHOLE_RUN, windowIndex}) {
