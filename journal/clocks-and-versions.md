@@ -83,3 +83,8 @@ made every packet at least 55 ms late. No sample rose by more than the tolerated
 The peer's report had fallen by the whole 61 ms, but that counted only against confirmation, since a slower link lowers it too. Promises and version floors now charge the fall beyond the tolerance.
 The price is a shorter horizon from a peer while the link to it has a standing queue, until the next measurement. A report is a maximum over one or two periods, so a slew that is still
 going on behind a backlog is seen that much later.
+
+## Skew on real nodes, up to release 72d2396
+
+On a 70 ms round trip, 30 ms of skew raised write p50 from 51 to 73 ms. With 25 ms, the hold rose from 42 to 67 ms one way and stayed at 42 ms the other way.
+A skew above the one-way delay is ignored.

@@ -154,3 +154,8 @@ has p99 0.3 ms, and three runs of the whole scenario gave:
 
 When a node with a full disk reopened within a second, writes in all regions once took 520 ms. The likely cause is that a new
 incarnation's clock starts 1 s past its disk, and votes then wait out the version order's 500 ms.
+
+## Snapshots with BBR, up to release 72d2396
+
+With BBR, a snapshot crossed a link with a 70 ms round trip, 1% loss and
+1 Gbit/s at about 90 MB/s, and at 100 MB/s with the last values of `net.ipv4.tcp_wmem` and `net.ipv4.tcp_rmem` raised to 33554432.
