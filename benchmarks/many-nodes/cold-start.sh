@@ -12,7 +12,7 @@ gcc -O2 -pthread -o target/unbatched-load benchmarks/many-nodes/unbatched-load.c
 read_cores
 read -ra cluster_options <<<"${CLUSTER_OPTIONS:-}"
 SECONDS=0
-start_cluster "$(format_cores 0 "${#cores[@]}")" --shards "$shard_count" --set cache_size_mb=256 \
+start_temporary_cluster "$(format_cores 0 "${#cores[@]}")" --shards "$shard_count" --set cache_size_mb=256 \
   "${cluster_options[@]}"
 echo "cluster start took $SECONDS s"
 mapfile -t targets < <(jq -r '.nodes[] | "\(.shard):\(.addresses[.region] | split(":")[-1])"' \
