@@ -37,6 +37,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Overload](overload.md)
 - [Write admission](write-admission.md)
 - [CPU time of the replica and log threads](cpu-time.md)
+- [Poll pacing](poll-pacing.md)
+- [JIT compilation after the warm-up](jit-compilation.md)
 - [Comparing with other stores](peer-comparison.md)
 - [Peer security](peer-security.md)
 - [An independent check of the promises](promise-check.md)
