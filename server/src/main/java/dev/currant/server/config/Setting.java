@@ -138,7 +138,7 @@ public enum Setting {
   YIELD_WHEN_SATURATED(
       "true",
       createBoolean(),
-      "Whether replication and drift repair [do less work](performance.md#a-saturated-node) while no I/O thread has idle time."),
+      "Whether drift repair [does less work](performance.md#a-saturated-node) while no I/O thread has idle time."),
   CACHE_SIZE_MB(
       AUTO,
       createInteger(1, 128 << 10).allowAuto(),
