@@ -203,8 +203,14 @@ public final class PeerSet implements Iterable<Peer> {
     return countPeers(peer -> peer.isReachableVoter(nowNanos));
   }
 
+  /** Includes a voter that has returned, but whose watermarks do not count yet. */
   public boolean hasSuspectedVoterOtherThan(Peer receiver, long nowNanos) {
-    return countPeers(peer -> peer.index != receiver.index && peer.isSuspectedVoter(nowNanos)) > 0;
+    return countPeers(
+            peer ->
+                peer.index != receiver.index
+                    && (peer.isSuspectedVoter(nowNanos)
+                        || peer.getSafeUntilNanos(nowNanos) == Times.DISTANT_PAST))
+        > 0;
   }
 
   /** Returns whether fewer voters are reachable than a read needs. */
