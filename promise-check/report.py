@@ -1,4 +1,41 @@
-"""Applies all checks to a recording, and formats the verdicts."""
+"""Applies all checks to a recording, and formats the verdicts.
+
+- Recovery: Every node serves within 60 s, and the replicas end with equal digests.
+- Durability: Every replica ends with every acknowledged write and every version that was read, or a
+  newer one.
+- Write order: Versions are unique, and above those of all writes acknowledged earlier.
+- Abandoned writes: A write that got `UNKNOWN` never replaces an acknowledged one that its session
+  sent later.
+- Values: Each value and tombstone belongs to an earlier write of its key that was not refused, byte
+  for byte.
+- Staleness: Every sliding window of 100,000 reads, per p: overall, per region, and on
+  single-replica answers.
+- Sessions: No read or write goes backwards in a token session, on a connection or in a Java client.
+  Pipelines and overlapping Java writes keep their order per key.
+- Confidence: Never below the requested one. `watermark`, `quorum`, `lease` and confidence 1 are
+  never stale.
+- Deadlines: A running node answers a tagged request within 2 s of its deadline.
+- Scans, replies: A scan lists exactly the live keys. Replies have the documented shapes and error
+  codes.
+- Exports: An export or a restored backup has each key once, with a written value that is no older
+  than its start.
+- Backfills, changes: A backfill loses to every live write. A caught-up pass of the feed covers
+  every write acknowledged before it.
+- Leased keys: A paused or dead holder adds at most 16 ms to the median write.
+- Permissions: A request above its role gets `NOAUTH` or `NOPERM`, and has no effect.
+- Availability: In each phase, 99% each of the reads, the writes and the bulk writes succeed while
+  their node runs and reaches W serving replicas. Java calls count apart, and their reads need no
+  particular node.
+- Coverage: A window is filled, each phase has all three kinds of request, each negative control
+  finds violations, `bulk` produces sorted files, and the near caches hit.
+
+Two documented behaviors are counted and printed apart: writes that a node refuses in the first 100
+ms after a long pause, and, without `ack_hold=always`, the stale reads of the two `follow_*` phases
+(the estimator's limit). Availability also leaves out requests with `LOCAL` or a deadline below the
+default. A request counts in the phase in which it was sent, with one exception: a forwarded write
+that gets `UNKNOWN` counts in the phase that stopped its coordinator before its deadline. The report
+gives the lowest availability with and without that exception.
+"""
 
 import dataclasses
 from collections import Counter

@@ -1,4 +1,62 @@
-"""Runs one cluster through all fault phases under load, and returns what was recorded."""
+"""Runs one cluster through all fault phases under load, and returns what was recorded.
+
+- `freeze_nodes`: SIGSTOP of W-1 nodes for 8 s, while requests queue in their sockets.
+- `pause_nodes_briefly`, `stall_majority`: SIGSTOP of W-1 nodes for 20 to 600 ms; of N-W+1 nodes for
+  2 s.
+- `restore_old_disks`: `kill -9` and restart, then the same on an older copy of the data.
+- `damage_disks`: `kill -9`, and bytes flipped in the log or the database.
+- `erase_all_copies_but_one`: Only W replicas are connected. All W are killed, W-1 are erased, and
+  the intact one restarts last.
+- `kill_all_nodes`: `kill -9` of all nodes; in half of the runs the markers are deleted too, as in a
+  reboot.
+- `cut_one_link`, `lose_packets`: A cut in one or both directions; 2% loss with jitter on all links.
+- `delay_writes_on_fresh_connections`: A connection's first write arrives after its sender gave up
+  and wrote the key again: from clients, and with two shards from a forwarding node.
+- `end_idle_periods`: Traffic stops until the shard is idle, ten times. Then comes a write, beside a
+  paused node in half of the cases, a read, or all traffic.
+- `run_flash_sale`: 5,000 writes/s on one key.
+- `follow_cold_keys`: 600 cold keys written at once, each read in the far region upon its
+  acknowledgement.
+- `follow_bursts_behind_flapping_links`: 200,000 calm reads calibrate the estimator in `c`. Then all
+  links into `c` flap, and three outages each hide 2,000 writes that `c` reads at p = 0.99 upon
+  their acknowledgement.
+
+Operations:
+
+- `restart_nodes_in_turn`: SIGTERM and a restart of each node. Requests have to succeed for 1.5 s
+  after the signal.
+- `import_with_interruptions`: `import` is killed and run again; then the node that it was given is
+  killed.
+- `export_after_freeze`: `export` starts at a node that has been paused for 3 s.
+- `back_up_under_load`: `backup`; after the run, `restore` into a cluster with one more shard.
+- `replace_paused_node`: `cluster replace-node` for a paused node, which then wakes with requests in
+  its sockets and has to exit.
+- `erase_original_nodes`: After the replacement, each other node restarts on an empty disk.
+- `upgrade_all_nodes`: All nodes stop, one region by `kill -9`, and start on this release. Faults
+  follow.
+- `upgrade_nodes_in_turn`: A new and then an old node runs without peers. The new ones have to log
+  why.
+
+Java clients:
+
+Four client processes, three with a near cache, use the same keys in every phase, and are paused for
+4 to 300 ms at random. They read cached keys every 0.2 ms, overlap and abandon writes, and move
+sessions by token among themselves and to raw connections. Of consecutive equal hits, the first and
+the last are recorded.
+
+- `isolate_regions_briefly`, `partition_one_region`: A region hears nothing for 10 ms to 3 s, while
+  the others acknowledge writes.
+- `load_behind_paused_client`: A client's cached rows change while it is paused, and 70,000 more
+  rows follow.
+- `stop_lease_holders`: A key is written just after its lease holder is paused or killed.
+- `overwrite_behind_paused_voter`: A caller gives up on a write, by its deadline or by `orTimeout`,
+  and writes the key again.
+- `add_and_remove_read_replica`, `remove_and_add_read_replica`: Under load; the second reuses the
+  node's id.
+- `pause_copies_in_turn`, `kill_voter_of_frozen_read_replica`: Reads move to a copy just as it
+  wakes.
+- `erase_all_read_replicas`, `erase_one_region`: `kill -9`, and a restart on empty disks.
+"""
 
 import asyncio
 import gc

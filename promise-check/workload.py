@@ -1,4 +1,13 @@
-"""The clients of one region. Each region's workload runs in its own process."""
+"""The clients of one region. Each region's workload runs in its own process.
+
+One process per region sends about 7,500 key reads/s and 1,200 key writes/s in all. Clients ignore
+health and key ownership. The mix has tagged commands, untagged pipelines, Redis commands, scans,
+every read option, deletes, values up to 1 MiB, hot keys, keys that are written only once, readers
+that follow writers, and token sessions that change region at every step. `CMSET ... BULK` writes
+the same keys in every phase, up to 300 at once and with repeats. `near-cache` and `read-replicas`
+add backfills that race with live writes, and a reader of the changes feed that takes each page from
+a random node.
+"""
 
 import asyncio
 import itertools
