@@ -18,9 +18,5 @@
       <groupId>dev.currant</groupId>
       <artifactId>currant-protocol</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
   </dependencies>
 </project>

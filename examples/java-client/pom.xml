@@ -46,11 +46,6 @@
           <artifactId>jspecify</artifactId>
           <version>1.0.1</version>
         </dependency>
-        <dependency>
-          <groupId>com.github.ben-manes.caffeine</groupId>
-          <artifactId>caffeine</artifactId>
-          <version>3.3.1</version>
-        </dependency>
       </dependencies>
       <build>
         <plugins>

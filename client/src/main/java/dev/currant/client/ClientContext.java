@@ -33,7 +33,7 @@ final class ClientContext {
   /** Blocks until a seed returns the topology. */
   ClientContext(ClientConfig config) {
     this.config = config;
-    nearCache = config.nearCacheBytes == 0 ? null : NearCache.createBounded(config.nearCacheBytes);
+    nearCache = config.nearCacheBytes == 0 ? null : new NearCache(config.nearCacheBytes);
     TopologyFetcher fetcher = new TopologyFetcher(config, clock);
     topology = fetcher.fetchTopology(config.seeds, config.region);
     refresher = new TopologyRefresher(fetcher, config.seeds, topology);

@@ -4,18 +4,30 @@ import org.jspecify.annotations.Nullable;
 
 /** One key in the {@link NearCache}. Thread-safe. */
 public final class CachedRow {
-  /** This object, the arrays' headers, the boxed hash, and the nodes of the map and its policy. */
-  private static final int OVERHEAD_BYTES = 232;
+  /** This object, the arrays' headers and padding, and its share of the table's slots. */
+  private static final int OVERHEAD_BYTES = 136;
 
+  private static final int MAX_USE_COUNT = 7;
+
+  final long hash;
+  final int sizeBytes;
   final byte[] key;
   final Renewal renewal;
   private final byte @Nullable [] value;
   private final long version;
 
-  /** Null until the key is listed in a grant or the row is removed; then it gets no new lease. */
+  /**
+   * Null until the key is listed in a grant or the row is removed; from then on the row gets no new
+   * lease.
+   */
   private volatile @Nullable Lease finalLease;
 
-  CachedRow(byte[] key, byte @Nullable [] value, long version, Renewal renewal) {
+  /** Ranks rows for eviction. Concurrent updates may be lost. */
+  byte useCount;
+
+  CachedRow(byte[] key, long hash, byte @Nullable [] value, long version, Renewal renewal) {
+    this.hash = hash;
+    this.sizeBytes = OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
     this.key = key.clone();
     this.value = value == null ? null : value.clone();
     this.version = version;
@@ -31,8 +43,11 @@ public final class CachedRow {
     return version;
   }
 
-  int getSizeBytes() {
-    return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+  /** Writes nothing for a hot row, so that its readers share its cache line. */
+  void countUse() {
+    if (useCount < MAX_USE_COUNT) {
+      useCount++;
+    }
   }
 
   /** Reads in the reverse order of a grant's changes: its listings, and then its lease. */
@@ -42,18 +57,15 @@ public final class CachedRow {
     return lastLease == null ? renewedLease : lastLease;
   }
 
-  /**
-   * No grant finds a row that has left the cache, but a lookup may still hold it. So this must be
-   * called before the next grant of its renewal is applied.
-   */
-  void recordRemoval() {
-    endRenewal(renewal.lease);
-  }
-
   /** Of concurrent calls any may win, since each passes a lease that applies to the row. */
   void endRenewal(Lease lastLease) {
     if (finalLease == null) {
       finalLease = lastLease.copyLease();
     }
+  }
+
+  /** Must precede the removal: no later grant finds the row, but a lookup may still hold it. */
+  void prepareRemoval() {
+    endRenewal(renewal.lease);
   }
 }

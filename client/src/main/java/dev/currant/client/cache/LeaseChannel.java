@@ -61,7 +61,7 @@ public final class LeaseChannel {
 
   private void endRenewals(long[] hashes, LeaseRequest.Reply previous) {
     for (long hash : hashes) {
-      CachedRow row = cache.rows.get(hash);
+      CachedRow row = cache.rows.getRow(hash);
       if (row != null && row.renewal.equals(previous.renewal)) {
         row.endRenewal(previous.lease);
       }

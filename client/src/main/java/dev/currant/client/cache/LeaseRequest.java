@@ -42,7 +42,7 @@ public final class LeaseRequest {
     if (last == null || containsHash(last.grant.excludedHashes(), hash)) {
       return null;
     }
-    CachedRow row = new CachedRow(key, value, version, last.renewal);
+    CachedRow row = new CachedRow(key, hash, value, version, last.renewal);
     // The grants that overtook this read have already been applied to the cached rows.
     int grantCount = 0;
     for (Reply later = last.next; later != null; later = later.next) {

@@ -93,17 +93,13 @@ public final class VersionTracker {
     if (cache == null || version < Math.max(recentVersion, olderVersions.getVersion(hash))) {
       return;
     }
-    CachedRow cachedRow = cache.rows.get(hash);
+    CachedRow cachedRow = cache.rows.getRow(hash);
     CachedRow newRow =
         leaseRequest == null ? null : leaseRequest.createRow(key, hash, value, version);
     if (newRow != null && (cachedRow == null || cachedRow.getVersion() <= version)) {
-      cache.rows.put(hash, newRow);
-      if (cachedRow != null) {
-        cachedRow.recordRemoval();
-      }
+      cache.rows.putRow(newRow);
     } else if (cachedRow != null && cachedRow.getVersion() < version) {
-      cache.rows.remove(hash);
-      cachedRow.recordRemoval();
+      cache.rows.removeRow(hash);
     }
   }
 

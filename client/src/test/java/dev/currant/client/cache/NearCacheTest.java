@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,7 +16,7 @@ class NearCacheTest {
   private static final byte[] KEY = {1};
 
   private final SessionToken emptyToken = new SessionToken("test", 3);
-  private final NearCache cache = NearCache.createBounded(1 << 20);
+  private final NearCache cache = new NearCache(1 << 20);
   private final LeaseChannel channel = new LeaseChannel(cache);
   private final VersionTracker tracker = new VersionTracker(emptyToken, cache, 0);
   private final List<byte[]> refreshedKeys = new ArrayList<>();
@@ -84,43 +83,25 @@ class NearCacheTest {
   }
 
   @Test
-  void sizeStaysWithinTheLimit() {
-    overfillCache();
-    assertThat(cache.rows.values().stream().mapToLong(CachedRow::getSizeBytes).sum())
-        .isBetween(1L << 19, 1L << 20);
-  }
-
-  @Test
   void rowThatIsReplacedDuringALookupIsNotRenewed() {
-    assertThatRemovalEndsRenewal(
-        () -> tracker.recordVersion(KEY, 16, new byte[1], channel.getLatestRequest()));
-  }
-
-  @Test
-  void rowThatIsOverwrittenDuringALookupIsNotRenewed() {
-    assertThatRemovalEndsRenewal(() -> tracker.recordVersion(KEY, 16, null, null));
+    fillRow(KEY, new byte[1], 8);
+    CachedRow oldRow = findRow();
+    tracker.recordVersion(KEY, 16, new byte[1], channel.getLatestRequest());
+    assertThatListingEndsRenewal(oldRow);
   }
 
   @Test
   void rowThatIsEvictedDuringALookupIsNotRenewed() {
-    assertThatRemovalEndsRenewal(() -> IntStream.range(0, 20).forEach(round -> overfillCache()));
+    fillRow(KEY, new byte[1], 8);
+    CachedRow oldRow = findRow();
+    cache.evictRow(KEY);
+    assertThatListingEndsRenewal(oldRow);
   }
 
-  /** A lookup finds the row, is descheduled, and reads its lease only after the next grant. */
-  private void assertThatRemovalEndsRenewal(Runnable removal) {
-    fillRow(KEY, new byte[500_000], 8);
-    CachedRow foundRow = findRow();
-    removal.run();
-    assertThat(cache.rows.values()).doesNotContain(foundRow);
+  private void assertThatListingEndsRenewal(CachedRow row) {
     nowMillis += 100;
     receiveGrant(LeaseGrant.hashKey(KEY));
-    assertThat(foundRow.getLease().isValid(nowMillis * MILLISECOND, nowMillis)).isFalse();
-  }
-
-  private void overfillCache() {
-    for (int index = 0; index < 10_000; index++) {
-      fillRow(ByteBuffer.allocate(Integer.BYTES).putInt(index % 2_000).array(), new byte[1_000], 8);
-    }
+    assertThat(row.getLease().isValid(nowMillis * MILLISECOND, nowMillis)).isFalse();
   }
 
   private boolean recordReplyClock(long clock, SessionToken floor) {

@@ -8,7 +8,6 @@ import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.history.Operation;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.node.NodeProcess;
@@ -21,14 +20,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import org.jspecify.annotations.Nullable;
 
 /** A client with the Java client's near cache and per-key session checks, on its own machine. */
 final class CachingClient {
   private static final double STALL_PROBABILITY = 0.01;
   private static final double OTHER_NODE_PROBABILITY = 0.05;
+
+  /** Never reached, because the choice of the evicted row does not follow from the seed. */
+  private static final long CACHE_BYTES = 256 << 20;
+
   private static final double EVICTION_PROBABILITY = 0.02;
 
   final int regionIndex;
@@ -37,7 +38,6 @@ final class CachingClient {
   private final Shard shard;
   private final SimulationContext context;
   private final Clients clients;
-  private final ConcurrentMap<Long, CachedRow> rows = new ConcurrentHashMap<>();
   private final VersionTracker tracker;
   private final Session refreshSession;
   private final long clockOffsetNanos;
@@ -53,7 +53,7 @@ final class CachingClient {
     this.regionIndex = regionIndex;
     this.preferredNodeIndex = shard.drawNodeInRegion(regionIndex);
     this.clock = new MachineClock(context, 0);
-    this.cache = new NearCache(rows);
+    this.cache = new NearCache(CACHE_BYTES);
     this.tracker = new VersionTracker(emptyToken, cache, clock.getMonotonicNanos());
     this.refreshSession = new Session(Operation.NO_SESSION, emptyToken);
     this.clockOffsetNanos = clock.getWallNanos() - clock.getMonotonicNanos();
@@ -62,7 +62,7 @@ final class CachingClient {
   /** Answers from the cache, or else from a node. The session's token is its floor. */
   void readKey(Session session, int keyIndex, double confidence, Runnable onSuccess) {
     if (context.drawBoolean(EVICTION_PROBABILITY)) {
-      rows.remove(LeaseGrant.hashKey(shard.getKeySpace().getKey(keyIndex)));
+      cache.evictRow(shard.getKeySpace().getKey(keyIndex));
     }
     if (confidence < 1 && tryCache(session, keyIndex)) {
       onSuccess.run();
