@@ -86,7 +86,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "backfills": client_checks.check_backfills(index),
         "changes feed": client_checks.check_feed(history, index),
         "writes of leased keys": client_checks.check_leased_writes(history),
-        "reply shapes and codes": safety_checks.check_replies(history),
+        "reply shapes and codes": safety_checks.check_replies(history, timeline.redirections),
         "permissions": safety_checks.check_permissions(history, index),
         "availability": availability.check_availability(outcomes),
         "coverage": check_coverage(recording, groups, outcomes, control_counts),
