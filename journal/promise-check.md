@@ -27,8 +27,17 @@ has its traffic, phases and rules.
 | Security | The promises hold over TLS; a request above its role is denied and has no effect, also on a node that would forward it | `secure`: all checks, permissions |
 | Pauses | A write that is refused after a pause never appears; a recent `CLOCK` ends the refusal; writes that a resuming node forwards keep their order and session | `freeze_nodes`, `pause_nodes_briefly`: values, write order, sessions, availability |
 | Forwarding | A suspected or `DEGRADED` target costs a read only time | `always`, `off`, `secure`: availability. The order of targets is not observed. |
-| Upgrades | Nodes of the previous release (490cc4c, later b2ee76f) and of this release share a shard; old data directories and logs open whole | `upgrade`: all checks |
-| Not checked | Latency, throughput, estimator cost, clock faults, `fdatasync` and failed flushes, the Java client (but for `import`, `export` and `backup`), `HEALTH`, the admin role, metrics, a rollback, the files that `import` and `restore` refuse | |
+| Upgrades | Data directories and logs of 72d2396 open whole. Mixed nodes ignore each other, log why, and lose nothing. Up to 72d2396, releases shared a shard instead. | `upgrade`, `upgrade-mixed`: all checks |
+| Near cache | A hit is never stale, at any p, also for a missing key; confidence 1 never hits; a catch-up, a restart or a full ring ends renewals | `near-cache*`, `read-replicas*`: confidence, values |
+| Near cache | No write waits for a paused or dead client | `stop_lease_holders`: leased keys |
+| Java sessions | No call is older than one that had returned, across hits, copies and failovers; an exported token covers hits; a session's writes of a key keep their call order, also if the caller stops waiting | sessions, default sessions, abandoned writes |
+| Read replicas | The five promises hold at them; losing all loses nothing and blocks no write; they are added and removed online; only a stopping node sends `MOVED`, and only to untagged commands | `read-replicas*`: all checks |
+| Java routing | Reads go on while the region's voter or read replica is down | availability of Java reads |
+| Write bounds | A write with `UNKNOWN` never replaces a later one of its connection or Java client | abandoned writes |
+| Backfill | It loses to every live write and delete, and to a later backfill | backfills, write order, durability |
+| Changes | A caught-up pass covers every earlier write; rows do not go backwards in a session; a cursor works on any node, across restarts and wipes | changes feed, sessions, replies |
+| Not checked, new since 72d2396 | That plain reads on *different* connections of a region do not go backwards; stock cluster clients; a suspended client machine; cursor expiry; the Java client with TLS, N = 5 or several I/O threads; fixes of `import`'s parsing, of host faults and of write overload | |
+| Not checked | Latency, throughput, estimator cost, clock faults, `fdatasync` and failed flushes, `HEALTH`, the admin role, metrics, a rollback, the files that `import` and `restore` refuse | |
 | Not checked, new since b2ee76f | Duplicated failover reads, which only the Java client sends; `busy_hold_margin_ms`, which starts at 150,000 reads/s on a node, 20 times this load; reads beside slow disks; the bulk window above 16 shards; the heartbeat of a crowded local cluster; `-` as a file name; the import's time limit | |
 
 ## Design
@@ -415,3 +424,33 @@ Those runs still let 3 MB/s through during the pause, as for a peer's stalled di
 With that, 3 million rows were imported at 310,000, 289,000 and 294,000 rows/s, against 296,000, 297,000 and 295,000 before (`benchmarks/import.sh`, alternating, three replicas on one disk and 12 cores).
 
 The run that failed by `UNKNOWN` is a different weakness, and remains. The warm-up sends no batches, and on five busy cores the threads that stage them were runnable for most of the first second.
+
+## The Java client, read replicas, backfills and changes
+A model that wrote none of these added them to the check. A stale hit exists for milliseconds, so the reader has to be in the client's process.
+`ClientDriver.java` makes the calls that Python names, and returns their `System.nanoTime` values, which are Python's monotonic clock too. Its only loop reads 12 keys every 0.2 ms.
+Of consecutive equal hits it keeps the first and the last: no check can fail on one between them without failing on one of those.
+
+Can the new scenarios fail? Each bug ran once, with only the named phases:
+
+| bug | phases | violations |
+| --- | --- | --- |
+| `lease-past-the-horizon` | `isolate_regions_briefly` | 141 stale answers |
+| `cursor-off-the-ring-counts` | `load_behind_paused_client` | 21 stale answers |
+| `read-replica-token-only-in-one-entry` | `pause_copies_in_turn`, `run_flash_sale` | 2 in moving sessions |
+| The client ignores a key's minimum version | The same | 50 in default sessions, 1 in another |
+| `higher-version-keeps-the-cached-row` | `run_flash_sale` | **None.** Only the simulation finds it. |
+| The client before `bf361c5` | `overwrite_behind_paused_voter` | 9 reads of replaced writes, and 5 writes out of order |
+
+| finding | evidence | outcome |
+| --- | --- | --- |
+| A Java caller's own timeout lost its next write of the key | [The review](test-change-review.md#the-rule-applies-only-to-senders-of-bounds) | Fixed in `bf361c5` |
+| A caught-up pass omitted an acknowledged backfill if a live write had just replaced it, and came in the next pass | 61 times in 1,033 passes | Fixed in `bf361c5` |
+| An upgraded node cannot forward to a shard on 72d2396, so the documented upgrade by shard failed other shards' keys | Almost every such request got "no replica is serving", and none succeeded | The procedure now stops all nodes. The code is unchanged. |
+
+Reading the cache's code found no hole, although it had one: a lookup that was descheduled while its row left the cache could use a later lease. Its author fixed that in `691ffd2`; a million recorded hits had not shown it either.
+
+Two changes to the check followed failures of its new scenarios, and have had no second reviewer. It rejected the documented `MOVED` of a stopping read replica; that is now allowed for untagged commands during a removal only, and such a write must never appear.
+And `upgrade-mixed` expected answers from the last old node after its peers had left, because stopping that node overwrote the start of its outage.
+
+Before the last commit, six whole scenarios ran at load averages of 40 to 140 on 32 cores. `upgrade` passed, and `near-cache` failed only on the feed. `read-replicas`, `read-replicas-off`, `near-cache-small` and `upgrade-mixed`
+missed availability, with as little as 30% of writes, and the first two also missed deadlines; so did a first version of `upgrade`. None had a stale hit, a broken session or a lost write.

@@ -58,7 +58,7 @@ On real nodes with default settings, the local voter was paused for 170 ms, and 
 | Plain `SET`, and then another node | **7** |
 
 The load average was over 100, which slows the Java client's failover, so its zeros prove little: `cancel` and `orTimeout` had the same code in both builds.
-No simulated client completes a future by itself, so no seed could find that case. The client of 72d2396 also remains open to cases 2 to 4 of [abandoned writes](abandoned-writes.md#problem); that is from reading, not from a run.
+No simulated client completes a future by itself, so no seed could find that case; `bf361c5` fixed it. The client of 72d2396 also remains open to cases 2 to 4 of [abandoned writes](abandoned-writes.md#problem); that is from reading, not from a run.
 The promise for one connection rests on the server's `Dispatcher`, which only the promise check and the end-to-end tests run.
 
 ### Refusals that availability leaves out
@@ -72,3 +72,10 @@ Reviewed by reading. **Verdict: the burst test is stricter, and the short-gap te
 - The burst test failed its *lower* limit, which only shows that the burst reaches the budget. The upper limit and all promises now apply to three seeds instead of one, with acknowledgements closer to the horizon.
 - The short-gap test keeps its limits, and loses its reconnections. Their reads go to a quorum by a documented rule, whatever the estimator does. It did change a workload after a failure,
   and the test no longer notices if confirming a new connection's clock becomes slower. That costs time, never an answer.
+
+## Three tests beside the flow control changes (`baf9184`, `60f8316`)
+Reviewed by reading. **Verdict: each is as strict about what it promises, and two cover slightly less.**
+
+- `burst_at_stall` turns off batched heartbeats, which keeps the 1 ms interval that it already asked for. Its lower limit still shows that the burst reaches the budget.
+- The test of untagged writes follows the admission limit from 32 to 64 MiB, but exceeds it by half instead of by all. It has four times the client memory, so it no longer meets the eviction of incomplete commands, which is not its subject.
+- `WriteOverloadTest` allowed under 1% of `UNKNOWN` from its first version, and now allows exactly 1% too. It no longer fails if nothing gets `BUSY`, so it does not show that a refusal occurs; in that case it allows no `UNKNOWN` at all.
