@@ -52,3 +52,8 @@ A page costs one log flush, a read of the log since the cursor, and one row look
 | Full | 2 million | 3.5 |
 
 One shard with read replicas on 12 vCPUs of AMD EPYC, with data in tmpfs, 100-byte values and caches of 128 MiB.
+
+## A backfill that lost
+
+The feed first left out a logged backfill whose key had a live version. The independent check found that this omits an acknowledged backfill from its pass when the live write lies past that pass (2 of 94 passes).
+The feed now returns the key's current row in both cases, so a lost backfill repeats the live row once.

@@ -40,7 +40,9 @@ class DistributedBenchTest {
       // Region c lags acknowledgements by over 100 ms, longer than a busy machine delays a read.
       cluster.startCluster("--set", "ack_hold=off", "--rtt-ms", "12,250,240").assertSuccess();
       for (String option : List.of("--seed=5", "--reuse-catalog=5")) {
-        assertThat(runHubAndProcesses(option).output())
+        CommandResult result = runHubAndProcesses(option);
+        assertThat(result.output())
+            .as(result.errorOutput())
             .doesNotContain("BROKEN")
             .containsPattern("met +min_worst_window_stale_reads")
             .containsPattern("met +compare_replicas");

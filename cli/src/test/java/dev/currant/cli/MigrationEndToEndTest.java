@@ -109,11 +109,14 @@ class MigrationEndToEndTest {
       long firstVersion = client.get(key, OPTIONS).getVersion();
       cluster.requestUntilAnswered("a", "CSET " + key + " second BACKFILL");
       assertThat(client.get(key, OPTIONS).getVersion()).isGreaterThan(firstVersion);
-      client.delete(key, OPTIONS);
+      long deleteVersion = client.delete(key, OPTIONS).version();
       String cursor = client.fetchChangeCursor(OPTIONS);
       cluster.requestUntilAnswered("a", "CSET " + key + " third BACKFILL");
       assertThat(client.get(key, OPTIONS).getValue()).isNull();
-      assertThat(readChangedKeys(cursor)).isEmpty();
+      assertThat(readChangedKeys(cursor))
+          .singleElement()
+          .returns(null, Change::value)
+          .returns(deleteVersion, Change::version);
     }
     assertThat(cluster.sendRequest("a", "a0", "CDEL key BACKFILL"))
         .startsWith("-ERR a delete cannot");

@@ -6,12 +6,13 @@ import dev.currant.cluster.json.Json;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the hub and every load process of a run must agree on. The processes take turns among the
- * regions that send traffic.
+ * What the hub and every load process of a run must agree on. The processes take turns among all
+ * regions if their count allows it, and otherwise among those that send traffic.
  *
  * @param startTime when the measurement starts on the hub's wall clock, or null for as soon as the
  *     catalog is loaded and the warm-up has ended
@@ -29,7 +30,7 @@ public record DistributedPlan(
       Set.of(Traffic.Kind.STANDARD, Traffic.Kind.SALE);
 
   public DistributedPlan {
-    int regionCount = listSendingRegions(scenario).size();
+    int regionCount = listProcessRegions(scenario, processCount).size();
     if (processCount < 1 || processCount > MAX_PROCESS_COUNT || processCount % regionCount != 0) {
       throw new IllegalArgumentException(
           "--processes is %d; it must be a multiple of the %d regions, from %d to %d"
@@ -45,11 +46,15 @@ public record DistributedPlan(
   }
 
   int getRegionIndex(int processIndex) {
-    List<Integer> regionIndexes = listSendingRegions(scenario);
+    List<Integer> regionIndexes = listProcessRegions(scenario, processCount);
     return regionIndexes.get(processIndex % regionIndexes.size());
   }
 
-  private static List<Integer> listSendingRegions(Scenario scenario) {
+  private static List<Integer> listProcessRegions(Scenario scenario, int processCount) {
+    int regionCount = scenario.cluster().listRegions().size();
+    if (processCount % regionCount == 0) {
+      return IntStream.range(0, regionCount).boxed().toList();
+    }
     return scenario.traffic().stream()
         .flatMap(
             entry -> Stream.concat(entry.readRegions().stream(), entry.writeRegions().stream()))
@@ -59,7 +64,7 @@ public record DistributedPlan(
   }
 
   List<Traffic> divideTraffic() {
-    int processesPerRegion = processCount / listSendingRegions(scenario).size();
+    int processesPerRegion = processCount / listProcessRegions(scenario, processCount).size();
     return scenario.traffic().stream().map(entry -> entry.divideRates(processesPerRegion)).toList();
   }
 
