@@ -48,3 +48,6 @@ Running it until the compiler is half idle (de36dc4) was dropped: every restart 
 
 **48 nodes still fail requests in the benchmark's warm-up**, which starts at the full 200,000 reads/s. With the longer node warm-up and 300,000 keys, 293,000 items had failed by 10 s after it, and 16 more in the next 40 s.
 The load generator's JVM is cold then too; its share was not separated.
+
+At e8b4018, two runs on 24 nodes gave 40, 2.3, 1.9, 1.8 and 41, 2.1, 1.9, 1.8 ms. `bench scenarios/many-nodes.yaml --seed 1 --duration-s 56` failed 6,718 items before its first fault, all with `BUSY` from the client's
+send window, on two shards. Its read p99 was 5.1 ms, and 73.2 ms against a limit of 72 for the frozen far node's keys. Earlier builds [failed 0 to 61,000](thousand-nodes.md), so no gain is shown there.

@@ -67,3 +67,19 @@ Median ratio of items per CPU-second to Valkey's, on an idle / a busy machine. T
 - Netty's io_uring loses 12% on `GET`, as its epoll pipeline does, so `DirectIo` stays. This test cannot resolve the 8% that a longer one gave the hand-written ring, which stays on that evidence alone.
 - Prefetching across connections showed no gain for the second time, and is removed. 95f4192 last held it.
 - `WorkQuantum`, `PipelineWindow`, `ValueWindow` and `RefusalLimiter` act only under overload or large values, and were not switched off here.
+
+## Result
+
+[The manual](../docs/performance.md#mixed-traffic) has the medians at e8b4018. Cores in each run; 72d2396 was driven by its own Java client, since the new one cannot connect to it:
+
+| client, mix | 72d2396 | e8b4018 |
+| --- | --- | --- |
+| Java, standard | 1.51, 1.48, 1.52 | 1.01, 0.91, 0.94 |
+| Java, write-heavy | 2.19, 2.05, 2.14 | 1.67, 1.66, 1.54 |
+| RESP, standard | 1.91, 1.88, 1.82 | 1.31, 1.31, 1.25 |
+| RESP, write-heavy | 2.15, 2.08, 2.20 | 1.58, 1.52, 1.67 |
+
+Under the write-heavy mix, the replica threads are now the largest part, at 0.63 to 0.71 cores.
+
+`benchmarks/comparison/run compare valkey --keys 2000000 --distributions UNIFORM --duration-s 2 --warm-up-s 36`, on 12 cores of a busy machine, gave 1.19 times Valkey for `MGET`, 1.06 for pipelines and 0.94 for `GET`.
+Against replicated Valkey it gave 1.23, 1.38 and 1.13. Single runs varied by up to 60%. Pacing does nothing at saturation, so those targets stay missed.
