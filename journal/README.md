@@ -53,6 +53,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Writing rows to RocksDB](row-store.md)
 - [Faults and the flash sale on separate machines](separate-machines.md)
 - [The main job on separate machines](scale.md)
+- [400 million items on 102 nodes](scale-102-nodes.md)
+- [The main job with read replicas and near caches: a rehearsal](scale-rehearsal.md)
 - [A thousand small machines](thousand-nodes.md)
 - [A saturated node](saturation.md)
 - [Heartbeats of an idle shard](idle-heartbeats.md)

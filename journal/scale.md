@@ -171,7 +171,7 @@ A full default cache would so leave 2.3 GiB of 8, and 0.8 of 4 (computed, not ru
 the hosts held up to 86% for them, page cache included. The cause is unknown.
 
 ## The full size, second attempt
-[The results](../docs/scale.md) are in the docs. All runs used one catalog (seed 1).
+[The results](scale-102-nodes.md) have their own entry. All runs used one catalog (seed 1).
 
 | run | seed | code |
 | --- | --- | --- |
@@ -188,5 +188,5 @@ the hosts held up to 86% for them, page cache included. The cause is unknown.
 - The ramp ended in the clients. `bench` gives a load process a third of its cores as I/O threads; with more, the nodes' limit might show.
 
 ### For the next attempt
-Use hosts on which a loaded echo has p99 under 6 ms. On these, even the bare network at 8,500 packets/s takes 6 to 10 ms, and a read also waits up to 4.2 ms to be sent. Not tried: fewer and larger
+[It has been rehearsed](scale-rehearsal.md). Use hosts on which a loaded echo has p99 under 6 ms. On these, even the bare network at 8,500 packets/s takes 6 to 10 ms, and a read also waits up to 4.2 ms to be sent. Not tried: fewer and larger
 nodes, which would cut a client's packets and the interval; and two-core nodes at full size.

@@ -2,7 +2,7 @@
 cluster: {shards: 12, read_replicas: 1}
 catalog: {keys: 400000000}
 near_cache_mb: 256
-warm_up_s: 30
+warm_up_s: 90
 duration_s: 600
 traffic:
   - {kind: standard, reads_per_s: 2000000, writes_per_s: 60000}

@@ -21,13 +21,14 @@ final class DistributedOptions {
       names = "--processes",
       paramLabel = "N",
       required = true,
-      description = "The number of load processes: a multiple of the number of regions.")
+      description =
+          "The number of load processes: a multiple of the number of regions with traffic.")
   private int processCount;
 
   @Option(
       names = "--process-index",
       paramLabel = "I",
-      description = "Be load process I, from 0. It sends from region I modulo the regions.")
+      description = "Be load process I, from 0. The processes take turns among those regions.")
   private @Nullable Integer processIndex;
 
   @Option(
