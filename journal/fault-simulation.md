@@ -269,3 +269,9 @@ forgotten it. That replica voted again, and sent the third one only a reference.
 recovering node could vote. The third replica now answers that it is saved (4a4dacb, `BatchReferenceTest`). The same 100,000 seeds then pass, 1,630 with a whole window and all paths.
 
 `slewed-clock-not-charged` survived its test at that commit: its one seed no longer hit the fault. With six seeds the test catches it again.
+
+## Planted bugs after leases and read replicas
+
+Five bugs with a named test had stopped failing it. Two were masked by new code that gives the same protection: a read replica's inherited promise also holds a restarted voter's votes,
+and the charge for a fallen report also covers a slowed link. Their substitutions now remove both. One substitution matched two lines, and one had silently moved to another line with the same text.
+The fifth test needed a slower disk to provoke its bug, and now runs with three flush times.

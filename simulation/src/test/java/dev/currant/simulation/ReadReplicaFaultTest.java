@@ -9,7 +9,6 @@ import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.TrafficPhase;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,8 +48,9 @@ class ReadReplicaFaultTest {
    * The far voter 4 makes the coordinator's own vote firm for a round trip, but one voter that the
    * read replica hears and two that it does not are a quorum without it.
    */
-  @Test
-  void writeIsAcknowledgedWithoutTheVoteOfItsCoordinator() {
+  @ParameterizedTest
+  @ValueSource(longs = {40, 80, 160})
+  void writeIsAcknowledgedWithoutTheVoteOfItsCoordinator(long flushMillis) {
     Scenario scenario = new Scenario(1, 5, 3);
     scenario.setRoundTripsMillis(4, 4, 4, 4, 4, 4, 100, 100, 100, 100);
     int readReplicaIndex = scenario.addReadReplica(0);
@@ -62,7 +62,8 @@ class ReadReplicaFaultTest {
     }
     // The coordinator reports an entry as saved only after its next flush.
     scenario.faults.add(
-        new Fault(FaultKind.THROTTLED_DISK, FAULT_NANOS, 2 * SECOND, 0, 0, 40 * MILLISECOND));
+        new Fault(
+            FaultKind.THROTTLED_DISK, FAULT_NANOS, 2 * SECOND, 0, 0, flushMillis * MILLISECOND));
 
     runAndCheck(scenario);
   }
