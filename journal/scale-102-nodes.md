@@ -15,7 +15,7 @@ Currant carried 400 million items on 102 nodes, and kept every promise at 2 mill
 
 They were virtual machines with AMD EPYC cores and 4 GiB per core, on shared hosts. The regions were 12, 70 and 62 ms apart with 0.1% loss. The MTU was
 60,000 bytes; datagrams among nodes stay under 1,400. Client TLS, passwords and peer encryption were on, and all other settings were the defaults.
-The guests' [idle polling](#virtual-machines) was off. Three load machines with much steal time were exchanged before the runs.
+The guests' [idle polling](../docs/scale.md#virtual-machines) was off. Three load machines with much steal time were exchanged before the runs.
 
 All traffic crossed user-space tunnels on the machines' own cores. They took 0.7 cores of the hottest node, and Currant 0.5.
 "Echo" is a UDP round trip from each load machine to its region's nodes during the run: each machine's median 10-second p99, as a range over the machines.
