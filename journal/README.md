@@ -31,6 +31,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Replacing a node](node-replacement.md)
 - [Read replicas: the protocol](read-replicas.md)
 - [Read replicas: membership, plain reads and stock clients](read-replica-routing.md)
+- [Node outages on real processes](node-outages.md)
 - [JVM options](jvm-options.md)
 - [The link emulator](link-emulator.md)
 - [The load generator and the demo's load](load-generator.md)

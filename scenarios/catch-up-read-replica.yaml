@@ -1,5 +1,5 @@
 # A voter misses an import of 50 million rows, and catches up while its read replica answers. Needs
-# about 55 GB of disk.
+# over 90 GB of disk.
 cluster: {shards: 1, read_replicas: 1, read_replica_regions: [c], rtt_ms: [12, 70, 62]}
 duration_s: 30
 compare_replicas: true
