@@ -454,3 +454,30 @@ And `upgrade-mixed` expected answers from the last old node after its peers had 
 
 Before the last commit, six whole scenarios ran at load averages of 40 to 140 on 32 cores. `upgrade` passed, and `near-cache` failed only on the feed. `read-replicas`, `read-replicas-off`, `near-cache-small` and `upgrade-mixed`
 missed availability, with as little as 30% of writes, and the first two also missed deadlines; so did a first version of `upgrade`. None had a stale hit, a broken session or a lost write.
+
+## All scenarios at d2b1930
+Each ran with a fresh seed on its own machine of 8 vCPUs, which is below the 12 that availability asks for. **Eight of 15 passed, so this check is incomplete.**
+No finished run had a stale hit, a wrong value, a broken session or an omitted change. The system changed again afterwards, so it has to be repeated.
+
+| scenario | seed | reads | saved writes | lowest availability | result |
+| --- | --- | --- | --- | --- | --- |
+| `always` | 979380 | 1,449,242 | 162,635 | 99.45% | Passed |
+| `off` | 601701 | 1,565,923 | 184,415 | 99.95% | Passed |
+| `adaptive` | 564276 | 1,168,475 | 143,023 | 99.98% | Passed |
+| `small-buffers` | 708567 | 1,200,517 | 147,593 | 99.84% | Passed |
+| `bulk` | 505472 | 1,347,829 | 337,626 | 99.52% | Passed |
+| `upgrade` | 102519 | 885,235 | 104,678 | 99.79% | Passed |
+| `upgrade-mixed` | 978915 | 715,594 | 92,508 | 99.90% | Passed |
+| `replacement` | 620659 | 392,431 | 64,865 | 100.00% | Passed |
+| `secure` | 312489 | 1,700,855 | 187,601 | **98.86%** | Failed on the writes of the first 6 s |
+| `five` | 814133 | 1,854,697 | 249,701 | **98.28%** | The same; later a port conflict |
+| `operations` | 905812 | 635,792 | 87,427 | 100.00% | A port conflict before `restore` |
+| `near-cache` | 302103 | 471,344 | 56,893 | 99.71% | A port conflict in the third phase |
+| `near-cache-small` | 946496 | 1,182,294 | 143,772 | 100.00% | A port conflict in the fourth phase |
+| `read-replicas` | 701906 | | | | No report in time |
+| `read-replicas-off` | 759691 | | | | No report in time |
+
+The port conflicts were a mistake of the run: `--base-port 16000` put the peer ports into those machines' ephemeral range, from 16384, and a restarted node could not bind its port.
+`five` and both `near-cache` runs therefore had no final reads, and **did not check durability**. The two availability misses are unexplained; they resemble [starved starts](#starved-starts-finding-6).
+
+A repeat of `operations` at a load average over 100 failed deadlines and availability, and stopped when `import` found its seed node already killed.

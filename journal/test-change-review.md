@@ -79,3 +79,6 @@ Reviewed by reading. **Verdict: each is as strict about what it promises, and tw
 - `burst_at_stall` turns off batched heartbeats, which keeps the 1 ms interval that it already asked for. Its lower limit still shows that the burst reaches the budget.
 - The test of untagged writes follows the admission limit from 32 to 64 MiB, but exceeds it by half instead of by all. It has four times the client memory, so it no longer meets the eviction of incomplete commands, which is not its subject.
 - `WriteOverloadTest` allowed under 1% of `UNKNOWN` from its first version, and now allows exactly 1% too. It no longer fails if nothing gets `BUSY`, so it does not show that a refusal occurs; in that case it allows no `UNKNOWN` at all.
+
+## The feed after a backfill that loses (`88019df`)
+Reviewed by reading. **Verdict: as strict.** The feed may repeat a key. The test now expects the live tombstone with its exact version, so a backfill that won would still fail it.
