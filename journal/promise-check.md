@@ -481,3 +481,5 @@ The port conflicts were a mistake of the run: `--base-port 16000` put the peer p
 `five` and both `near-cache` runs therefore had no final reads, and **did not check durability**. The two availability misses are unexplained; they resemble [starved starts](#starved-starts-finding-6).
 
 A repeat of `operations` at a load average over 100 failed deadlines and availability, and stopped when `import` found its seed node already killed.
+Repeats of `five` and `near-cache-small` beside it failed both too, with 0% of writes in some phases, and stopped when a node did not reply within 60 s. They had no wrong answer and no final reads.
+In `five`, drift repair fixed two rows at a serving voter, which was not investigated. A repeat of `near-cache` was aborted; one of its nodes had failed to bind a warm-up port.
