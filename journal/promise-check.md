@@ -474,8 +474,8 @@ No finished run had a stale hit, a wrong value, a broken session or an omitted c
 | `operations` | 905812 | 635,792 | 87,427 | 100.00% | A port conflict before `restore` |
 | `near-cache` | 302103 | 471,344 | 56,893 | 99.71% | A port conflict in the third phase |
 | `near-cache-small` | 946496 | 1,182,294 | 143,772 | 100.00% | A port conflict in the fourth phase |
-| `read-replicas` | 701906 | | | | No report in time |
-| `read-replicas-off` | 759691 | | | | No report in time |
+| `read-replicas` | 701906 | | | | No report after 22 minutes; the cause is unknown |
+| `read-replicas-off` | 759691 | 6,879,310 | 759,000 | **37.34%** | Failed only availability, 8 times, at a load average of 22 |
 
 The port conflicts were a mistake of the run: `--base-port 16000` put the peer ports into those machines' ephemeral range, from 16384, and a restarted node could not bind its port.
 `five` and both `near-cache` runs therefore had no final reads, and **did not check durability**. The two availability misses are unexplained; they resemble [starved starts](#starved-starts-finding-6).
