@@ -84,6 +84,20 @@ The peer's report had fallen by the whole 61 ms, but that counted only against c
 The price is a shorter horizon from a peer while the link to it has a standing queue, until the next measurement. A report is a maximum over one or two periods, so a slew that is still
 going on behind a backlog is seen that much later.
 
+## Open: a voter and a read replica whose clocks stop together
+
+Seed 30203085, one of 100,000 at ea3b363, gives stale reads at confidence 1. A voter and its read replica stop with their clocks, while links
+become slower by the length of the stop. The two confirm each other's clock, and a third peer's delayed watermarks seem timely.
+
+The attempted fix made `WatermarkExpiry` extend the expiry by each later watermark of a peer whose `echoNanos` is below the candidate. It is not on main:
+
+- It fails two cases of `ScriptedFaultTest.flashSaleOnLossyLinksKeepsTheStaleBound`.
+- The seed passed with it, but the scripted test of this fault also passed without it, so neither the diagnosis nor the fix is proven.
+- The same 100,000 seeds then had another failure, 30203761, with five voters on links of about 1 ms or less. A voter and two read replicas stopped for 245 ms,
+  just after heavy loss. One read replica answered by watermark 0.1 ms after it resumed. The cause was not found.
+
+Next: a scripted test that fails, starting from `./currant simulate --seed 30203085 --trace`.
+
 ## Skew on real nodes, up to release 72d2396
 
 On a 70 ms round trip, 30 ms of skew raised write p50 from 51 to 73 ms. With 25 ms, the hold rose from 42 to 67 ms one way and stayed at 42 ms the other way.
