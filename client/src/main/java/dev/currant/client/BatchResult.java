@@ -7,7 +7,10 @@ public final class BatchResult {
   /** Each element is a {@link ReadResult} or a {@link CurrantException}. */
   private final Object[] outcomes;
 
-  BatchResult(Object[] outcomes) {
+  /**
+   * Takes ownership of {@code outcomes}: a {@link ReadResult} or {@link CurrantException} per key.
+   */
+  public BatchResult(Object[] outcomes) {
     this.outcomes = outcomes;
   }
 

@@ -1,5 +1,6 @@
 package dev.currant.client;
 
+import dev.currant.client.internal.ClientSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -12,45 +13,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a {@link CurrantClient}. Only a seed is required. */
 public final class ClientConfig {
-  final List<InetSocketAddress> seeds;
-  final @Nullable String region;
-  final @Nullable String password;
-  final @Nullable TlsTrust tlsTrust;
-  final boolean allowsPlaintextPassword;
-  final long nearCacheBytes;
-  final int ioThreadCount;
-  final int maxInFlightRequests;
-  final double hedgeBudgetRatio;
-  final boolean duplicatesFailoverReads;
-  final Duration connectTimeout;
-  final Duration coalescingInterval;
-  final @Nullable Executor callbackExecutor;
+  final ClientSettings settings;
 
   private ClientConfig(Builder builder) {
-    seeds = List.copyOf(builder.seeds);
-    region = builder.region;
-    password = builder.password == null || builder.password.isBlank() ? null : builder.password;
-    tlsTrust = builder.tlsTrust;
-    allowsPlaintextPassword = builder.allowsPlaintextPassword;
-    nearCacheBytes = builder.nearCacheBytes;
-    ioThreadCount = builder.ioThreadCount;
-    maxInFlightRequests = builder.maxInFlightRequests;
-    hedgeBudgetRatio = builder.hedgeBudgetRatio;
-    duplicatesFailoverReads = builder.duplicatesFailoverReads;
-    connectTimeout = builder.connectTimeout;
-    coalescingInterval = builder.coalescingInterval;
-    callbackExecutor = builder.callbackExecutor;
+    settings =
+        new ClientSettings(
+            List.copyOf(builder.seeds),
+            builder.region,
+            builder.password == null || builder.password.isBlank() ? null : builder.password,
+            builder.tlsTrust == null ? null : builder.tlsTrust.connector,
+            builder.allowsPlaintextPassword,
+            builder.nearCacheBytes,
+            builder.ioThreadCount,
+            builder.maxInFlightRequests,
+            builder.hedgeBudgetRatio,
+            builder.duplicatesFailoverReads,
+            builder.connectTimeout,
+            builder.coalescingInterval,
+            builder.callbackExecutor);
   }
 
   public static Builder createBuilder() {
     return new Builder();
-  }
-
-  /** Throws if a connection to {@code address} would expose the password. */
-  void checkPasswordProtection(InetSocketAddress address) throws IOException {
-    if (password != null && tlsTrust == null && !allowsPlaintextPassword) {
-      PlaintextPasswords.requireLoopback(address);
-    }
   }
 
   /** Collects settings. Each setter throws {@link IllegalArgumentException} for a bad value. */

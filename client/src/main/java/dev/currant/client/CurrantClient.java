@@ -1,5 +1,7 @@
 package dev.currant.client;
 
+import dev.currant.client.internal.MultiplexingClient;
+import dev.currant.client.internal.loop.Blocking;
 import dev.currant.protocol.ChangeCursor;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,7 +27,7 @@ public interface CurrantClient extends Commands, AutoCloseable {
    * @throws CurrantException if no seed answers within the connect timeout
    */
   static CurrantClient connect(ClientConfig config) {
-    return MultiplexingClient.connect(config);
+    return MultiplexingClient.connect(config.settings);
   }
 
   /** Creates an empty session that is independent of the default session. */

@@ -18,7 +18,8 @@ public abstract sealed class CurrantException extends RuntimeException {
     this.code = code;
   }
 
-  static CurrantException createForCode(ErrorCode code, String detail) {
+  /** Returns an instance of the subclass for {@code code}. */
+  public static CurrantException createForCode(ErrorCode code, String detail) {
     return switch (code) {
       case DEADLINE -> new DeadlineException(detail);
       case UNAVAILABLE, LOADING -> new UnavailableException(detail);

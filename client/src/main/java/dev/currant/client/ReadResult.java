@@ -12,7 +12,8 @@ public final class ReadResult {
   private final double confidence;
   private final ReadPath path;
 
-  ReadResult(byte @Nullable [] value, long version, double confidence, ReadPath path) {
+  /** Takes ownership of {@code value}. */
+  public ReadResult(byte @Nullable [] value, long version, double confidence, ReadPath path) {
     this.value = value;
     this.version = version;
     this.confidence = confidence;

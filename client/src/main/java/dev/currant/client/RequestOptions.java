@@ -1,41 +1,25 @@
 package dev.currant.client;
 
+import dev.currant.client.internal.request.ReadOptionEncoder;
 import dev.currant.protocol.Limits;
-import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Options of one call. Immutable: build each combination once and reuse it. */
 public final class RequestOptions {
-  /** The confidence of a command that states none. */
-  private static final double DEFAULT_CONFIDENCE = 0.999;
-
   /** Confidence 0.999, no forced quorum, and a deadline of one second. */
   public static final RequestOptions DEFAULT =
-      new RequestOptions(DEFAULT_CONFIDENCE, false, false, 1000);
+      new RequestOptions(ReadOptionEncoder.DEFAULT_CONFIDENCE, false, false, 1000);
 
   private final double confidence;
   private final boolean quorum;
   private final boolean bulk;
   private final int deadlineMillis;
-  private final int readArgumentCount;
-  private final byte[] encodedReadArguments;
 
   private RequestOptions(double confidence, boolean quorum, boolean bulk, int deadlineMillis) {
     this.bulk = bulk;
     this.confidence = confidence;
     this.quorum = quorum;
     this.deadlineMillis = deadlineMillis;
-    List<String> arguments = new ArrayList<>();
-    if (confidence != DEFAULT_CONFIDENCE) {
-      arguments.addAll(List.of("CONFIDENCE", BigDecimal.valueOf(confidence).toPlainString()));
-    }
-    if (quorum) {
-      arguments.add("QUORUM");
-    }
-    this.readArgumentCount = arguments.size();
-    this.encodedReadArguments = RespWriter.encodeArguments(arguments.toArray(String[]::new));
   }
 
   /** Sets the read confidence: 0 takes the first replica's answer, 1 takes no estimate. */
@@ -83,13 +67,5 @@ public final class RequestOptions {
 
   public int getDeadlineMillis() {
     return deadlineMillis;
-  }
-
-  int getReadArgumentCount() {
-    return readArgumentCount;
-  }
-
-  byte[] getEncodedReadArguments() {
-    return encodedReadArguments;
   }
 }

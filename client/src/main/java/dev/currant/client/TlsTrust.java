@@ -2,9 +2,9 @@ package dev.currant.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.client.internal.tls.TlsConnector;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,25 +13,15 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import java.util.Collection;
-import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSession;
-import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 
 /** The certificates that a client accepts from nodes. Host names are always verified. Immutable. */
 public final class TlsTrust {
-  private static final Integer DNS_NAME_TYPE = 2;
-
-  private final SSLContext context;
+  final TlsConnector connector;
 
   private TlsTrust(SSLContext context) {
-    this.context = context;
+    connector = new TlsConnector(context);
   }
 
   /** Trusts what {@code context} trusts, for example {@link SSLContext#getDefault()}. */
@@ -74,54 +64,6 @@ public final class TlsTrust {
    * socket}.
    */
   public Socket secureSocket(Socket socket, String host) throws IOException {
-    // A node rejects a server name with an underscore, and no provider sends an address as one.
-    String peerHost = isVerifiedByHandshake(host) ? host : socket.getInetAddress().getHostAddress();
-    SSLSocket tlsSocket =
-        (SSLSocket)
-            context.getSocketFactory().createSocket(socket, peerHost, socket.getPort(), true);
-    tlsSocket.setSSLParameters(createParameters(host));
-    tlsSocket.startHandshake();
-    finishHostVerification(tlsSocket.getSession(), host);
-    return tlsSocket;
-  }
-
-  SSLEngine createEngine(InetSocketAddress address) {
-    SSLEngine engine = context.createSSLEngine(address.getHostString(), address.getPort());
-    engine.setUseClientMode(true);
-    engine.setSSLParameters(createParameters(address.getHostString()));
-    return engine;
-  }
-
-  /**
-   * Verifies a {@code host} that the handshake left unverified: the certificate must name it
-   * exactly. Call it before sending any data.
-   */
-  static void finishHostVerification(SSLSession session, String host) throws IOException {
-    if (isVerifiedByHandshake(host)) {
-      return;
-    }
-    Collection<List<?>> names;
-    try {
-      names = ((X509Certificate) session.getPeerCertificates()[0]).getSubjectAlternativeNames();
-    } catch (CertificateException exception) {
-      throw new SSLException("the certificate of " + host + " is malformed", exception);
-    }
-    if (names == null
-        || names.stream()
-            .filter(name -> name.get(0).equals(DNS_NAME_TYPE))
-            .noneMatch(name -> host.equalsIgnoreCase((String) name.get(1)))) {
-      throw new SSLException("the certificate does not name the host " + host);
-    }
-  }
-
-  /** The JDK's host name check rejects every name with an underscore, which DNS resolves. */
-  private static boolean isVerifiedByHandshake(String host) {
-    return host.indexOf('_') < 0;
-  }
-
-  private SSLParameters createParameters(String host) {
-    SSLParameters parameters = context.getDefaultSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm(isVerifiedByHandshake(host) ? "HTTPS" : null);
-    return parameters;
+    return connector.secureSocket(socket, host);
   }
 }

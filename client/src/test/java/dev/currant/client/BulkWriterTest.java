@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.client.internal.MultiplexingClient;
+import dev.currant.client.internal.bulk.BulkBatcher;
+import dev.currant.client.internal.bulk.BulkRow;
+import dev.currant.client.internal.request.BulkRequest;
+import dev.currant.client.internal.session.ClientSession;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -19,20 +19,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** One {@link FakeNode} per region, named r0, r1 and so on. Each serves all shards. */
-final class FakeCluster implements AutoCloseable {
+public final class FakeCluster implements AutoCloseable {
   static final String CLUSTER_ID = "test-cluster";
-  static final RequestOptions LONG_DEADLINE =
+  public static final RequestOptions LONG_DEADLINE =
       RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(30));
 
   final int regionCount;
   final List<FakeNode> nodes = new CopyOnWriteArrayList<>();
-  final List<FakeNode> readReplicas = new CopyOnWriteArrayList<>();
+  public final List<FakeNode> readReplicas = new CopyOnWriteArrayList<>();
   volatile String password;
 
   private final int shardCount;
   private final List<CurrantClient> clients = new ArrayList<>();
 
-  FakeCluster(int regionCount, int shardCount) throws IOException {
+  public FakeCluster(int regionCount, int shardCount) throws IOException {
     this.regionCount = regionCount;
     this.shardCount = shardCount;
     for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
@@ -40,7 +40,7 @@ final class FakeCluster implements AutoCloseable {
     }
   }
 
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+  public static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadlineNanos).as("time past the timeout").isNegative();
@@ -48,13 +48,13 @@ final class FakeCluster implements AutoCloseable {
     }
   }
 
-  static ErrorCode awaitErrorCode(CompletableFuture<?> future) {
+  public static ErrorCode awaitErrorCode(CompletableFuture<?> future) {
     Throwable failure = catchThrowable(() -> future.get(20, TimeUnit.SECONDS));
     assertThat(failure).hasCauseInstanceOf(CurrantException.class);
     return ((CurrantException) failure.getCause()).getCode();
   }
 
-  static String formatToken(long... regionClocks) {
+  public static String formatToken(long... regionClocks) {
     SessionToken token = new SessionToken(CLUSTER_ID, regionClocks.length);
     for (int regionIndex = 0; regionIndex < regionClocks.length; regionIndex++) {
       token.mergeClock(regionIndex, regionClocks[regionIndex]);
@@ -62,7 +62,7 @@ final class FakeCluster implements AutoCloseable {
     return new String(token.encodeText(), US_ASCII);
   }
 
-  FakeNode getNode(int regionIndex) {
+  public FakeNode getNode(int regionIndex) {
     return nodes.get(regionIndex);
   }
 
@@ -74,7 +74,7 @@ final class FakeCluster implements AutoCloseable {
         .setHedgeBudgetRatio(0);
   }
 
-  CurrantClient connectClient() throws InterruptedException {
+  public CurrantClient connectClient() throws InterruptedException {
     return connectClient(createConfig());
   }
 
@@ -86,7 +86,7 @@ final class FakeCluster implements AutoCloseable {
     return client;
   }
 
-  String encodeTopology(String viewerRegion) {
+  public String encodeTopology(String viewerRegion) {
     String[] regions = new String[regionCount];
     for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
       regions[regionIndex] = encodeBulk("r" + regionIndex);
@@ -119,7 +119,7 @@ final class FakeCluster implements AutoCloseable {
   }
 
   /** Adds a read replica in r0. */
-  FakeNode addReadReplica() throws IOException {
+  public FakeNode addReadReplica() throws IOException {
     FakeNode node = new FakeNode(this, 0);
     nodes.add(node);
     readReplicas.add(node);

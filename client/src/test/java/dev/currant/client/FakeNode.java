@@ -23,11 +23,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A scripted RESP server. It answers HEALTH, AUTH and TOPOLOGY, and hands other commands over. */
-final class FakeNode implements AutoCloseable {
-  final BlockingQueue<Command> commands = new LinkedBlockingQueue<>();
-  volatile Consumer<Command> handler = commands::add;
-  volatile String probeReply = "+READY\r\n";
-  volatile long probeDelayMillis;
+public final class FakeNode implements AutoCloseable {
+  public final BlockingQueue<Command> commands = new LinkedBlockingQueue<>();
+  public volatile Consumer<Command> handler = commands::add;
+  public volatile String probeReply = "+READY\r\n";
+  public volatile long probeDelayMillis;
   volatile String clusterId = FakeCluster.CLUSTER_ID;
 
   private final FakeCluster cluster;
@@ -38,8 +38,8 @@ final class FakeNode implements AutoCloseable {
   private volatile CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
 
   /** A tagged command that the test has yet to answer. */
-  final class Command {
-    final List<String> arguments;
+  public final class Command {
+    public final List<String> arguments;
     private final Socket socket;
     private final String tag;
 
@@ -49,11 +49,11 @@ final class FakeNode implements AutoCloseable {
       this.arguments = taggedArguments.subList(2, taggedArguments.size());
     }
 
-    String getKey() {
+    public String getKey() {
       return arguments.get(1);
     }
 
-    String getOption(String name) {
+    public String getOption(String name) {
       return arguments.get(arguments.indexOf(name) + 1);
     }
 
@@ -61,12 +61,12 @@ final class FakeNode implements AutoCloseable {
       writeText(socket, encodeArray(encodeBulk(tag), reply));
     }
 
-    void replyError(String message) {
+    public void replyError(String message) {
       replyRaw("-" + message + "\r\n");
     }
 
     /** Replies to CGET. The version is also this region's clock in the token. */
-    void replyValue(String value, long version) {
+    public void replyValue(String value, long version) {
       replyRaw("*5\r\n" + encodeItemFields(value, version) + encodeToken(version));
     }
 
@@ -74,7 +74,7 @@ final class FakeNode implements AutoCloseable {
       replyRaw(encodeArray(encodeArray(items), encodeToken(clock)));
     }
 
-    void replySaved(long version) {
+    public void replySaved(long version) {
       replyRaw(encodeArray(encodeBulk(Versions.formatVersion(version)), encodeToken(version)));
     }
 
@@ -101,7 +101,7 @@ final class FakeNode implements AutoCloseable {
     return "*" + elements.length + "\r\n" + String.join("", elements);
   }
 
-  static String encodeItem(String value, long version) {
+  public static String encodeItem(String value, long version) {
     return "*4\r\n" + encodeItemFields(value, version);
   }
 
@@ -125,14 +125,14 @@ final class FakeNode implements AutoCloseable {
     return sockets.size();
   }
 
-  Command takeCommand() throws InterruptedException {
+  public Command takeCommand() throws InterruptedException {
     Command command = commands.poll(20, TimeUnit.SECONDS);
     assertThat(command).as("a command at the node in region %d", regionIndex).isNotNull();
     return command;
   }
 
   /** Stops reading and answering, like SIGSTOP: the sockets stay open. */
-  void freezeNode() {
+  public void freezeNode() {
     resumed = new CompletableFuture<>();
   }
 

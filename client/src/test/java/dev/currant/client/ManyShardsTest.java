@@ -4,6 +4,7 @@ import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.client.internal.connection.ConnectPacer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -5,6 +5,7 @@ import static dev.currant.client.FakeCluster.awaitErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.FakeNode.Command;
+import dev.currant.client.internal.connection.SendWindow;
 import dev.currant.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.currant.simulation.client;
 
-import dev.currant.client.cache.CachedRow;
-import dev.currant.client.cache.LeaseRequest;
-import dev.currant.client.cache.NearCache;
-import dev.currant.client.cache.VersionTracker;
+import dev.currant.client.internal.cache.CachedRow;
+import dev.currant.client.internal.cache.LeaseRequest;
+import dev.currant.client.internal.cache.NearCache;
+import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.history.Operation;

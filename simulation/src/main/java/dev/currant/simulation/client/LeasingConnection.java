@@ -1,6 +1,6 @@
 package dev.currant.simulation.client;
 
-import dev.currant.client.cache.LeaseChannel;
+import dev.currant.client.internal.cache.LeaseChannel;
 import dev.currant.simulation.node.Request;
 import dev.currant.simulation.node.RequestHandler;
 import dev.currant.simulation.node.Shard;

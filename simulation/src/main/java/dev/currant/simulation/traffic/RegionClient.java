@@ -1,6 +1,6 @@
 package dev.currant.simulation.traffic;
 
-import dev.currant.client.cache.VersionTracker;
+import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.client.Connection;
 import dev.currant.simulation.node.Node;

@@ -1,0 +1,279 @@
+package dev.currant.client.internal.bulk;
+
+import dev.currant.client.BulkWriter;
+import dev.currant.client.CurrantException;
+import dev.currant.client.internal.loop.Blocking;
+import dev.currant.client.internal.request.BulkRequest;
+import dev.currant.client.internal.session.ClientSession;
+import dev.currant.client.internal.topology.Topology;
+import dev.currant.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link BulkWriter} whose window grows with each saved row and halves when rows are refused. The
+ * calling thread owns all state; I/O threads only add to {@code completedRequests}.
+ */
+public final class WindowedBulkWriter implements BulkWriter {
+  public static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_WINDOW_BYTES = 32 << 20;
+  private static final int INITIAL_WINDOW_ROWS = 256;
+
+  /** A slow shard holds up the others only once it is this many of its rows behind them. */
+  private static final int WINDOW_ROWS_PER_SHARD = 2048;
+
+  /** Bounds the rows that an interrupted import must read before it resumes. */
+  private static final int MAX_SCALED_WINDOW_ROWS = 1 << 19;
+
+  /** The growth per saved row after the first refusal; before it, the growth is one row. */
+  private static final double SLOW_GROWTH_ROWS = 1.0 / 16;
+
+  private final Topology topology;
+  private final List<BulkBatcher> batchers;
+  private final BooleanSupplier clientClosed;
+  private final int maxWindowRows;
+  private final long retryTimeoutNanos;
+  private final FailureListener failureListener;
+
+  /** Bounded by the window, like {@code refusedRows} and {@code unfinishedKeys}. */
+  private final BlockingQueue<BulkRequest> completedRequests = new LinkedBlockingQueue<>();
+
+  private final ArrayDeque<BulkRow> refusedRows = new ArrayDeque<>();
+  private final KeyHashSet unfinishedKeys;
+
+  /** The rows from the first unfinished one on, at most {@code maxWindowRows}. */
+  private final ArrayDeque<BulkRow> recentRows = new ArrayDeque<>();
+
+  private long highestSavedVersion;
+  private double windowRows;
+  private int unfinishedRowCount;
+  private long unfinishedBytes;
+  private long nextRowIndex;
+  private long savedRowCount;
+  private long failedRowCount;
+
+  /** Counts window reductions, so that the refusals of one window reduce it only once. */
+  private long generation;
+
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private long resumeNanos;
+
+  /** Whether a row was refused past its retry deadline, and none has been saved since. */
+  private boolean retriesExhausted;
+
+  public WindowedBulkWriter(
+      Topology topology,
+      ClientSession session,
+      BooleanSupplier clientClosed,
+      int maxRequestCount,
+      long retryTimeoutNanos,
+      FailureListener failureListener) {
+    this.topology = topology;
+    this.batchers = session.createBatchers(completedRequests::add);
+    this.clientClosed = clientClosed;
+    this.maxWindowRows = computeMaxWindowRows(maxRequestCount, batchers.size());
+    this.retryTimeoutNanos = retryTimeoutNanos;
+    this.failureListener = failureListener;
+    this.windowRows = Math.min(INITIAL_WINDOW_ROWS, maxWindowRows);
+    this.unfinishedKeys = new KeyHashSet(maxWindowRows);
+  }
+
+  /** Scales with {@code shardCount}, as far as partial batches stay under the request limit. */
+  private static int computeMaxWindowRows(int maxRequestCount, int shardCount) {
+    int scaledRows = Math.min(MAX_SCALED_WINDOW_ROWS, shardCount * WINDOW_ROWS_PER_SHARD);
+    int batchedRows = (maxRequestCount - shardCount) * BulkBatcher.MIN_PARTIAL_BATCH_ROWS / 2;
+    return Math.max(maxRequestCount, Math.min(scaledRows, batchedRows));
+  }
+
+  @Override
+  public void writeRow(byte[] key, byte[] value) throws InterruptedException {
+    addRow(BulkRow.Kind.WRITE, key, value);
+  }
+
+  @Override
+  public void backfillRow(byte[] key, byte[] value) throws InterruptedException {
+    addRow(BulkRow.Kind.BACKFILL, key, value);
+  }
+
+  @Override
+  public void deleteRow(byte[] key) throws InterruptedException {
+    addRow(BulkRow.Kind.DELETE, key, new byte[0]);
+  }
+
+  private void addRow(BulkRow.Kind kind, byte[] key, byte[] value) throws InterruptedException {
+    Blocking.checkBlockingAllowed();
+    if (key == null || value == null) {
+      throw new IllegalArgumentException(
+          key == null ? "key must not be null" : "value must not be null; deleteRow removes a key");
+    }
+    CurrantException sizeError = ClientSession.checkWriteSize(key, value);
+    if (sizeError != null) {
+      failedRowCount++;
+      failureListener.handleFailure(nextRowIndex++, key, value, sizeError);
+      return;
+    }
+    while (!completedRequests.isEmpty()) {
+      handleCompletion(completedRequests.remove());
+    }
+    long keyHash = unfinishedKeys.computeHash(key);
+    // An unfinished row with the same key blocks this one, so that the later row wins.
+    while (!refusedRows.isEmpty()
+        || unfinishedRowCount >= windowRows
+        || recentRows.size() >= maxWindowRows
+        || unfinishedBytes >= MAX_WINDOW_BYTES
+        || !unfinishedKeys.addHash(keyHash)) {
+      awaitProgress();
+    }
+    BulkRow row = new BulkRow(kind, nextRowIndex++, keyHash, key, value);
+    recentRows.add(row);
+    unfinishedRowCount++;
+    unfinishedBytes += row.getSizeBytes();
+    sendRow(row);
+  }
+
+  @Override
+  public void flushRows() throws InterruptedException {
+    Blocking.checkBlockingAllowed();
+    while (unfinishedRowCount > 0) {
+      awaitProgress();
+    }
+  }
+
+  @Override
+  public long getSavedRowCount() {
+    return savedRowCount;
+  }
+
+  @Override
+  public long getFailedRowCount() {
+    return failedRowCount;
+  }
+
+  @Override
+  public long getFirstUnfinishedRowIndex() {
+    return recentRows.isEmpty() ? nextRowIndex : recentRows.getFirst().index;
+  }
+
+  @Override
+  public long getHighestSavedVersion() {
+    return highestSavedVersion;
+  }
+
+  @Override
+  public void close() {
+    boolean interrupted = false;
+    while (unfinishedRowCount > 0) {
+      try {
+        flushRows();
+      } catch (InterruptedException exception) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * Repeats or fails one refused row, or waits for one completion or for the end of the backoff.
+   */
+  private void awaitProgress() throws InterruptedException {
+    BulkRow oldest = refusedRows.peek();
+    if (retriesExhausted && oldest != null && System.nanoTime() - oldest.retryDeadlineNanos >= 0) {
+      handleOutcome(refusedRows.remove(), oldest.lastError);
+      return;
+    }
+    int inFlightRowCount = unfinishedRowCount - refusedRows.size();
+    boolean canRetry = !refusedRows.isEmpty() && inFlightRowCount < windowRows;
+    long timeoutNanos = canRetry ? resumeNanos - System.nanoTime() : Long.MAX_VALUE;
+    if (timeoutNanos > 0 && completedRequests.isEmpty()) {
+      batchers.forEach(BulkBatcher::sendPartialBatch);
+    }
+    BulkRequest request = completedRequests.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    if (request != null) {
+      handleCompletion(request);
+    } else if (canRetry) {
+      sendRow(refusedRows.remove());
+    }
+  }
+
+  private void sendRow(BulkRow row) {
+    row.generation = generation;
+    batchers.get(topology.findShardIndex(row.key)).addRow(row);
+  }
+
+  /** Settles every row of the request, even if the listener throws for one. */
+  private void handleCompletion(BulkRequest request) {
+    highestSavedVersion = Math.max(highestSavedVersion, request.highestVersion);
+    RuntimeException listenerFailure = null;
+    for (int index = 0; index < request.errors.length; index++) {
+      try {
+        handleOutcome(request.rows.get(index), request.errors[index]);
+      } catch (RuntimeException exception) {
+        listenerFailure = listenerFailure == null ? exception : listenerFailure;
+      }
+    }
+    if (listenerFailure != null) {
+      throw listenerFailure;
+    }
+  }
+
+  private void handleOutcome(BulkRow row, @Nullable CurrantException error) {
+    if (error != null && canRepeatRow(row, error)) {
+      reduceWindow(row);
+      refusedRows.add(row);
+      return;
+    }
+    byte[] key = row.key;
+    byte[] value = row.value;
+    unfinishedKeys.removeHash(row.keyHash);
+    unfinishedRowCount--;
+    unfinishedBytes -= row.getSizeBytes();
+    row.markFinished();
+    while (!recentRows.isEmpty() && recentRows.getFirst().finished) {
+      recentRows.remove();
+    }
+    if (error == null) {
+      savedRowCount++;
+      retriesExhausted = false;
+      windowRows = Math.min(maxWindowRows, windowRows + (generation == 0 ? 1 : SLOW_GROWTH_ROWS));
+      backoffNanos = MIN_BACKOFF_NANOS;
+    } else {
+      failedRowCount++;
+      failureListener.handleFailure(row.index, key, value, error);
+    }
+  }
+
+  /** Only BUSY and UNAVAILABLE guarantee that the earlier attempt never appears. */
+  private boolean canRepeatRow(BulkRow row, CurrantException error) {
+    if (error.getCode() != ErrorCode.BUSY && error.getCode() != ErrorCode.UNAVAILABLE) {
+      return false;
+    }
+    long nowNanos = System.nanoTime();
+    if (row.lastError == null) {
+      row.retryDeadlineNanos = nowNanos + retryTimeoutNanos;
+    }
+    row.lastError = error;
+    boolean expired = nowNanos - row.retryDeadlineNanos >= 0;
+    retriesExhausted |= expired;
+    return !expired && !clientClosed.getAsBoolean();
+  }
+
+  private void reduceWindow(BulkRow refusedRow) {
+    if (refusedRow.generation == generation) {
+      generation++;
+      windowRows = Math.max(1, windowRows / 2);
+      resumeNanos =
+          System.nanoTime() + ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+      backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The bulk writer. */
+package dev.currant.client.internal.bulk;

@@ -1,0 +1,71 @@
+package dev.currant.client.internal.cache;
+
+import org.jspecify.annotations.Nullable;
+
+/** One key in the {@link NearCache}. Thread-safe. */
+public final class CachedRow {
+  /** This object, the arrays' headers and padding, and its share of the table's slots. */
+  private static final int OVERHEAD_BYTES = 136;
+
+  private static final int MAX_USE_COUNT = 7;
+
+  final long hash;
+  final int sizeBytes;
+  final byte[] key;
+  final Renewal renewal;
+  private final byte @Nullable [] value;
+  private final long version;
+
+  /**
+   * Null until the key is listed in a grant or the row is removed; from then on the row gets no new
+   * lease.
+   */
+  private volatile @Nullable Lease finalLease;
+
+  /** Ranks rows for eviction. Concurrent updates may be lost. */
+  byte useCount;
+
+  CachedRow(byte[] key, long hash, byte @Nullable [] value, long version, Renewal renewal) {
+    this.hash = hash;
+    this.sizeBytes = OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    this.key = key.clone();
+    this.value = value == null ? null : value.clone();
+    this.version = version;
+    this.renewal = renewal;
+  }
+
+  /** Returns null for a missing or deleted key. */
+  public byte @Nullable [] copyValue() {
+    return value == null ? null : value.clone();
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Writes nothing for a hot row, so that its readers share its cache line. */
+  void countUse() {
+    if (useCount < MAX_USE_COUNT) {
+      useCount++;
+    }
+  }
+
+  /** Reads in the reverse order of a grant's changes: its listings, and then its lease. */
+  Lease getLease() {
+    Lease renewedLease = renewal.lease;
+    Lease lastLease = finalLease;
+    return lastLease == null ? renewedLease : lastLease;
+  }
+
+  /** Of concurrent calls any may win, since each passes a lease that applies to the row. */
+  void endRenewal(Lease lastLease) {
+    if (finalLease == null) {
+      finalLease = lastLease.copyLease();
+    }
+  }
+
+  /** Must precede the removal: no later grant finds the row, but a lookup may still hold it. */
+  void prepareRemoval() {
+    endRenewal(renewal.lease);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.currant.client.internal.cache;
+
+import dev.currant.protocol.LeaseGrant;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one connection's grants to the cache. Owned by the connection's I/O thread. */
+public final class LeaseChannel {
+  /** The node publishes a new lease about this often. */
+  private static final long REQUEST_INTERVAL_NANOS = 2_000_000;
+
+  private static final int MAX_UNANSWERED_COUNT = 8;
+
+  private final NearCache cache;
+  private final ArrayDeque<LeaseRequest> unansweredRequests = new ArrayDeque<>();
+  private @Nullable LeaseRequest latestRequest;
+  private LeaseRequest.@Nullable Reply latestReply;
+
+  public LeaseChannel(NearCache cache) {
+    this.cache = cache;
+  }
+
+  /** Returns whether the caller must send a {@code LEASE} now, ahead of its next reads. */
+  public boolean startRequestIfDue(long nowNanos, long wallMillis) {
+    if ((latestRequest != null && nowNanos - latestRequest.sentNanos < REQUEST_INTERVAL_NANOS)
+        || unansweredRequests.size() == MAX_UNANSWERED_COUNT) {
+      return false;
+    }
+    latestRequest = new LeaseRequest(nowNanos, wallMillis);
+    unansweredRequests.add(latestRequest);
+    return true;
+  }
+
+  /** Returns the request that precedes a read which is sent now. */
+  public @Nullable LeaseRequest getLatestRequest() {
+    return latestRequest;
+  }
+
+  /** Handles the reply to the oldest unanswered request; {@code grant} is null for an error. */
+  public void receiveGrant(@Nullable LeaseGrant grant) {
+    LeaseRequest request = unansweredRequests.poll();
+    if (request == null || grant == null) {
+      return;
+    }
+    Lease lease =
+        new Lease(
+            request.sentNanos, request.sentWallMillis, grant.durationNanos(), grant.coveredClock());
+    LeaseRequest.Reply previous = grant.continuous() ? latestReply : null;
+    LeaseRequest.Reply reply =
+        new LeaseRequest.Reply(
+            grant, lease, previous == null ? new Renewal(lease) : previous.renewal);
+    if (previous != null) {
+      endRenewals(grant.changedHashes(), previous);
+      endRenewals(grant.excludedHashes(), previous);
+      previous.renewal.lease = lease;
+      previous.next = reply;
+    }
+    request.reply = reply;
+    latestReply = reply;
+  }
+
+  private void endRenewals(long[] hashes, LeaseRequest.Reply previous) {
+    for (long hash : hashes) {
+      CachedRow row = cache.rows.getRow(hash);
+      if (row != null && row.renewal.equals(previous.renewal)) {
+        row.endRenewal(previous.lease);
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.currant.client.internal.cache;
+
+import dev.currant.protocol.LeaseGrant;
+import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one client has read, by {@link LeaseGrant#hashKey}. Thread-safe. */
+public final class NearCache {
+  final RowTable rows;
+  private final LongAdder hitCount = new LongAdder();
+  private final LongAdder missCount = new LongAdder();
+  private final LongAdder lapsedLeaseCount = new LongAdder();
+
+  public NearCache(long maxBytes) {
+    this.rows = new RowTable(maxBytes);
+  }
+
+  /**
+   * Returns the row if a lease proves it current, or null. Both times must be read after the call
+   * that the row answers began.
+   *
+   * @param sessionClock see {@link VersionTracker#getRequiredClock}
+   * @param refresher gets a key that must be read in the background, and must not modify it
+   */
+  public @Nullable CachedRow findRow(
+      byte[] key, long sessionClock, long nowNanos, long wallMillis, Consumer<byte[]> refresher) {
+    CachedRow row = rows.peekRow(LeaseGrant.hashKey(key));
+    if (row == null || !Arrays.equals(row.key, key)) {
+      return null;
+    }
+    row.countUse();
+    Lease lease = row.getLease();
+    if (!lease.isValid(nowNanos, wallMillis) || !lease.coversSession(sessionClock)) {
+      if (lease.equals(row.renewal.lease)) {
+        lapsedLeaseCount.increment();
+      }
+      return null;
+    }
+    if (lease.countHit(nowNanos)) {
+      refresher.accept(row.key);
+    }
+    hitCount.increment();
+    return row;
+  }
+
+  public void evictRow(byte[] key) {
+    rows.removeRow(LeaseGrant.hashKey(key));
+  }
+
+  /** Counts a key that goes to a node because {@link #findRow} returned null. */
+  public void countMiss() {
+    missCount.increment();
+  }
+
+  public long getHitCount() {
+    return hitCount.sum();
+  }
+
+  public long getMissCount() {
+    return missCount.sum();
+  }
+
+  /** Returns how often a row was cached and not known to have changed, but had no usable lease. */
+  public long getLapsedLeaseCount() {
+    return lapsedLeaseCount.sum();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.currant.client.internal.cache;
+
+import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.SessionToken;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all sessions of a client have seen of one shard: recent versions by key, and everything
+ * older as a token. A read carries only that aged token, which every healthy replica and lease has
+ * long passed, and its answer must reach the key's recent version. A version is forgotten only when
+ * the aged token covers it.
+ *
+ * <p>A session's own token, called its floor here, holds what has no record by key: imports, scans
+ * and bulk writes. Owned by the shard's I/O thread, except where noted.
+ */
+public final class VersionTracker {
+  /** Longer than a replica lags behind any token on the longest supported links. */
+  private static final long GENERATION_NANOS = 250_000_000;
+
+  private final @Nullable NearCache cache;
+
+  /** Covers every recorded version. Changed only under its own lock. */
+  private final SessionToken currentToken;
+
+  /** Covers {@link #olderVersions}. */
+  private SessionToken olderToken;
+
+  private SessionToken agedToken;
+  private volatile long agedClock;
+  private VersionTable newerVersions = new VersionTable(0);
+  private VersionTable olderVersions = new VersionTable(0);
+  private long generationStartNanos;
+
+  public VersionTracker(SessionToken emptyToken, @Nullable NearCache cache, long nowNanos) {
+    this.cache = cache;
+    this.currentToken = emptyToken.copyToken();
+    this.olderToken = emptyToken.copyToken();
+    this.agedToken = emptyToken.copyToken();
+    this.generationStartNanos = nowNanos;
+  }
+
+  /** Returns the clock that a lease must cover for a hit of a session. Thread-safe. */
+  public long getRequiredClock(long floorClock) {
+    return Math.max(floorClock, agedClock);
+  }
+
+  /** Returns the version that a read which starts now must reach, if it sends the aged token. */
+  public long getMinimumVersion(byte[] key) {
+    long hash = LeaseGrant.hashKey(key);
+    return Math.max(newerVersions.getVersion(hash), olderVersions.getVersion(hash));
+  }
+
+  public void mergeAgedTokenInto(SessionToken target) {
+    target.mergeToken(agedToken);
+  }
+
+  /** For writes, exports, and reads that missed their minimum version. Thread-safe. */
+  public void mergeCurrentTokenInto(SessionToken target) {
+    synchronized (currentToken) {
+      target.mergeToken(currentToken);
+    }
+  }
+
+  /**
+   * Records a reply's token, before its versions. The node echoes {@code floor}, which may be
+   * forged, so only the clocks above it are shared with other sessions.
+   *
+   * @param clockIndex the token's entry that holds the answering node's clock
+   * @return false if {@code floor} hides that clock. No other session's token then covers the
+   *     reply, so its rows must not be cached.
+   */
+  public boolean recordToken(
+      SessionToken replyToken, int clockIndex, SessionToken floor, long nowNanos) {
+    if (nowNanos - generationStartNanos >= GENERATION_NANOS) {
+      startGeneration(nowNanos);
+    }
+    synchronized (currentToken) {
+      currentToken.mergeClocksAbove(replyToken, floor);
+    }
+    return replyToken.getClock(clockIndex) > floor.getClock(clockIndex);
+  }
+
+  /**
+   * Records a version before the call that returns it completes, so that no later hit is older.
+   *
+   * @param leaseRequest the request that preceded the read on its connection; null for a write or
+   *     if there was none, and then {@code value} is not cached
+   */
+  public void recordVersion(
+      byte[] key, long version, byte @Nullable [] value, @Nullable LeaseRequest leaseRequest) {
+    long hash = LeaseGrant.hashKey(key);
+    long recentVersion = newerVersions.raiseVersion(hash, version);
+    if (cache == null || version < Math.max(recentVersion, olderVersions.getVersion(hash))) {
+      return;
+    }
+    CachedRow cachedRow = cache.rows.getRow(hash);
+    CachedRow newRow =
+        leaseRequest == null ? null : leaseRequest.createRow(key, hash, value, version);
+    if (newRow != null && (cachedRow == null || cachedRow.getVersion() <= version)) {
+      cache.rows.putRow(newRow);
+    } else if (cachedRow != null && cachedRow.getVersion() < version) {
+      cache.rows.removeRow(hash);
+    }
+  }
+
+  private void startGeneration(long nowNanos) {
+    generationStartNanos = nowNanos;
+    agedToken = olderToken;
+    agedClock = agedToken.getHighestClock();
+    olderToken = currentToken.copyToken();
+    olderVersions = newerVersions;
+    newerVersions = new VersionTable(olderVersions.getKeyCount());
+  }
+}

@@ -1,0 +1,192 @@
+package dev.currant.client.internal.connection;
+
+import dev.currant.client.internal.cache.LeaseChannel;
+import dev.currant.client.internal.loop.MonotonicClock;
+import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.request.RequestEncoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outgoing half of one connection. Requests stay objects until the socket accepts them, so an
+ * unsent one can still expire or move to another replica, and each carries the token and clock of
+ * the moment at which it was sent. Owned by one I/O thread.
+ */
+public final class RequestSender {
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int MAX_WRITE_BYTES = 256 << 10;
+  private static final int MIN_PURGE_SIZE = 1024;
+
+  /** A request that waits behind a backlog for this fraction of its deadline is refused. */
+  private static final int DEADLINE_TO_QUEUE_TIME_RATIO = 4;
+
+  final SendWindow window = new SendWindow();
+  private final WritableByteChannel channel;
+  private final InFlightTable inFlight;
+  private final RequestEncoder encoder;
+  private final int attemptBit;
+  private final @Nullable LeaseChannel leases;
+  private boolean hasNewReads;
+  private final ArrayDeque<Request> queuedRequests = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> controlCommands = new ArrayDeque<>(2);
+  private int purgeSize = MIN_PURGE_SIZE;
+
+  /** Since when no flush has emptied the queue, or {@code NEVER}. */
+  private long backlogStartNanos = MonotonicClock.NEVER;
+
+  /** For each request in the current chunk, its start offset and then its tag. */
+  private int[] chunkEntries = new int[16];
+
+  /** The rest of a command of which the socket accepted only a part. */
+  private ByteBuffer remainder = ByteBuffer.allocate(0);
+
+  RequestSender(
+      WritableByteChannel channel,
+      InFlightTable inFlight,
+      RequestEncoder encoder,
+      int attemptBit,
+      @Nullable LeaseChannel leases) {
+    this.leases = leases;
+    this.channel = channel;
+    this.inFlight = inFlight;
+    this.encoder = encoder;
+    this.attemptBit = attemptBit;
+  }
+
+  public void enqueueRequest(Request request) {
+    if (queuedRequests.size() >= purgeSize) {
+      queuedRequests.removeIf(queued -> queued.finished);
+      purgeSize = Math.max(MIN_PURGE_SIZE, 2 * queuedRequests.size());
+    }
+    request.attemptMask |= attemptBit;
+    queuedRequests.add(request);
+    hasNewReads |= request.checksVersions();
+  }
+
+  /** Queues an encoded AUTH or probe, ahead of all requests. */
+  void enqueueControlCommand(byte[] command) {
+    controlCommands.add(command);
+  }
+
+  boolean hasQueuedRequests() {
+    return !queuedRequests.isEmpty();
+  }
+
+  /** Takes back the attempts of which no byte was sent. */
+  public void withdrawQueuedRequests() {
+    queuedRequests.forEach(request -> request.attemptMask &= ~attemptBit);
+    queuedRequests.clear();
+    backlogStartNanos = MonotonicClock.NEVER;
+  }
+
+  /** Notes whether a flush has left requests in the queue. */
+  void updateBacklog(long nowNanos) {
+    backlogStartNanos =
+        hasQueuedRequests() ? Math.min(backlogStartNanos, nowNanos) : MonotonicClock.NEVER;
+  }
+
+  /** Returns for how long a backlog has kept the oldest request unsent, or 0. */
+  long getBacklogDelayNanos(long nowNanos) {
+    Request request = queuedRequests.peek();
+    if (request == null) {
+      return 0;
+    }
+    long startNanos = Math.max(backlogStartNanos, request.getStartNanos());
+    return startNanos < nowNanos ? nowNanos - startNanos : 0;
+  }
+
+  /** Removes the oldest request if a backlog has kept it unsent for too long, or returns null. */
+  @Nullable Request pollOverdueRequest(long nowNanos) {
+    Request request = queuedRequests.peek();
+    return request != null
+            && getBacklogDelayNanos(nowNanos)
+                > request.getTimeoutNanos() / DEADLINE_TO_QUEUE_TIME_RATIO
+        ? queuedRequests.remove()
+        : null;
+  }
+
+  private boolean canSendRequest() {
+    return hasQueuedRequests() && !inFlight.isFull() && !window.isFull();
+  }
+
+  /** Writes until nothing can be sent. Returns false if the socket's buffer became full. */
+  boolean flushCommands(MonotonicClock clock) throws IOException {
+    while (remainder.hasRemaining()) {
+      int byteCount = writeBytes(remainder.array(), remainder.position(), remainder.limit());
+      if (byteCount == 0) {
+        return false;
+      }
+      remainder.position(remainder.position() + byteCount);
+      if (!remainder.hasRemaining()) {
+        remainder = ByteBuffer.allocate(0);
+      }
+    }
+    while (!controlCommands.isEmpty() || canSendRequest()) {
+      if (!writeChunk(encodeChunk(clock.getNanos(), System.currentTimeMillis()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the number of elements that it stored in {@code chunkEntries}. */
+  private int encodeChunk(long nowNanos, long wallMillis) {
+    encoder.startChunk(nowNanos);
+    while (!controlCommands.isEmpty()) {
+      encoder.writer.writeEncoded(controlCommands.remove());
+    }
+    if (leases != null && hasNewReads && leases.startRequestIfDue(nowNanos, wallMillis)) {
+      encoder.encodeLeaseRequest();
+    }
+    hasNewReads = false;
+    int entryCount = 0;
+    while (encoder.writer.getLength() < CHUNK_BYTES && canSendRequest()) {
+      Request request = queuedRequests.remove();
+      if (request.finished || request.deadlineNanos <= nowNanos || request.isCancelled()) {
+        continue;
+      }
+      if (entryCount == chunkEntries.length) {
+        chunkEntries = Arrays.copyOf(chunkEntries, 2 * entryCount);
+      }
+      int tag = inFlight.addRequest(request);
+      chunkEntries[entryCount++] = encoder.writer.getLength();
+      chunkEntries[entryCount++] = tag;
+      request.recordSend(attemptBit, leases == null ? null : leases.getLatestRequest());
+      encoder.encodeRequest(request, tag);
+    }
+    return entryCount;
+  }
+
+  /** Makes one system call, and queues again each request of which it sent no byte. */
+  private boolean writeChunk(int entryCount) throws IOException {
+    byte[] chunk = encoder.writer.getBuffer();
+    int end = encoder.writer.getLength();
+    int writtenBytes = 0;
+    try {
+      writtenBytes = writeBytes(chunk, 0, end);
+    } finally {
+      for (int index = entryCount - 2;
+          index >= 0 && chunkEntries[index] >= writtenBytes;
+          index -= 2) {
+        Request request = inFlight.removeRequest(chunkEntries[index + 1]);
+        request.sentMask &= ~attemptBit;
+        queuedRequests.addFirst(request);
+        end = chunkEntries[index];
+      }
+    }
+    window.recordSentBytes(end);
+    if (writtenBytes < end) {
+      remainder = ByteBuffer.wrap(Arrays.copyOfRange(chunk, writtenBytes, end));
+    }
+    return writtenBytes == encoder.writer.getLength();
+  }
+
+  /** Limits each call, because the JDK first copies all offered bytes to a direct buffer. */
+  private int writeBytes(byte[] bytes, int start, int end) throws IOException {
+    return channel.write(ByteBuffer.wrap(bytes, start, Math.min(end - start, MAX_WRITE_BYTES)));
+  }
+}

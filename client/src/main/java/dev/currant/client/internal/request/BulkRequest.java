@@ -1,0 +1,111 @@
+package dev.currant.client.internal.request;
+
+import dev.currant.client.BulkWriter;
+import dev.currant.client.CurrantException;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.internal.bulk.BulkRow;
+import dev.currant.client.internal.resp.RespReader;
+import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.ErrorCode;
+import java.net.ProtocolException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A CMSET or CMDEL for rows of one shard with distinct keys. Its future never fails. */
+public final class BulkRequest extends Request {
+  private static final RequestOptions OPTIONS =
+      RequestOptions.DEFAULT.withDeadline(BulkWriter.WRITE_DEADLINE).withBulk(true);
+  private static final byte[] CMSET = RespWriter.encodeArguments("CMSET");
+  private static final byte[] CMDEL = RespWriter.encodeArguments("CMDEL");
+  private static final byte[] BACKFILL = RespWriter.encodeArguments("BACKFILL");
+
+  public final List<BulkRow> rows;
+
+  /** By row; null for a saved one. Valid once the future is complete. */
+  public final @Nullable CurrantException[] errors;
+
+  public long highestVersion;
+
+  /** The error of the request as a whole, which every row then has. */
+  public @Nullable CurrantException failure;
+
+  private final CallFuture<BulkRequest> future = new CallFuture<>();
+
+  public BulkRequest(ShardRouter router, SessionTokens session, List<BulkRow> rows, int sizeBytes) {
+    super(router, session, OPTIONS, sizeBytes);
+    this.rows = rows;
+    this.errors = new @Nullable CurrantException[rows.size()];
+  }
+
+  @Override
+  public CallFuture<BulkRequest> getFuture() {
+    return future;
+  }
+
+  @Override
+  public boolean isRead() {
+    return false;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return switch (rows.get(0).kind) {
+      case WRITE -> 2 + 2 * rows.size();
+      case BACKFILL -> 3 + 2 * rows.size();
+      case DELETE -> 2 + rows.size();
+    };
+  }
+
+  @Override
+  void encodeCommand(RespWriter writer) {
+    BulkRow.Kind kind = rows.get(0).kind;
+    writer.writeEncoded(kind == BulkRow.Kind.DELETE ? CMDEL : CMSET);
+    writer.writeArgument(rows.size());
+    for (BulkRow row : rows) {
+      writer.writeArgument(row.key);
+      if (kind != BulkRow.Kind.DELETE) {
+        writer.writeArgument(row.value);
+      }
+    }
+    if (kind == BulkRow.Kind.BACKFILL) {
+      writer.writeEncoded(BACKFILL);
+    }
+  }
+
+  /** The request moves to another replica only if this one accepted none of its rows. */
+  @Override
+  public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    reader.expectArray(2);
+    reader.expectArray(errors.length);
+    int unavailableCount = 0;
+    for (int index = 0; index < errors.length; index++) {
+      CurrantException error = reader.pollError();
+      errors[index] = error;
+      if (error == null) {
+        highestVersion = Math.max(highestVersion, reader.readVersion());
+      } else if (error.getCode() == ErrorCode.UNAVAILABLE) {
+        unavailableCount++;
+      }
+    }
+    reader.readTokenInto(getShardToken());
+    return unavailableCount == errors.length ? errors[0] : null;
+  }
+
+  @Override
+  public boolean hasUnknownRows() {
+    return Arrays.stream(errors)
+        .anyMatch(CurrantException.UnknownOutcomeException.class::isInstance);
+  }
+
+  @Override
+  public void completeCall(@Nullable CurrantException error) {
+    failure = error;
+    if (error != null) {
+      Arrays.fill(errors, error);
+    }
+    future.complete(this);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.currant.client.internal.request;
+
+import dev.currant.client.Change;
+import dev.currant.client.ChangePage;
+import dev.currant.client.CurrantException;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.internal.resp.RespReader;
+import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.routing.Node;
+import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A CHANGES command. */
+public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
+  private final byte[] encodedCommand;
+
+  /** The replicas whose log does not reach back to the cursor. */
+  private int expiredMask;
+
+  public ChangesRequest(
+      ShardRouter router,
+      SessionTokens session,
+      RequestOptions options,
+      String cursor,
+      int rowLimit) {
+    super(router, session, options, new byte[0], cursor.length());
+    this.encodedCommand =
+        RespWriter.encodeArguments("CHANGES", cursor, "COUNT", Integer.toString(rowLimit));
+    // Each change of replica repeats rows.
+    this.hedgeDecided = true;
+  }
+
+  @Override
+  public boolean isRead() {
+    return true;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return 4;
+  }
+
+  @Override
+  void encodeCommand(RespWriter writer) {
+    writer.writeEncoded(encodedCommand);
+  }
+
+  @Override
+  public CurrantException interpretError(CurrantException error, Node node) {
+    if (String.valueOf(error.getMessage()).endsWith(ErrorDetails.CURSOR_BEFORE_LOG)) {
+      expiredMask |= node.attemptBit;
+    }
+    return router.includesAllNodes(expiredMask)
+        ? CurrantException.createForCode(ErrorCode.ERR, ErrorDetails.CURSOR_EXPIRED)
+        : error;
+  }
+
+  @Override
+  public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    reader.expectArray(4);
+    String nextCursor = reader.readText();
+    boolean caughtUp = reader.readInteger() != 0;
+    List<Change> changes = new ArrayList<>();
+    for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
+      reader.expectArray(3);
+      changes.add(new Change(reader.readBytes(), reader.readValue(), reader.readVersion()));
+    }
+    reader.readTokenInto(getShardToken());
+    result = new ChangePage(changes, nextCursor, caughtUp);
+    return null;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.currant.client.internal.request;
+
+import dev.currant.client.RequestOptions;
+import dev.currant.client.internal.resp.RespWriter;
+import java.math.BigDecimal;
+import java.util.Arrays;
+
+/** Encodes the options of reads, and caches the text of recent confidences. Not thread-safe. */
+public final class ReadOptionEncoder {
+  /** The confidence of a command that states none. */
+  public static final double DEFAULT_CONFIDENCE = 0.999;
+
+  private static final byte[] QUORUM = RespWriter.encodeArguments("QUORUM");
+  private static final int CACHE_SIZE = 61;
+
+  private final double[] confidences = new double[CACHE_SIZE];
+  private final byte[][] encodedConfidences = new byte[CACHE_SIZE][];
+
+  ReadOptionEncoder() {
+    Arrays.fill(confidences, Double.NaN);
+  }
+
+  static int countArguments(RequestOptions options) {
+    return (options.getConfidence() == DEFAULT_CONFIDENCE ? 0 : 2) + (options.isQuorum() ? 1 : 0);
+  }
+
+  void encodeOptions(RequestOptions options, RespWriter writer) {
+    if (options.getConfidence() != DEFAULT_CONFIDENCE) {
+      writer.writeEncoded(encodeConfidence(options.getConfidence()));
+    }
+    if (options.isQuorum()) {
+      writer.writeEncoded(QUORUM);
+    }
+  }
+
+  private byte[] encodeConfidence(double confidence) {
+    int index = Math.floorMod(Double.hashCode(confidence), CACHE_SIZE);
+    if (confidences[index] != confidence) {
+      confidences[index] = confidence;
+      encodedConfidences[index] =
+          RespWriter.encodeArguments("CONFIDENCE", BigDecimal.valueOf(confidence).toPlainString());
+    }
+    return encodedConfidences[index];
+  }
+}

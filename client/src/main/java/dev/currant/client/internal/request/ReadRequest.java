@@ -1,0 +1,68 @@
+package dev.currant.client.internal.request;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.ReadResult;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.internal.cache.VersionTracker;
+import dev.currant.client.internal.resp.RespReader;
+import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.client.internal.session.SharedMisses;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A CGET. */
+public final class ReadRequest extends SingleKeyRequest<ReadResult> {
+  private static final byte[] CGET = RespWriter.encodeArguments("CGET");
+
+  /** Whether the near cache may still answer this read. */
+  public final boolean isCacheMiss;
+
+  /** Set while other misses may wait for this read; see {@link SharedMisses}. */
+  public @Nullable ByteBuffer sharedKey;
+
+  public ReadRequest(
+      ShardRouter router,
+      SessionTokens session,
+      RequestOptions options,
+      byte[] key,
+      boolean isCacheMiss) {
+    super(router, session, options, key, 0);
+    this.isCacheMiss = isCacheMiss;
+  }
+
+  @Override
+  public void captureMinimumVersions(VersionTracker tracker) {
+    minimumVersions = new long[] {tracker.getMinimumVersion(key)};
+  }
+
+  @Override
+  public boolean isRead() {
+    return true;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return 2;
+  }
+
+  @Override
+  void encodeCommand(RespWriter writer) {
+    writer.writeEncoded(CGET);
+    writer.writeArgument(key);
+  }
+
+  @Override
+  public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    reader.expectArray(5);
+    ReadResult answer = reader.readItem();
+    if (!reachesMinimumVersion(0, answer)) {
+      return ShardRouter.OLDER_VERSION_ERROR;
+    }
+    recordVersion(key, answer.getVersion(), answer.getValue(), readTrackedToken(reader));
+    result = answer;
+    return null;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.currant.client.internal.request;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.ScanPage;
+import dev.currant.client.internal.resp.RespReader;
+import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.session.SessionTokens;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A CSCAN with values. */
+public final class ScanRequest extends SingleKeyRequest<ScanPage> {
+  private static final byte[] CSCAN = RespWriter.encodeArguments("CSCAN");
+  private static final byte[] WITH_VALUES_COUNT = RespWriter.encodeArguments("WITHVALUES", "COUNT");
+
+  private final long cursor;
+  private final int rowLimit;
+
+  public ScanRequest(
+      ShardRouter router,
+      SessionTokens session,
+      RequestOptions options,
+      long cursor,
+      int rowLimit) {
+    super(router, session, options, new byte[0], 0);
+    this.cursor = cursor;
+    this.rowLimit = rowLimit;
+  }
+
+  @Override
+  public boolean isRead() {
+    return true;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return 5;
+  }
+
+  @Override
+  void encodeCommand(RespWriter writer) {
+    writer.writeEncoded(CSCAN);
+    writer.writeArgument(cursor);
+    writer.writeEncoded(WITH_VALUES_COUNT);
+    writer.writeArgument(rowLimit);
+  }
+
+  @Override
+  public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    reader.expectArray(3);
+    long nextCursor = reader.readDecimalString();
+    int elementCount = reader.readArrayLength();
+    List<byte[]> keys = new ArrayList<>();
+    List<byte[]> values = new ArrayList<>();
+    for (int index = 0; index < elementCount; index += 2) {
+      keys.add(reader.readBytes());
+      values.add(reader.readBytes());
+    }
+    reader.readTokenInto(getShardToken());
+    result = new ScanPage(keys, values, nextCursor);
+    return null;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.currant.client.internal.request;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.WriteResult;
+import dev.currant.client.internal.resp.RespReader;
+import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.routing.WriteOrder;
+import dev.currant.client.internal.session.SessionTokens;
+import java.net.ProtocolException;
+import org.jspecify.annotations.Nullable;
+
+/** A CSET, or a CDEL if the value is null. */
+public final class WriteRequest extends SingleKeyRequest<WriteResult> {
+  private static final byte[] CSET = RespWriter.encodeArguments("CSET");
+  private static final byte[] CDEL = RespWriter.encodeArguments("CDEL");
+
+  /** Set by {@link WriteOrder#addWrite}. */
+  public WriteOrder.@Nullable Lane lane;
+
+  public long sequence;
+
+  private byte @Nullable [] value;
+
+  public WriteRequest(
+      ShardRouter router,
+      SessionTokens session,
+      RequestOptions options,
+      byte[] key,
+      byte @Nullable [] value) {
+    super(router, session, options, key, value == null ? 0 : value.length);
+    this.value = value;
+  }
+
+  @Override
+  public boolean isRead() {
+    return false;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return value == null ? 2 : 3;
+  }
+
+  @Override
+  void encodeCommand(RespWriter writer) {
+    writer.writeEncoded(value == null ? CDEL : CSET);
+    writer.writeArgument(key);
+    if (value != null) {
+      writer.writeArgument(value);
+    }
+  }
+
+  @Override
+  public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    reader.expectArray(2);
+    result = new WriteResult(reader.readVersion());
+    recordVersion(key, result.version(), null, readTrackedToken(reader));
+    return null;
+  }
+
+  @Override
+  public void completeCall(@Nullable CurrantException error) {
+    // A connection may still refer to this finished request; it must not retain the value.
+    if (value != null) {
+      value = new byte[0];
+    }
+    super.completeCall(error);
+  }
+}

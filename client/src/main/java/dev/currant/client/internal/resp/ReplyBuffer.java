@@ -1,0 +1,108 @@
+package dev.currant.client.internal.resp;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into complete RESP2 replies. The scan resumes where it stopped, so a reply
+ * that arrives in many pieces costs linear time. Not thread-safe.
+ */
+public final class ReplyBuffer {
+  private static final int MAX_REPLY_BYTES = 256 << 20;
+  private static final int INITIAL_CAPACITY_BYTES = 2048;
+
+  /** The most bytes that one system call reads, and the most that an empty buffer retains. */
+  private static final int MAX_READ_BYTES = 64 << 10;
+
+  private final RespReader reader = new RespReader();
+  private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES);
+  private int replyStart;
+  private int scanIndex;
+  private int end;
+  private long missingElementCount = 1;
+
+  /** Reads once from {@code channel} and returns the byte count. Invalidates earlier readers. */
+  public int readFrom(ReadableByteChannel channel) throws IOException {
+    compactBuffer();
+    buffer.limit(Math.min(buffer.capacity(), end + MAX_READ_BYTES)).position(end);
+    int byteCount = channel.read(buffer);
+    if (byteCount < 0) {
+      throw new EOFException("the node closed the connection");
+    }
+    end += byteCount;
+    return byteCount;
+  }
+
+  /** Returns a reader positioned at the next complete reply, or null if there is none yet. */
+  public @Nullable RespReader pollReply() throws ProtocolException {
+    byte[] bytes = buffer.array();
+    while (missingElementCount > 0) {
+      int lineEnd = scanIndex;
+      while (lineEnd < end && bytes[lineEnd] != '\n') {
+        lineEnd++;
+      }
+      if (lineEnd >= end) {
+        return null;
+      }
+      int nextIndex = lineEnd + 1;
+      switch (bytes[scanIndex]) {
+        case '$' -> {
+          int byteCount = parseLength(bytes, lineEnd);
+          nextIndex += byteCount < 0 ? 0 : byteCount + 2;
+        }
+        case '*' -> missingElementCount += Math.max(0, parseLength(bytes, lineEnd));
+        case '+', '-', ':' -> {}
+        default -> throw new ProtocolException("unexpected RESP type byte " + bytes[scanIndex]);
+      }
+      if (nextIndex > end) {
+        return null;
+      }
+      scanIndex = nextIndex;
+      missingElementCount--;
+    }
+    reader.startReply(bytes, replyStart, scanIndex);
+    replyStart = scanIndex;
+    missingElementCount = 1;
+    return reader;
+  }
+
+  private int parseLength(byte[] bytes, int lineEnd) throws ProtocolException {
+    if (bytes[scanIndex + 1] == '-') {
+      return -1;
+    }
+    long length = RespReader.parseDigits(bytes, scanIndex + 1, lineEnd - 1);
+    if (length > MAX_REPLY_BYTES) {
+      throw createSizeError();
+    }
+    return (int) length;
+  }
+
+  private void compactBuffer() throws ProtocolException {
+    int pendingBytes = end - replyStart;
+    int capacity = buffer.capacity();
+    if (pendingBytes == MAX_REPLY_BYTES) {
+      throw createSizeError();
+    }
+    if (end == capacity && (capacity < MAX_READ_BYTES || pendingBytes == capacity)) {
+      capacity *= 2;
+    } else if (pendingBytes < MAX_READ_BYTES / 2) {
+      capacity = Math.min(capacity, MAX_READ_BYTES);
+    }
+    ByteBuffer target = capacity == buffer.capacity() ? buffer : ByteBuffer.allocate(capacity);
+    if (replyStart > 0 || capacity != buffer.capacity()) {
+      System.arraycopy(buffer.array(), replyStart, target.array(), 0, pendingBytes);
+    }
+    buffer = target;
+    scanIndex -= replyStart;
+    end = pendingBytes;
+    replyStart = 0;
+  }
+
+  private static ProtocolException createSizeError() {
+    return new ProtocolException("reply exceeds " + MAX_REPLY_BYTES + " bytes");
+  }
+}

@@ -1,0 +1,231 @@
+package dev.currant.client.internal.resp;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.ReadResult;
+import dev.currant.client.internal.session.ShardToken;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.SessionToken;
+import java.net.ProtocolException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor over one reply that {@link ReplyBuffer} found to be complete. Not thread-safe. */
+public final class RespReader {
+  private static final int VERSION_DIGIT_COUNT = 16;
+
+  /** A decimal of up to this many digits and its power of ten are both exact in a double. */
+  private static final int MAX_EXACT_DIGIT_COUNT = 15;
+
+  private byte[] buffer = new byte[0];
+  private int position;
+  private int limit;
+  private int stringStart;
+  private int stringEnd;
+
+  static long parseDigits(byte[] bytes, int start, int end) throws ProtocolException {
+    if (end <= start || end - start > 18) {
+      throw new ProtocolException("expected a number of 1 to 18 digits");
+    }
+    long number = 0;
+    for (int index = start; index < end; index++) {
+      int digit = bytes[index] - '0';
+      if (digit < 0 || digit > 9) {
+        throw new ProtocolException("expected a decimal digit, found byte " + bytes[index]);
+      }
+      number = number * 10 + digit;
+    }
+    return number;
+  }
+
+  public void startReply(byte[] replyBuffer, int start, int end) {
+    buffer = replyBuffer;
+    position = start;
+    limit = end;
+  }
+
+  public int readArrayLength() throws ProtocolException {
+    return (int) readNumberLine('*');
+  }
+
+  public void expectArray(int expectedLength) throws ProtocolException {
+    int length = readArrayLength();
+    if (length != expectedLength) {
+      throw new ProtocolException("expected " + expectedLength + " elements, found " + length);
+    }
+  }
+
+  public long readInteger() throws ProtocolException {
+    return readNumberLine(':');
+  }
+
+  /** Consumes the next element if it is an error, and otherwise returns null. */
+  public @Nullable CurrantException pollError() throws ProtocolException {
+    if (peekType() != '-') {
+      return null;
+    }
+    readLine();
+    String text = decodeString();
+    for (ErrorCode code : ErrorCode.values()) {
+      if (text.equals(code.name()) || text.startsWith(code + " ")) {
+        return CurrantException.createForCode(code, text.substring(code.name().length()).strip());
+      }
+    }
+    return CurrantException.createForCode(ErrorCode.ERR, text);
+  }
+
+  public String readText() throws ProtocolException {
+    readString();
+    return decodeString();
+  }
+
+  public byte[] readBytes() throws ProtocolException {
+    readString();
+    return Arrays.copyOfRange(buffer, stringStart, stringEnd);
+  }
+
+  public long readDecimalString() throws ProtocolException {
+    readString();
+    return parseDigits(buffer, stringStart, stringEnd);
+  }
+
+  public long readVersion() throws ProtocolException {
+    readString();
+    boolean valid = stringEnd - stringStart == VERSION_DIGIT_COUNT;
+    long version = 0;
+    for (int index = stringStart; valid && index < stringEnd; index++) {
+      valid = HexFormat.isHexDigit(buffer[index]);
+      version = version << 4 | (valid ? HexFormat.fromHexDigit(buffer[index]) : 0);
+    }
+    if (!valid) {
+      throw new ProtocolException("version is not 16 hex digits");
+    }
+    return version;
+  }
+
+  /** Reads the four elements value, version, confidence and path. */
+  public ReadResult readItem() throws ProtocolException {
+    return new ReadResult(readValue(), readVersion(), readConfidence(), readPath());
+  }
+
+  public LeaseGrant readLeaseGrant() throws ProtocolException {
+    expectArray(5);
+    return new LeaseGrant(
+        readInteger() != 0,
+        readInteger(),
+        readVersion(),
+        LeaseGrant.decodeHashes(readBytes()),
+        LeaseGrant.decodeHashes(readBytes()));
+  }
+
+  /** Reads a session token and merges it into {@code token}. */
+  public void readTokenInto(ShardToken token) throws ProtocolException {
+    readTokenWith(() -> token.mergeText(buffer, stringStart, stringEnd));
+  }
+
+  /** Replaces the clocks of {@code token} with those of the next element. */
+  public void readToken(SessionToken token) throws ProtocolException {
+    token.clearClocks();
+    readTokenWith(() -> token.mergeText(buffer, stringStart, stringEnd - stringStart));
+  }
+
+  private void readTokenWith(Runnable decoder) throws ProtocolException {
+    readString();
+    try {
+      decoder.run();
+    } catch (IllegalArgumentException exception) {
+      throw new ProtocolException(exception.getMessage());
+    }
+  }
+
+  public byte @Nullable [] readValue() throws ProtocolException {
+    if (peekType() == '$' && buffer[position + 1] == '-') {
+      readLine();
+      return null;
+    }
+    return readBytes();
+  }
+
+  private double readConfidence() throws ProtocolException {
+    readString();
+    int fractionStart = stringStart + 2;
+    if (stringEnd < fractionStart) {
+      return parseDigits(buffer, stringStart, stringEnd);
+    }
+    if (buffer[stringStart + 1] != '.' || stringEnd - fractionStart > MAX_EXACT_DIGIT_COUNT) {
+      try {
+        return Double.parseDouble(decodeString());
+      } catch (NumberFormatException exception) {
+        throw new ProtocolException("confidence is not a decimal number");
+      }
+    }
+    double scale = 1;
+    for (int index = fractionStart; index < stringEnd; index++) {
+      scale *= 10;
+    }
+    return parseDigits(buffer, stringStart, stringStart + 1)
+        + parseDigits(buffer, fractionStart, stringEnd) / scale;
+  }
+
+  private ReadPath readPath() throws ProtocolException {
+    readString();
+    return switch (buffer[stringStart]) {
+      case 'w' -> ReadPath.WATERMARK;
+      case 'e' -> ReadPath.ESTIMATE;
+      case 'q' -> ReadPath.QUORUM;
+      default -> throw new ProtocolException("unknown read path");
+    };
+  }
+
+  /** Consumes a bulk or simple string, and sets {@code stringStart} and {@code stringEnd}. */
+  private void readString() throws ProtocolException {
+    if (peekType() == '+') {
+      readLine();
+      return;
+    }
+    int byteCount = (int) readNumberLine('$');
+    stringStart = position;
+    stringEnd = position + byteCount;
+    position = stringEnd + 2;
+  }
+
+  private long readNumberLine(char expectedType) throws ProtocolException {
+    if (peekType() != expectedType) {
+      throw new ProtocolException(
+          "expected RESP type " + expectedType + ", found " + (char) peekType());
+    }
+    int start = position + 1;
+    // Nearly all lengths have one digit.
+    int digit = buffer[start] - '0';
+    if (digit >= 0 && digit <= 9 && buffer[start + 1] == '\r' && buffer[start + 2] == '\n') {
+      position = start + 3;
+      return digit;
+    }
+    readLine();
+    return parseDigits(buffer, stringStart, stringEnd);
+  }
+
+  private void readLine() {
+    stringStart = position + 1;
+    int lineEnd = stringStart;
+    while (buffer[lineEnd] != '\n') {
+      lineEnd++;
+    }
+    stringEnd = Math.max(stringStart, lineEnd - 1);
+    position = lineEnd + 1;
+  }
+
+  private byte peekType() throws ProtocolException {
+    if (position >= limit) {
+      throw new ProtocolException("reply has too few elements");
+    }
+    return buffer[position];
+  }
+
+  private String decodeString() {
+    return new String(buffer, stringStart, stringEnd - stringStart, StandardCharsets.UTF_8);
+  }
+}

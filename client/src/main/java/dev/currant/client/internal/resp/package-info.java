@@ -1,0 +1,2 @@
+/** RESP encoding and decoding. */
+package dev.currant.client.internal.resp;

@@ -1,0 +1,151 @@
+package dev.currant.client.internal.routing;
+
+import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+
+import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.topology.Topology.NodeAddress;
+import dev.currant.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's voter and read replicas in the client's region. All reads go to one copy at a time, so
+ * that they share packets, and equally fast copies take turns. With a near cache there are no
+ * turns, since rows are renewed by the node that sent them: clients then differ by their random
+ * first choice. Owned by the shard's I/O thread. See journal/client-read-replicas.md.
+ */
+final class LocalCopies {
+  /** The bits of the voters and of {@link ReadDuplicator} come first. */
+  private static final int FIRST_ATTEMPT_BIT = 2 << Limits.MAX_REPLICA_COUNT;
+
+  private static final long TURN_NANOS = 250 * NANOS_PER_MILLI;
+
+  /** An unused copy gets a duplicate read this often, which also keeps its clock confirmed. */
+  private static final long SAMPLE_INTERVAL_NANOS = 100 * NANOS_PER_MILLI;
+
+  private static final long LATENCY_TOLERANCE_NANOS = NANOS_PER_MILLI;
+
+  /** A change of copy makes every cached row miss once, so a single stall must not cause one. */
+  private static final long CACHED_LATENCY_TOLERANCE_NANOS = 4 * NANOS_PER_MILLI;
+
+  private final ShardRouter router;
+  private final Node voter;
+  private final boolean hasNearCache;
+  private final List<Node> copies = new ArrayList<>();
+  private final LocalHedgePolicy hedgePolicy = new LocalHedgePolicy();
+  private int preferredIndex;
+  private long turnEndNanos;
+  private long nextSampleNanos;
+
+  LocalCopies(ShardRouter router, Node voter) {
+    this.router = router;
+    this.voter = voter;
+    this.hasNearCache = router.context.nearCache != null;
+    copies.add(voter);
+  }
+
+  /** Connects to the read replicas that are new in {@code addresses}, and leaves the others. */
+  void updateReadReplicas(List<NodeAddress> addresses) {
+    List<Node> previousCopies = List.copyOf(copies);
+    copies.removeIf(node -> !node.equals(voter) && !addresses.contains(node.readReplicaAddress));
+    for (NodeAddress address : addresses) {
+      if (copies.stream().noneMatch(node -> address.equals(node.readReplicaAddress))) {
+        int usedMask =
+            Stream.concat(copies.stream(), previousCopies.stream())
+                .mapToInt(node -> node.attemptBit)
+                .reduce(FIRST_ATTEMPT_BIT - 1, (left, right) -> left | right);
+        copies.add(
+            Node.startNode(router, voter.regionIndex, Integer.lowestOneBit(~usedMask), address));
+      }
+    }
+    if (!copies.equals(previousCopies)) {
+      preferredIndex = ThreadLocalRandom.current().nextInt(copies.size());
+      previousCopies.stream().filter(node -> !copies.contains(node)).forEach(Node::retireNode);
+    }
+  }
+
+  /** Returns the best ready copy that is not in {@code excludedMask}, or null. */
+  @Nullable Node selectCopy(int excludedMask) {
+    for (int offset = 0; offset < copies.size(); offset++) {
+      Node node = copies.get((preferredIndex + offset) % copies.size());
+      if (node.isReady() && (excludedMask & node.attemptBit) == 0) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  /** Prepares a read for its first attempt. */
+  void startRead(Request read, long nowNanos) {
+    if (copies.size() == 1) {
+      return;
+    }
+    updatePreference(nowNanos);
+    hedgePolicy.recordRead(nowNanos);
+    Node selected = selectCopy(0);
+    if (selected == null) {
+      return;
+    }
+    read.timedMask = selected.attemptBit;
+    read.timingStartNanos = nowNanos;
+    read.localHedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
+    if (nowNanos >= nextSampleNanos) {
+      nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+      for (Node node = selectCopy(read.timedMask);
+          node != null;
+          node = selectCopy(read.timedMask)) {
+        read.timedMask |= node.attemptBit;
+        node.enqueueRequest(read);
+      }
+    }
+  }
+
+  /** Sends a read that has outlasted the hedge delay to another copy, if the budget allows. */
+  void hedgeRead(Request read, long nowNanos) {
+    read.localHedgeNanos = NEVER;
+    copies.forEach(node -> recordReply(read, node, /* succeeded= */ false, nowNanos));
+    Node other = selectCopy(read.attemptMask | read.refusedMask);
+    if (other != null && hedgePolicy.tryHedge(nowNanos)) {
+      router.context.hedgedReadCount.increment();
+      other.enqueueRequest(read);
+    }
+  }
+
+  /** Only an answer that passed the node's gate counts as fast. */
+  void recordReply(Request read, Node node, boolean succeeded, long nowNanos) {
+    if ((read.timedMask & node.attemptBit) != 0) {
+      read.timedMask &= ~node.attemptBit;
+      node.readLatency.recordSample(
+          succeeded ? nowNanos - read.timingStartNanos : ReadLatency.LATE_NANOS, nowNanos);
+    }
+  }
+
+  /** Closes the connections, and leaves their requests to the caller. */
+  void closeConnections() {
+    copies.forEach(Node::closeConnection);
+  }
+
+  private void updatePreference(long nowNanos) {
+    long toleranceNanos = hasNearCache ? CACHED_LATENCY_TOLERANCE_NANOS : LATENCY_TOLERANCE_NANOS;
+    boolean turnEnded = !hasNearCache && nowNanos >= turnEndNanos;
+    long requiredNanos =
+        copies.get(preferredIndex).readLatency.getMeanNanos()
+            + (turnEnded ? toleranceNanos / 2 : -toleranceNanos);
+    for (int offset = 1; offset <= copies.size(); offset++) {
+      int index = (preferredIndex + offset) % copies.size();
+      Node node = copies.get(index);
+      if (!node.isReady()) {
+        // After its return, the copy must first answer some duplicates in time.
+        node.readLatency.recordSample(ReadLatency.LATE_NANOS, nowNanos);
+      } else if (index != preferredIndex && node.readLatency.getMeanNanos() < requiredNanos) {
+        preferredIndex = index;
+        turnEndNanos = nowNanos + TURN_NANOS;
+        return;
+      }
+    }
+  }
+}

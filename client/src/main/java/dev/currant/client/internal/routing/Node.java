@@ -1,0 +1,347 @@
+package dev.currant.client.internal.routing;
+
+import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.internal.ClientContext;
+import dev.currant.client.internal.connection.Connection;
+import dev.currant.client.internal.connection.FailureDetector;
+import dev.currant.client.internal.loop.EventLoop;
+import dev.currant.client.internal.loop.TimerWheel;
+import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.topology.Topology;
+import dev.currant.client.internal.topology.Topology.NodeAddress;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.WriteFence;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica as the client sees it: keeps a connection open, runs its failure detector, and tells
+ * the router when its health changes. Owned by the shard's I/O thread.
+ */
+public final class Node extends TimerWheel.Timer {
+  private static final long MIN_BACKOFF_NANOS = 50 * NANOS_PER_MILLI;
+  private static final long MAX_BACKOFF_NANOS = 800 * NANOS_PER_MILLI;
+
+  /** After this much silence, a new connection recovers sooner than TCP's retransmission. */
+  private static final long MAX_SILENCE_NANOS = 10_000 * NANOS_PER_MILLI;
+
+  /** Each other region gets one periodic probe per this interval. */
+  private static final long REMOTE_PROBE_SPACING_NANOS = 20 * NANOS_PER_MILLI;
+
+  /** Stands for this node in a request's masks. */
+  public final int attemptBit;
+
+  public final int regionIndex;
+
+  /** Null for a voter, whose address follows the topology. */
+  public final @Nullable NodeAddress readReplicaAddress;
+
+  final ReadLatency readLatency = new ReadLatency();
+
+  private final ShardRouter router;
+  private final EventLoop loop;
+  private final ClientContext context;
+  private @Nullable Connection connection;
+  private String disconnectReason = "connecting";
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private boolean healthy;
+  private boolean degraded;
+  private boolean flushRequested;
+  private boolean countedAsOpen;
+  private boolean firstAttemptEnded;
+  private boolean lastAttemptFailed;
+  private boolean attemptReserved;
+
+  private Node(
+      ShardRouter router,
+      int regionIndex,
+      int attemptBit,
+      @Nullable NodeAddress readReplicaAddress) {
+    this.readReplicaAddress = readReplicaAddress;
+    this.router = router;
+    this.loop = router.loop;
+    this.context = loop.context;
+    this.regionIndex = regionIndex;
+    this.attemptBit = attemptBit;
+  }
+
+  /** Returns a node that connects in the next iteration of the router's loop. */
+  static Node startNode(ShardRouter router, int regionIndex, int attemptBit) {
+    return startNode(router, regionIndex, attemptBit, null);
+  }
+
+  static Node startNode(
+      ShardRouter router,
+      int regionIndex,
+      int attemptBit,
+      @Nullable NodeAddress readReplicaAddress) {
+    Node node = new Node(router, regionIndex, attemptBit, readReplicaAddress);
+    router.loop.timers.scheduleTimer(node, 0);
+    return node;
+  }
+
+  public boolean isInClientRegion() {
+    return context.topology.regions.get(regionIndex).equals(context.topology.localRegion);
+  }
+
+  boolean isHealthy() {
+    return healthy;
+  }
+
+  /** Returns whether the node is healthy and not degraded. */
+  boolean isReady() {
+    return healthy && !degraded;
+  }
+
+  int getInFlightCount() {
+    return connection == null ? 0 : connection.inFlight.getSize();
+  }
+
+  long getStandingDelayNanos() {
+    return connection == null ? 0 : connection.detector.delay.getStandingNanos();
+  }
+
+  long getRoundTripNanos() {
+    return connection == null ? 0 : connection.detector.getRoundTripNanos();
+  }
+
+  /** Returns when the current suspicion began, or {@code NEVER}. */
+  long getSuspectedNanos() {
+    return connection == null ? NEVER : connection.detector.getSuspectedNanos();
+  }
+
+  public WriteFence getWriteFence() {
+    return router.writeFence;
+  }
+
+  String getNodeId() {
+    return getAddress().nodeId();
+  }
+
+  String describeState() {
+    String state;
+    if (connection == null || !connection.detector.hasProbeReply()) {
+      state = "not connected (" + disconnectReason + ")";
+    } else if (healthy) {
+      state = degraded ? "degraded" : "serving";
+    } else if (getSuspectedNanos() == NEVER) {
+      state = "not serving (" + connection.getProbeError() + ")";
+    } else {
+      state = "not responding";
+    }
+    return getNodeId() + " is " + state;
+  }
+
+  /** Queues an attempt. The node must be healthy. */
+  void enqueueRequest(Request request) {
+    if (connection != null) {
+      connection.sender.enqueueRequest(request);
+      requestFlush();
+    }
+  }
+
+  public void reportBacklog(long delayNanos) {
+    router.updateBacklog(this, delayNanos);
+  }
+
+  public CurrantException createBacklogError() {
+    return CurrantException.createForCode(
+        ErrorCode.BUSY, getNodeId() + " reads requests more slowly than they arrive");
+  }
+
+  /** Makes the event loop call {@link #flushCommands} once, at the end of this iteration. */
+  public void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      loop.scheduleFlush(this);
+    }
+  }
+
+  public void flushCommands() {
+    flushRequested = false;
+    runOperation(
+        current -> {
+          if (current.isEstablished()) {
+            current.flushRequests(loop.isPacing());
+          }
+        });
+  }
+
+  public void handleReadiness() {
+    runOperation(Connection::handleReadiness);
+  }
+
+  @Override
+  public void handleTimer(long nowNanos) {
+    if (connection != null) {
+      runOperation(current -> checkConnection(current, nowNanos));
+      return;
+    }
+    if (!attemptReserved) {
+      attemptReserved = true;
+      long startNanos =
+          context.connectPacer.reserveAttempt(regionIndex, lastAttemptFailed, nowNanos);
+      if (startNanos > nowNanos) {
+        loop.timers.scheduleTimer(this, startNanos);
+        return;
+      }
+    }
+    attemptReserved = false;
+    try {
+      connection = new Connection(this, getAddress().socketAddress(), loop);
+      connection.detector.setIdleProbeIntervalNanos(computeIdleProbeIntervalNanos());
+      updateState(connection);
+    } catch (IOException exception) {
+      handleFailure(exception);
+    }
+  }
+
+  /** Closes the connection, and leaves its requests to the caller. */
+  void closeConnection() {
+    if (connection != null) {
+      connection.closeChannel();
+      connection.sender.withdrawQueuedRequests();
+      connection = null;
+    }
+    if (countedAsOpen) {
+      countedAsOpen = false;
+      context.openConnectionCount.decrement();
+    }
+    healthy = false;
+  }
+
+  /** Closes the connection for good, and returns its requests to the router. */
+  void retireNode() {
+    loop.timers.cancelTimer(this);
+    context.refresher.withdrawRequest(this);
+    abortConnection("idle");
+  }
+
+  /** Other regions' nodes are rarely used, so their probes need not grow with their number. */
+  private long computeIdleProbeIntervalNanos() {
+    Topology topology = context.topology;
+
+    long spreadNanos = isInClientRegion() ? 0 : topology.shards.size() * REMOTE_PROBE_SPACING_NANOS;
+    return Math.max(
+        FailureDetector.IDLE_PROBE_INTERVAL_NANOS, Math.min(MAX_SILENCE_NANOS, spreadNanos));
+  }
+
+  private interface Operation {
+    void applyTo(Connection connection) throws IOException;
+  }
+
+  private void runOperation(Operation operation) {
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    try {
+      operation.applyTo(current);
+      updateState(current);
+    } catch (IOException exception) {
+      handleFailure(exception);
+    }
+  }
+
+  private void checkConnection(Connection current, long nowNanos) throws IOException {
+    FailureDetector detector = current.detector;
+    long silenceLimitNanos = Math.min(detector.getSuspicionDueNanos(), getCloseDueNanos(current));
+    // Reading first keeps a pause of this process from being taken for the node's silence.
+    if (nowNanos >= silenceLimitNanos && !(current.isEstablished() && current.readReplies())) {
+      if (nowNanos >= getCloseDueNanos(current)) {
+        throw new SocketTimeoutException("no reply to HEALTH");
+      }
+      detector.recordSuspicion(nowNanos);
+      context.suspicionCount.increment();
+    }
+    if ((!healthy || degraded) && detector.hasProbeReply()) {
+      context.refresher.requestRefresh(this);
+      if (!current.address.equals(getAddress().socketAddress())) {
+        throw new IOException("the node's address changed");
+      }
+    }
+    if (nowNanos >= current.batcher.getHoldEndNanos()) {
+      requestFlush();
+    }
+    if (current.isEstablished() && nowNanos >= detector.getProbeDueNanos()) {
+      current.sendProbe();
+    }
+  }
+
+  private long getCloseDueNanos(Connection current) {
+    if (!current.detector.hasProbeReply()) {
+      return current.openedNanos + context.settings.connectTimeout().toNanos();
+    }
+    long silenceStartNanos = current.detector.getProbeSilenceStartNanos();
+    return silenceStartNanos == NEVER ? NEVER : silenceStartNanos + MAX_SILENCE_NANOS;
+  }
+
+  private void updateState(Connection current) {
+    FailureDetector detector = current.detector;
+    long dueNanos = Math.min(getCloseDueNanos(current), detector.getSuspicionDueNanos());
+    if (current.isEstablished()) {
+      dueNanos = Math.min(dueNanos, detector.getProbeDueNanos());
+      dueNanos = Math.min(dueNanos, current.batcher.getHoldEndNanos());
+    }
+    loop.timers.advanceTimer(this, dueNanos);
+    if (healthy != detector.isHealthy() || degraded != detector.isDegraded()) {
+      healthy = detector.isHealthy();
+      degraded = detector.isDegraded();
+      if (!healthy) {
+        current.sender.withdrawQueuedRequests();
+      } else {
+        context.refresher.withdrawRequest(this);
+      }
+      router.rerouteRequests();
+    }
+    if (!countedAsOpen && detector.hasProbeReply()) {
+      countedAsOpen = true;
+      context.openConnectionCount.increment();
+      backoffNanos = MIN_BACKOFF_NANOS;
+      endFirstAttempt();
+    }
+  }
+
+  private void handleFailure(IOException exception) {
+    lastAttemptFailed = !countedAsOpen;
+    long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+    backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+    loop.timers.scheduleTimer(this, context.clock.getNanos() + delayNanos);
+    context.refresher.requestRefresh(this);
+    abortConnection(exception.toString());
+    endFirstAttempt();
+  }
+
+  private void abortConnection(String reason) {
+    Connection failed = connection;
+    boolean wasHealthy = healthy;
+    closeConnection();
+    disconnectReason = reason;
+    if (failed != null) {
+      for (Request request : failed.inFlight.listRequests()) {
+        router.handleLostAttempt(request, this, disconnectReason);
+      }
+    }
+    if (wasHealthy) {
+      router.rerouteRequests();
+    }
+  }
+
+  private void endFirstAttempt() {
+    if (!firstAttemptEnded) {
+      firstAttemptEnded = true;
+      context.firstAttemptLatch.countDown();
+    }
+  }
+
+  private NodeAddress getAddress() {
+    return readReplicaAddress != null
+        ? readReplicaAddress
+        : context.refresher.getNodeAddress(router.shardIndex, regionIndex);
+  }
+}

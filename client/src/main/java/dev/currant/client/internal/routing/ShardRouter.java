@@ -1,0 +1,488 @@
+package dev.currant.client.internal.routing;
+
+import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.internal.ClientContext;
+import dev.currant.client.internal.cache.NearCache;
+import dev.currant.client.internal.cache.VersionTracker;
+import dev.currant.client.internal.loop.EventLoop;
+import dev.currant.client.internal.request.ReadRequest;
+import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.request.WriteRequest;
+import dev.currant.client.internal.session.CacheReader;
+import dev.currant.client.internal.session.SharedMisses;
+import dev.currant.client.internal.topology.Topology;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.WriteFence;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replicas for one shard's requests, and decides on failover, hedging and retries.
+ * Owned by the shard's I/O thread. See journal/client-failover.md.
+ *
+ * <p>An active read always has an attempt at the best healthy replica that has not refused it;
+ * earlier attempts keep racing. An active write has at most one attempt.
+ */
+public final class ShardRouter {
+  /** Added to the round trip that a quorum read takes, so that such a read is not hedged. */
+  private static final long HEDGE_MARGIN_NANOS = 10 * NANOS_PER_MILLI;
+
+  private static final double MAX_HEDGE_CREDIT = 20;
+
+  /** How long writes wait for a suspected local node. Unlike reads, they cannot race. */
+  private static final long WRITE_GRACE_NANOS = 20 * NANOS_PER_MILLI;
+
+  /**
+   * Copies in one region see a version within a few heartbeats; a fresh token costs a link delay.
+   */
+  private static final long MAX_VERSION_POLLING_NANOS = 20 * NANOS_PER_MILLI;
+
+  private static final long RETRY_DELAY_NANOS = 50 * NANOS_PER_MILLI;
+
+  /**
+   * A call is refused at once if the backlog already exceeds this fraction of its deadline. The
+   * calls admitted until then wait several times as long, since they arrived faster than they
+   * leave.
+   */
+  private static final int DEADLINE_TO_BACKLOG_RATIO = 16;
+
+  /** The outcome of an attempt whose answer is older than one that the client has returned. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // A marker, which is never thrown.
+  public static final CurrantException OLDER_VERSION_ERROR =
+      CurrantException.createForCode(ErrorCode.UNAVAILABLE, "the replica is behind the session");
+
+  private record Backlog(long delayNanos, CurrantException error) {}
+
+  public final int shardIndex;
+  public final ClientContext context;
+  public final EventLoop loop;
+  public final WriteFence writeFence = new WriteFence();
+
+  /** Null without a near cache, until the shard has a read replica in the client's region. */
+  public volatile @Nullable VersionTracker tracker;
+
+  /** Holds the token of the reply that is being decoded. */
+  public final SessionToken replyToken;
+
+  private final @Nullable CacheReader cacheReader;
+  private final @Nullable SharedMisses sharedMisses;
+  private final Node[] nodes;
+  private final Node localNode;
+  private final WriteOrder writeOrder = new WriteOrder(this);
+  private final LocalCopies localCopies;
+  private Topology appliedTopology;
+  private final ReadDuplicator duplicator = new ReadDuplicator(this);
+  private @Nullable Request oldestRequest;
+  private @Nullable Request newestRequest;
+  private double hedgeCredit;
+  private long lastLocalAttemptNanos;
+
+  /** The backlog at the node that new requests go to, or null. */
+  private volatile @Nullable Backlog backlog;
+
+  public ShardRouter(int shardIndex, EventLoop loop) {
+    this.shardIndex = shardIndex;
+    this.loop = loop;
+    this.context = loop.context;
+    this.replyToken = context.topology.createEmptyToken();
+    NearCache cache = context.nearCache;
+    this.tracker =
+        cache == null ? null : new VersionTracker(replyToken, cache, context.clock.getNanos());
+    this.cacheReader =
+        cache == null || tracker == null ? null : new CacheReader(this, cache, tracker);
+    this.sharedMisses = cacheReader == null ? null : new SharedMisses(this, cacheReader);
+    this.nodes = new Node[context.topology.regions.size()];
+    for (int regionIndex = 0; regionIndex < nodes.length; regionIndex++) {
+      nodes[regionIndex] = Node.startNode(this, regionIndex, 1 << regionIndex);
+    }
+    this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
+    this.localCopies = new LocalCopies(this, localNode);
+    applyTopology(context.topology);
+  }
+
+  private void applyTopology(Topology topology) {
+    appliedTopology = topology;
+    List<Topology.NodeAddress> readReplicas = topology.readReplicas.get(shardIndex);
+    if (tracker == null && !readReplicas.isEmpty()) {
+      tracker = new VersionTracker(topology.createEmptyToken(), null, context.clock.getNanos());
+    }
+    localCopies.updateReadReplicas(readReplicas);
+  }
+
+  /** Returns null unless the near cache may answer a read with {@code options}. Thread-safe. */
+  public @Nullable CacheReader getCacheReader(RequestOptions options) {
+    return CacheReader.allowsHit(options) ? cacheReader : null;
+  }
+
+  /** Returns the error for a request that would wait too long, or null. Thread-safe. */
+  public @Nullable CurrantException checkAdmission(Request request) {
+    Backlog current = backlog;
+    return current != null
+            && current.delayNanos() > request.getTimeoutNanos() / DEADLINE_TO_BACKLOG_RATIO
+        ? current.error()
+        : null;
+  }
+
+  void updateBacklog(Node node, long delayNanos) {
+    if ((delayNanos > 0 || backlog != null) && node.equals(selectReadNode(0))) {
+      backlog = delayNanos == 0 ? null : new Backlog(delayNanos, node.createBacklogError());
+    }
+  }
+
+  public void startRequest(Request request, long nowNanos) {
+    Topology topology = context.refresher.getTopology();
+    if (!topology.equals(appliedTopology)) {
+      applyTopology(topology);
+    }
+    request.nextRequest = null;
+    request.previousRequest = newestRequest;
+    if (newestRequest != null) {
+      newestRequest.nextRequest = request;
+    } else {
+      oldestRequest = request;
+    }
+    newestRequest = request;
+    if (request.isRead()) {
+      hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + context.settings.hedgeBudgetRatio());
+    }
+    if (request instanceof WriteRequest write) {
+      writeOrder.addWrite(write);
+    }
+    VersionTracker currentTracker = tracker;
+    if (currentTracker != null) {
+      request.captureMinimumVersions(currentTracker);
+    }
+    // Another region grants no lease in time, so its answer could not be shared.
+    boolean shared =
+        sharedMisses != null
+            && localCopies.selectCopy(0) != null
+            && request instanceof ReadRequest read
+            && read.isCacheMiss
+            && sharedMisses.tryShareRequest(read, nowNanos);
+    if (shared) {
+      return;
+    }
+    if (request.checksVersions()) {
+      localCopies.startRead(request, nowNanos);
+    }
+    routeRequest(request, nowNanos);
+  }
+
+  /** Sets the expiry of the attempt of {@code write} that is being sent. */
+  public void setExpiry(Request write, long timeoutNanos, long nowNanos) {
+    Node node = nodes[Integer.numberOfTrailingZeros(write.attemptMask)];
+    write.expiryNanos =
+        WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, node.getRoundTripNanos());
+    write.beforeClock = writeFence.computeBeforeClock(nowNanos, write.expiryNanos);
+  }
+
+  public boolean includesAllNodes(int attemptMask) {
+    return Arrays.stream(nodes).allMatch(node -> (attemptMask & node.attemptBit) != 0);
+  }
+
+  /** Applies a change of a node's health to the active requests. */
+  void rerouteRequests() {
+    backlog = null;
+    long nowNanos = context.clock.getNanos();
+    for (Request request = oldestRequest; request != null; request = request.nextRequest) {
+      routeRequest(request, nowNanos);
+    }
+  }
+
+  /** Handles a node's reply, which was decoded into the request if {@code error} is null. */
+  public void handleReply(
+      Request request, Node node, @Nullable CurrantException error, long nowNanos) {
+    localCopies.recordReply(
+        request, node, error == null || error.equals(OLDER_VERSION_ERROR), nowNanos);
+    if (!endAttempt(request, node)) {
+      return;
+    }
+    if (error == null) {
+      settleRequest(request, null, nowNanos);
+      return;
+    }
+    if (error.equals(OLDER_VERSION_ERROR)) {
+      repeatOutdatedRead(request, node, nowNanos);
+      return;
+    }
+    error = request.interpretError(error, node);
+    request.lastError = error;
+    request.refusedMask |= node.attemptBit;
+    if (error.getCode() == ErrorCode.UNAVAILABLE) {
+      routeRequest(request, nowNanos);
+      if (request instanceof WriteRequest write) {
+        writeOrder.resumeWrites(write);
+      }
+    } else if (request.attemptMask == 0
+        && !(request.isRead() && error.getCode() == ErrorCode.BUSY && hedgeRead(request))) {
+      settleRequest(request, error, nowNanos);
+    }
+  }
+
+  /**
+   * Asks the other local copies, then all of them every millisecond, and last with the whole token.
+   */
+  private void repeatOutdatedRead(Request request, Node node, long nowNanos) {
+    request.behindMask |= node.attemptBit;
+    Node other = localCopies.selectCopy(request.behindMask | request.refusedMask);
+    if (!node.isInClientRegion()
+        || nowNanos - request.getStartNanos() > MAX_VERSION_POLLING_NANOS) {
+      request.sendsCurrentToken = true;
+      routeRequest(request, nowNanos);
+      return;
+    }
+    if (other != null) {
+      ensureAttempt(request, other, nowNanos);
+    }
+    loop.timers.advanceTimer(request, nowNanos + NANOS_PER_MILLI / 2);
+  }
+
+  /** Handles an attempt that was sent on a connection that has failed. */
+  void handleLostAttempt(Request request, Node node, String reason) {
+    if (!endAttempt(request, node)) {
+      return;
+    }
+    long nowNanos = context.clock.getNanos();
+    if (request.isRead()) {
+      routeRequest(request, nowNanos);
+    } else {
+      String detail = "the connection to " + node.getNodeId() + " failed: " + reason;
+      settleRequest(request, CurrantException.createForCode(ErrorCode.UNKNOWN, detail), nowNanos);
+    }
+  }
+
+  public void handleRequestTimer(Request request, long nowNanos) {
+    if (request.abandoned) {
+      settleRequest(request, request.lastError, nowNanos);
+      return;
+    }
+    if (nowNanos >= request.deadlineNanos
+        || request.isCancelled()
+        || (request instanceof WriteRequest write && writeOrder.isSuperseded(write))) {
+      settleRequest(request, createTimeoutError(request), nowNanos);
+      return;
+    }
+    if (nowNanos >= request.localHedgeNanos) {
+      localCopies.hedgeRead(request, nowNanos);
+    }
+    if (!hasHealthyAttempt(request)) {
+      request.refusedMask = 0;
+    } else if (nowNanos >= request.hedgeNanos) {
+      hedgeRead(request);
+    }
+    if (nowNanos >= request.hedgeNanos) {
+      request.hedgeNanos = NEVER;
+    }
+    routeRequest(request, nowNanos);
+  }
+
+  /** Closes the connections and fails the active requests. */
+  public void closeShard() {
+    for (Node node : nodes) {
+      node.closeConnection();
+    }
+    duplicator.closeConnections();
+    localCopies.closeConnections();
+    while (oldestRequest != null) {
+      Request request = oldestRequest;
+      finishRequest(
+          request, request.abandoned ? request.lastError : EventLoop.createClosedError(request));
+    }
+  }
+
+  /** Starts an attempt if the request needs one and a replica can take it, and sets its timer. */
+  public void routeRequest(Request request, long nowNanos) {
+    if (request.abandoned) {
+      return;
+    }
+    long retryNanos = NEVER;
+    if (request.isRead() || request.attemptMask == 0) {
+      Node node = selectNode(request, request.refusedMask);
+      if (!request.isRead() && nowNanos - WRITE_GRACE_NANOS < getLocalSuspectedNanos()) {
+        retryNanos = localNode.getSuspectedNanos() + WRITE_GRACE_NANOS;
+      } else if (node == null && request.refusedMask != 0) {
+        long delayNanos =
+            ThreadLocalRandom.current().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
+        retryNanos = nowNanos + delayNanos;
+      } else if (node != null) {
+        long startNanos =
+            request instanceof WriteRequest write
+                ? writeOrder.reserveAttempt(write, node, nowNanos)
+                : nowNanos;
+        if (startNanos > nowNanos) {
+          retryNanos = startNanos;
+        } else {
+          ensureAttempt(request, node, nowNanos);
+          if (request instanceof WriteRequest write) {
+            writeOrder.resumeWrites(write);
+          }
+        }
+      }
+    }
+    loop.timers.advanceTimer(
+        request,
+        Math.min(
+            request.deadlineNanos,
+            Math.min(retryNanos, Math.min(request.hedgeNanos, request.localHedgeNanos))));
+  }
+
+  /** Ensures that {@code node} has an attempt, and that a read has a hedge time if it can. */
+  private void ensureAttempt(Request request, Node node, long nowNanos) {
+    boolean remote = !node.isInClientRegion();
+    if ((request.attemptMask & node.attemptBit) == 0) {
+      node.enqueueRequest(request);
+      request.hedgeNanos = NEVER;
+      if (remote) {
+        context.failoverCount.increment();
+      } else {
+        lastLocalAttemptNanos = nowNanos;
+      }
+      if (remote && request.isRead()) {
+        duplicator.duplicateRead(request, node, nowNanos - lastLocalAttemptNanos, nowNanos);
+      }
+    }
+    if (request.isRead() && !request.hedgeDecided && request.hedgeNanos == NEVER) {
+      Node alternative = selectNode(node.attemptBit | (remote ? 0 : localNode.attemptBit));
+      if (alternative != null) {
+        long roundTripNanos =
+            alternative.getRoundTripNanos() + (remote ? node.getRoundTripNanos() : 0);
+        request.hedgeNanos = nowNanos + roundTripNanos + HEDGE_MARGIN_NANOS;
+      }
+    }
+  }
+
+  /** Starts an attempt at another replica if the budget allows, and returns whether it did. */
+  private boolean hedgeRead(Request request) {
+    Node node = selectNode(request, request.attemptMask | request.refusedMask);
+    request.hedgeDecided |= node != null;
+    if (node == null || hedgeCredit < 1) {
+      return false;
+    }
+    hedgeCredit--;
+    context.hedgedReadCount.increment();
+    node.enqueueRequest(request);
+    return true;
+  }
+
+  /** Only a read that checks its keys' versions may go to a read replica. */
+  private @Nullable Node selectNode(Request request, int excludedMask) {
+    return request.minimumVersions == null
+        ? selectNode(excludedMask)
+        : selectReadNode(excludedMask);
+  }
+
+  private @Nullable Node selectReadNode(int excludedMask) {
+    Node copy = localCopies.selectCopy(excludedMask);
+    return copy != null ? copy : selectNode(excludedMask);
+  }
+
+  /** Returns the preferred one of the healthy voters that are not in {@code excludedMask}. */
+  private @Nullable Node selectNode(int excludedMask) {
+    if (localNode.isReady() && (excludedMask & localNode.attemptBit) == 0) {
+      return localNode;
+    }
+    Node best = null;
+    for (Node node : nodes) {
+      if (node.isHealthy()
+          && (excludedMask & node.attemptBit) == 0
+          && (best == null || isPreferred(node, best))) {
+        best = node;
+      }
+    }
+    return best;
+  }
+
+  /** Ranks a ready replica above a degraded one, then the local one first, then the nearest. */
+  private boolean isPreferred(Node node, Node other) {
+    if (node.isReady() != other.isReady()) {
+      return node.isReady();
+    }
+    return other.attemptBit != localNode.attemptBit
+        && (node.attemptBit == localNode.attemptBit
+            || node.getRoundTripNanos() < other.getRoundTripNanos());
+  }
+
+  /** Returns when the suspicion of the local node began, or 0 if it is not suspected. */
+  private long getLocalSuspectedNanos() {
+    long suspectedNanos = localNode.getSuspectedNanos();
+    return suspectedNanos == NEVER ? 0 : suspectedNanos;
+  }
+
+  private boolean hasHealthyAttempt(Request request) {
+    return selectNode(request, ~request.attemptMask) != null;
+  }
+
+  /** Returns whether the request is still active. */
+  private static boolean endAttempt(Request request, Node node) {
+    request.attemptMask &= ~node.attemptBit;
+    request.sentMask &= ~node.attemptBit;
+    return !request.finished && !request.abandoned;
+  }
+
+  private CurrantException createTimeoutError(Request request) {
+    ErrorCode code = ErrorCode.UNAVAILABLE;
+    if (request.isRead() ? request.attemptMask != 0 : request.sentMask != 0) {
+      code = request.isRead() ? ErrorCode.DEADLINE : ErrorCode.UNKNOWN;
+    }
+    StringJoiner detail = new StringJoiner("; ");
+    detail.add(
+        (code == ErrorCode.UNAVAILABLE ? "no replica accepted the request" : "no reply")
+            + " within the deadline of "
+            + request.options.getDeadlineMillis()
+            + " ms");
+    for (Node node : nodes) {
+      detail.add(node.describeState());
+    }
+    if (request.lastError != null) {
+      detail.add("last reply: " + request.lastError.getMessage());
+    }
+    return CurrantException.createForCode(code, detail.toString());
+  }
+
+  /** Finishes a request, but a write that may still appear only once no replica can stamp it. */
+  private void settleRequest(Request request, @Nullable CurrantException error, long nowNanos) {
+    if (request.hasVersionBounds()
+        && (error instanceof CurrantException.UnknownOutcomeException
+            || request.hasUnknownRows())) {
+      if (nowNanos < request.expiryNanos) {
+        request.abandoned = true;
+        request.lastError = error;
+        loop.timers.scheduleTimer(request, request.expiryNanos);
+        return;
+      }
+      writeFence.recordAbandonedWrite(request.beforeClock);
+    }
+    finishRequest(request, error);
+  }
+
+  public void finishRequest(Request request, @Nullable CurrantException error) {
+    request.finished = true;
+    if (request.previousRequest != null) {
+      request.previousRequest.nextRequest = request.nextRequest;
+    } else {
+      oldestRequest = request.nextRequest;
+    }
+    if (request.nextRequest != null) {
+      request.nextRequest.previousRequest = request.previousRequest;
+    } else {
+      newestRequest = request.previousRequest;
+    }
+    request.previousRequest = null;
+    request.nextRequest = null;
+    loop.timers.cancelTimer(request);
+    loop.completeRequest(request, error);
+    if (sharedMisses != null && request instanceof ReadRequest read) {
+      sharedMisses.releaseWaitingReads(read);
+    } else if (request instanceof WriteRequest write) {
+      writeOrder.removeWrite(write, error);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.currant.client.internal.routing;
+
+import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.internal.request.WriteRequest;
+import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a session's writes of one key in the order of their calls. A caller may stop waiting for a
+ * write at any time, unknown to the client, and write the key again.
+ *
+ * <p>One connection keeps that order by itself. A write goes to another only once every earlier one
+ * has ended or expired, and a refused write is not sent again past a later one. Owned by the
+ * shard's I/O thread.
+ */
+public final class WriteOrder {
+  private record LaneKey(SessionTokens session, long keyHash) {}
+
+  /** The active writes of one key and session, oldest first. */
+  public static final class Lane {
+    private final LaneKey key;
+    private final TreeMap<Long, WriteRequest> writesBySequence = new TreeMap<>();
+    private long highestAttemptedSequence;
+
+    /** The highest finished write that has, or may have, a version. */
+    private long highestStampedSequence;
+
+    private boolean hasBlockedWrite;
+
+    private Lane(LaneKey key) {
+      this.key = key;
+    }
+  }
+
+  private final ShardRouter router;
+  private final Map<LaneKey, Lane> lanes = new HashMap<>();
+  private long lastSequence;
+
+  WriteOrder(ShardRouter router) {
+    this.router = router;
+  }
+
+  void addWrite(WriteRequest write) {
+    Lane lane =
+        lanes.computeIfAbsent(new LaneKey(write.session, LeaseGrant.hashKey(write.key)), Lane::new);
+    write.lane = lane;
+    write.sequence = ++lastSequence;
+    lane.writesBySequence.put(write.sequence, write);
+  }
+
+  /**
+   * Returns {@code nowNanos} if the caller must now send {@code write} to {@code node}, and
+   * otherwise when to ask again.
+   */
+  long reserveAttempt(WriteRequest write, Node node, long nowNanos) {
+    Lane lane = Objects.requireNonNull(write.lane);
+    if (isSuperseded(write)) {
+      return nowNanos + 1;
+    }
+    long startNanos =
+        isOvertaken(write, lane) ? NEVER : findStartNanos(write, lane, node, nowNanos);
+    if (startNanos > nowNanos) {
+      lane.hasBlockedWrite = true;
+    } else {
+      lane.highestAttemptedSequence = Math.max(lane.highestAttemptedSequence, write.sequence);
+    }
+    return startNanos;
+  }
+
+  /**
+   * Returns whether {@code write} was refused and must fail, since a later one may have a version.
+   */
+  boolean isSuperseded(WriteRequest write) {
+    return write.attemptMask == 0
+        && write.sequence < Objects.requireNonNull(write.lane).highestStampedSequence;
+  }
+
+  /**
+   * Call after {@code write} has finished with {@code error}, or with its reply if that is null.
+   */
+  void removeWrite(WriteRequest write, @Nullable CurrantException error) {
+    Lane lane = Objects.requireNonNull(write.lane);
+    lane.writesBySequence.remove(write.sequence);
+    if (error == null || error.getCode() == ErrorCode.UNKNOWN) {
+      lane.highestStampedSequence = Math.max(lane.highestStampedSequence, write.sequence);
+    }
+    if (lane.writesBySequence.isEmpty()) {
+      lanes.remove(lane.key);
+    }
+    resumeWrites(write);
+  }
+
+  /**
+   * Continues the blocked writes of the lane of {@code changedWrite}, whose attempt has begun or
+   * ended.
+   */
+  void resumeWrites(WriteRequest changedWrite) {
+    Lane lane = Objects.requireNonNull(changedWrite.lane);
+    if (!lane.hasBlockedWrite) {
+      return;
+    }
+    lane.hasBlockedWrite = false;
+    long nowNanos = router.context.clock.getNanos();
+    for (var next = lane.writesBySequence.firstEntry();
+        next != null && !lane.hasBlockedWrite;
+        next = lane.writesBySequence.higherEntry(next.getKey())) {
+      WriteRequest write = next.getValue();
+      if (write.attemptMask == 0) {
+        router.routeRequest(write, nowNanos);
+      }
+    }
+  }
+
+  private static boolean isOvertaken(WriteRequest write, Lane lane) {
+    return write.sequence < lane.highestAttemptedSequence
+        && lane
+            .writesBySequence
+            .subMap(write.sequence, false, lane.highestAttemptedSequence, true)
+            .descendingMap()
+            .values()
+            .stream()
+            .anyMatch(later -> later.attemptMask != 0 || later.abandoned);
+  }
+
+  private long findStartNanos(WriteRequest write, Lane lane, Node node, long nowNanos) {
+    long startNanos = nowNanos;
+    for (WriteRequest earlier :
+        lane.writesBySequence.headMap(write.sequence, false).descendingMap().values()) {
+      if (earlier.attemptMask == node.attemptBit
+          && earlier.options.isBulk() == write.options.isBulk()) {
+        // That write was itself ordered after all before it.
+        break;
+      }
+      if ((earlier.sentMask == 0 && !earlier.abandoned) || !earlier.hasVersionBounds()) {
+        return NEVER;
+      }
+      if (earlier.expiryNanos <= nowNanos) {
+        router.writeFence.recordAbandonedWrite(earlier.beforeClock);
+      }
+      startNanos = Math.max(startNanos, earlier.expiryNanos);
+    }
+    return startNanos;
+  }
+}

@@ -1,0 +1,215 @@
+package dev.currant.client.internal.session;
+
+import dev.currant.client.BatchResult;
+import dev.currant.client.ChangePage;
+import dev.currant.client.CurrantException;
+import dev.currant.client.ReadResult;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.ScanPage;
+import dev.currant.client.Session;
+import dev.currant.client.WriteResult;
+import dev.currant.client.internal.bulk.BulkBatcher;
+import dev.currant.client.internal.loop.Blocking;
+import dev.currant.client.internal.request.BatchRequest;
+import dev.currant.client.internal.request.BulkRequest;
+import dev.currant.client.internal.request.ChangesRequest;
+import dev.currant.client.internal.request.ReadRequest;
+import dev.currant.client.internal.request.ScanRequest;
+import dev.currant.client.internal.request.SingleKeyRequest;
+import dev.currant.client.internal.request.WriteRequest;
+import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.topology.Topology;
+import dev.currant.protocol.ChangeCursor;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Limits;
+import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Validates calls and submits their requests to the shards' I/O threads. Thread-safe. */
+public final class ClientSession implements Session {
+  private final Topology topology;
+  private final List<ShardRouter> routers;
+  private final SessionTokens tokens;
+
+  public ClientSession(Topology topology, List<ShardRouter> routers) {
+    this.topology = topology;
+    this.routers = routers;
+    this.tokens = new SessionTokens(topology);
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> getAsync(byte[] key, RequestOptions options) {
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return CompletableFuture.failedFuture(createKeySizeError(key));
+    }
+    ShardRouter router = findRouter(key);
+    CacheReader cache = router.getCacheReader(options);
+    ReadResult hit = cache == null ? null : cache.findResult(key, tokens);
+    return hit != null
+        ? CompletableFuture.completedFuture(hit)
+        : submitRequest(new ReadRequest(router, tokens, options, key, cache != null));
+  }
+
+  @Override
+  public CompletableFuture<BatchResult> getBatchAsync(byte[][] keys, RequestOptions options) {
+    if (keys.length > Limits.MAX_KEYS_PER_COMMAND) {
+      return CompletableFuture.failedFuture(
+          createSizeError("batch", keys.length, Limits.MAX_KEYS_PER_COMMAND, "keys"));
+    }
+    if (keys.length == 0) {
+      return CompletableFuture.completedFuture(new BatchResult(new Object[0]));
+    }
+    BatchRequest.Batch batch = new BatchRequest.Batch(keys);
+    // Sorting (shard index, key index) pairs groups the keys at a cost independent of shard count.
+    long[] pairs = new long[keys.length];
+    int pairCount = 0;
+    long nowNanos = routers.get(0).context.clock.getNanos();
+    long wallMillis = System.currentTimeMillis();
+    for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+      byte[] key = keys[keyIndex];
+      if (key.length > Limits.MAX_KEY_BYTES) {
+        batch.setOutcome(keyIndex, createKeySizeError(key));
+        continue;
+      }
+      ShardRouter router = findRouter(key);
+      CacheReader cache = router.getCacheReader(options);
+      ReadResult hit = cache == null ? null : cache.findResult(key, tokens, nowNanos, wallMillis);
+      if (hit != null) {
+        batch.setOutcome(keyIndex, hit);
+        continue;
+      }
+      if (cache != null) {
+        cache.countMiss();
+      }
+      pairs[pairCount++] = (long) router.shardIndex << 32 | keyIndex;
+    }
+    batch.countFinishedItems(keys.length - pairCount);
+    Arrays.sort(pairs, 0, pairCount);
+    int end = 0;
+    while (end < pairCount) {
+      int start = end;
+      int shardIndex = (int) (pairs[start] >>> 32);
+      while (end < pairCount && pairs[end] >>> 32 == shardIndex) {
+        end++;
+      }
+      int[] keyIndexes = new int[end - start];
+      Arrays.setAll(keyIndexes, index -> (int) pairs[start + index]);
+      ShardRouter router = routers.get(shardIndex);
+      router.loop.submitRequest(new BatchRequest(router, tokens, options, batch, keyIndexes));
+    }
+    return batch.future;
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> setAsync(byte[] key, byte[] value, RequestOptions options) {
+    return submitWrite(key, Objects.requireNonNull(value, "value"), options);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> deleteAsync(byte[] key, RequestOptions options) {
+    return submitWrite(key, null, options);
+  }
+
+  @Override
+  public String exportToken() {
+    return tokens.exportToken();
+  }
+
+  @Override
+  public void importToken(String token) {
+    tokens.importToken(token);
+  }
+
+  public CompletableFuture<ScanPage> scanAsync(long cursor, int rowLimit, RequestOptions options) {
+    if (cursor < 0 || cursor >= ScanPage.END_CURSOR || rowLimit < 1) {
+      return CompletableFuture.failedFuture(
+          CurrantException.createForCode(
+              ErrorCode.ERR, "invalid cursor " + cursor + " or rowLimit " + rowLimit));
+    }
+    ShardRouter router = routers.get(topology.getShardIndex((int) (cursor >>> Integer.SIZE)));
+    return submitRequest(new ScanRequest(router, tokens, options, cursor, rowLimit));
+  }
+
+  public CompletableFuture<ChangePage> readChangesAsync(
+      String cursor, int rowLimit, RequestOptions options) {
+    ChangeCursor.Range range;
+    try {
+      range =
+          ChangeCursor.parseCursor(cursor, topology.clusterId, topology::getShardIndex)
+              .getCurrentRange();
+    } catch (IllegalArgumentException exception) {
+      return CompletableFuture.failedFuture(
+          CurrantException.createForCode(ErrorCode.ERR, String.valueOf(exception.getMessage())));
+    }
+    ShardRouter router = routers.get(topology.getShardIndex(range.firstSlot()));
+    return submitRequest(new ChangesRequest(router, tokens, options, cursor, rowLimit));
+  }
+
+  /** A scan waits until its replica is current, so its token covers the whole shard. */
+  public long fetchVersionBound(RequestOptions options) {
+    List<CompletableFuture<ScanPage>> pages = new ArrayList<>();
+    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
+      if (slot == 0 || topology.getShardIndex(slot) != topology.getShardIndex(slot - 1)) {
+        pages.add(scanAsync((long) slot << Integer.SIZE, 1, options));
+      }
+    }
+    pages.forEach(page -> Blocking.awaitResult(() -> page));
+    SessionToken token = topology.createEmptyToken();
+    byte[] text = exportToken().getBytes(StandardCharsets.US_ASCII);
+    token.mergeText(text, 0, text.length);
+    return token.getHighestClock() | Versions.REPLICA_INDEX_MASK;
+  }
+
+  /** Returns one batcher per shard. */
+  public List<BulkBatcher> createBatchers(Consumer<BulkRequest> completionListener) {
+    return routers.stream()
+        .map(router -> new BulkBatcher(router, tokens, completionListener))
+        .toList();
+  }
+
+  /** Returns the error for a key or value past its limit, or null. */
+  public static @Nullable CurrantException checkWriteSize(byte[] key, byte @Nullable [] value) {
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return createKeySizeError(key);
+    }
+    return value != null && value.length > Limits.MAX_VALUE_BYTES
+        ? createSizeError("value", value.length, Limits.MAX_VALUE_BYTES, "bytes")
+        : null;
+  }
+
+  private CompletableFuture<WriteResult> submitWrite(
+      byte[] key, byte @Nullable [] value, RequestOptions options) {
+    CurrantException sizeError = checkWriteSize(key, value);
+    if (sizeError != null) {
+      return CompletableFuture.failedFuture(sizeError);
+    }
+    return submitRequest(new WriteRequest(findRouter(key), tokens, options, key, value));
+  }
+
+  private ShardRouter findRouter(byte[] key) {
+    return routers.get(topology.findShardIndex(key));
+  }
+
+  private static <T> CompletableFuture<T> submitRequest(SingleKeyRequest<T> request) {
+    request.router.loop.submitRequest(request);
+    return request.getFuture();
+  }
+
+  private static CurrantException createKeySizeError(byte[] key) {
+    return createSizeError("key", key.length, Limits.MAX_KEY_BYTES, "bytes");
+  }
+
+  private static CurrantException createSizeError(String name, int size, int limit, String unit) {
+    return CurrantException.createForCode(
+        ErrorCode.ERR, name + " has " + size + " " + unit + "; the limit is " + limit);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.currant.client.internal.session;
+
+import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.topology.Topology;
+import dev.currant.protocol.SessionToken;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tokens of one session: one per shard that it has used, and the imported one.
+ *
+ * <p>A shard's I/O thread merges a reply's token before it completes the call, and encodes the
+ * token when it sends a request. A call made after a result was delivered is sent later by that
+ * same thread, so it carries that result's token.
+ */
+public final class SessionTokens {
+  private static final int MAX_IMPORT_CHARACTERS = 256;
+
+  private final Topology topology;
+  private final AtomicReferenceArray<@Nullable ShardToken> shardTokens;
+  private volatile byte @Nullable [] importText;
+  private volatile long importClock;
+
+  SessionTokens(Topology topology) {
+    this.topology = topology;
+    this.shardTokens = new AtomicReferenceArray<>(topology.shards.size());
+  }
+
+  /** From this call on, an export covers the shard. */
+  public ShardToken getShardToken(ShardRouter router) {
+    ShardToken token = shardTokens.get(router.shardIndex);
+    if (token != null) {
+      return token;
+    }
+    ShardToken created = new ShardToken(topology.createEmptyToken(), router);
+    ShardToken concurrent = shardTokens.compareAndExchange(router.shardIndex, null, created);
+    return concurrent == null ? created : concurrent;
+  }
+
+  /** Returns the highest clock of the session's floor in the shard. */
+  long getFloorClock(ShardRouter router) {
+    return Math.max(importClock, getShardToken(router).getHighestClock());
+  }
+
+  /** Only the shard's I/O thread may call this method. */
+  public byte[] encodeShardToken(Request request) {
+    return getShardToken(request.router).encodeText(importText, request.checksVersions());
+  }
+
+  String exportToken() {
+    SessionToken merged = decodeImportedToken();
+    for (int shardIndex = 0; shardIndex < shardTokens.length(); shardIndex++) {
+      ShardToken token = shardTokens.get(shardIndex);
+      if (token != null) {
+        token.mergeInto(merged);
+      }
+    }
+    return new String(merged.encodeText(), StandardCharsets.US_ASCII);
+  }
+
+  synchronized void importToken(String token) {
+    if (token.length() > MAX_IMPORT_CHARACTERS) {
+      throw new IllegalArgumentException(
+          "session token is longer than " + MAX_IMPORT_CHARACTERS + " characters");
+    }
+    byte[] text = token.strip().getBytes(StandardCharsets.US_ASCII);
+    SessionToken merged = decodeImportedToken();
+    merged.mergeText(text, 0, text.length);
+    importText = merged.encodeText();
+    importClock = merged.getHighestClock();
+  }
+
+  private SessionToken decodeImportedToken() {
+    SessionToken token = topology.createEmptyToken();
+    byte[] text = importText;
+    if (text != null) {
+      token.mergeText(text, 0, text.length);
+    }
+    return token;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.currant.client.internal.session;
+
+import dev.currant.client.internal.cache.VersionTracker;
+import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.protocol.SessionToken;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one session has seen of one shard. With a {@link VersionTracker}, only the session's floor
+ * is kept here. Owned by the shard's I/O thread; other threads may call only {@link #mergeInto} and
+ * {@link #getHighestClock}, so only changes and the former take the lock.
+ */
+public final class ShardToken {
+  private final SessionToken token;
+  private final ShardRouter router;
+  private volatile long highestClock;
+  private byte[] lastMergedText = new byte[0];
+  private byte @Nullable [] mergedImportText;
+  private byte @Nullable [] encodedText;
+
+  ShardToken(SessionToken emptyToken, ShardRouter router) {
+    this.token = emptyToken;
+    this.router = router;
+  }
+
+  /** Merges a token in text form. A repeat of the previous text costs only a comparison. */
+  public void mergeText(byte[] buffer, int start, int end) {
+    if (end > start
+        && Arrays.equals(buffer, start, end, lastMergedText, 0, lastMergedText.length)) {
+      return;
+    }
+    synchronized (this) {
+      token.mergeText(buffer, start, end - start);
+    }
+    highestClock = token.getHighestClock();
+    if (lastMergedText.length != end - start) {
+      lastMergedText = new byte[end - start];
+    }
+    System.arraycopy(buffer, start, lastMergedText, 0, end - start);
+    encodedText = null;
+  }
+
+  /** Passes a reply's token to {@link VersionTracker#recordToken}, and returns its result. */
+  public boolean trackToken(SessionToken replyToken, int clockIndex, long nowNanos) {
+    VersionTracker tracker = router.tracker;
+    return tracker != null && tracker.recordToken(replyToken, clockIndex, token, nowNanos);
+  }
+
+  long getHighestClock() {
+    return highestClock;
+  }
+
+  /**
+   * Returns the text form, after merging the session's imported token if that has changed.
+   *
+   * @param checksVersions whether the request checks its keys' recent versions by itself
+   */
+  byte[] encodeText(byte @Nullable [] importText, boolean checksVersions) {
+    if (importText != null && !Arrays.equals(importText, mergedImportText)) {
+      mergeText(importText, 0, importText.length);
+      mergedImportText = importText;
+    }
+    VersionTracker tracker = router.tracker;
+    if (tracker != null) {
+      SessionToken requestToken = token.copyToken();
+      if (checksVersions) {
+        tracker.mergeAgedTokenInto(requestToken);
+      } else {
+        tracker.mergeCurrentTokenInto(requestToken);
+      }
+      return requestToken.encodeText();
+    }
+    if (encodedText == null) {
+      encodedText = token.encodeText();
+    }
+    return encodedText;
+  }
+
+  synchronized void mergeInto(SessionToken target) {
+    target.mergeToken(token);
+    VersionTracker tracker = router.tracker;
+    if (tracker != null) {
+      tracker.mergeCurrentTokenInto(target);
+    }
+  }
+}

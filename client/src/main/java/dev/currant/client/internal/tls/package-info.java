@@ -1,0 +1,2 @@
+/** TLS for sockets and non-blocking channels. */
+package dev.currant.client.internal.tls;

@@ -1,0 +1,147 @@
+package dev.currant.client.internal.topology;
+
+import dev.currant.client.internal.resp.RespReader;
+import dev.currant.protocol.Limits;
+import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Slots;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A reply to TOPOLOGY: the slot map, and node addresses as one region sees them. Immutable once
+ * published.
+ */
+public final class Topology {
+  public record NodeAddress(String nodeId, String region, InetSocketAddress socketAddress) {}
+
+  public final String clusterId;
+  final long version;
+  public final String localRegion;
+  public final List<String> regions = new ArrayList<>();
+
+  /** Indexed by shard, then by region. */
+  public final List<List<NodeAddress>> shards = new ArrayList<>();
+
+  /** By shard: the read replicas in {@link #localRegion}. */
+  public final List<List<NodeAddress>> readReplicas = new ArrayList<>();
+
+  private final short[] shardIndexBySlot = new short[Slots.SLOT_COUNT];
+
+  /** Decodes a reply and resolves its host names, so it may block. */
+  Topology(RespReader reader) throws ProtocolException {
+    reader.expectArray(5);
+    clusterId = reader.readText();
+    version = reader.readInteger();
+    localRegion = reader.readText();
+    for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
+      regions.add(reader.readText());
+    }
+    checkField(regions.size() <= Limits.MAX_REPLICA_COUNT, "too many regions");
+    checkField(regions.contains(localRegion), "no region named " + localRegion);
+    Arrays.fill(shardIndexBySlot, (short) -1);
+    for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
+      int elementCount = reader.readArrayLength();
+      checkField(
+          elementCount == 2 || elementCount == 3, "a shard of " + elementCount + " elements");
+      readSlotRanges(reader, shards.size());
+      shards.add(readVoters(reader));
+      readReplicas.add(elementCount == 2 ? List.of() : readLocalReadReplicas(reader));
+    }
+    for (short shardIndex : shardIndexBySlot) {
+      checkField(shardIndex >= 0, "a slot without a shard");
+    }
+  }
+
+  public int findShardIndex(byte[] key) {
+    return shards.size() == 1 ? 0 : shardIndexBySlot[Slots.computeSlot(key)];
+  }
+
+  public int getShardIndex(int slot) {
+    return shardIndexBySlot[slot];
+  }
+
+  public SessionToken createEmptyToken() {
+    return new SessionToken(clusterId, regions.size());
+  }
+
+  /** Returns whether {@code other} differs at most in its version and its nodes. */
+  boolean hasSameLayout(Topology other) {
+    return clusterId.equals(other.clusterId)
+        && regions.equals(other.regions)
+        && shards.size() == other.shards.size()
+        && Arrays.equals(shardIndexBySlot, other.shardIndexBySlot);
+  }
+
+  /**
+   * Gives each host name whose lookup failed its address in {@code previous}, which has the same
+   * layout. Call it before another thread can see this topology.
+   */
+  void keepResolvedAddresses(Topology previous) {
+    for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+      keepResolvedAddresses(shards.get(shardIndex), previous.shards.get(shardIndex));
+      keepResolvedAddresses(readReplicas.get(shardIndex), previous.readReplicas.get(shardIndex));
+    }
+  }
+
+  private static void keepResolvedAddresses(List<NodeAddress> nodes, List<NodeAddress> knownNodes) {
+    for (int index = 0; index < nodes.size(); index++) {
+      InetSocketAddress address = nodes.get(index).socketAddress();
+      for (NodeAddress known : knownNodes) {
+        if (address.isUnresolved()
+            && address.getHostString().equals(known.socketAddress().getHostString())
+            && address.getPort() == known.socketAddress().getPort()) {
+          nodes.set(index, known);
+        }
+      }
+    }
+  }
+
+  private void readSlotRanges(RespReader reader, int shardIndex) throws ProtocolException {
+    for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
+      reader.expectArray(2);
+      long firstSlot = reader.readInteger();
+      long lastSlot = reader.readInteger();
+      checkField(firstSlot <= lastSlot && lastSlot < Slots.SLOT_COUNT, "an invalid slot range");
+      Arrays.fill(shardIndexBySlot, (int) firstSlot, (int) lastSlot + 1, (short) shardIndex);
+    }
+  }
+
+  private List<NodeAddress> readVoters(RespReader reader) throws ProtocolException {
+    reader.expectArray(regions.size());
+    List<NodeAddress> voters = new ArrayList<>();
+    for (String region : regions) {
+      NodeAddress voter = readNode(reader);
+      checkField(voter.region().equals(region), "replicas out of region order");
+      voters.add(voter);
+    }
+    return voters;
+  }
+
+  private List<NodeAddress> readLocalReadReplicas(RespReader reader) throws ProtocolException {
+    List<NodeAddress> nodes = new ArrayList<>();
+    for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
+      nodes.add(readNode(reader));
+    }
+    nodes.removeIf(node -> !node.region().equals(localRegion));
+    return nodes;
+  }
+
+  private static NodeAddress readNode(RespReader reader) throws ProtocolException {
+    reader.expectArray(4);
+    String nodeId = reader.readText();
+    String region = reader.readText();
+    String host = reader.readText();
+    long port = reader.readInteger();
+    checkField(port <= 65_535, "an invalid port");
+    return new NodeAddress(nodeId, region, new InetSocketAddress(host, (int) port));
+  }
+
+  private static void checkField(boolean condition, String defect) throws ProtocolException {
+    if (!condition) {
+      throw new ProtocolException("TOPOLOGY reply has " + defect);
+    }
+  }
+}

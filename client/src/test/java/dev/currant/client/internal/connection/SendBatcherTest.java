@@ -1,0 +1,67 @@
+package dev.currant.client.internal.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.client.internal.loop.MonotonicClock;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SendBatcherTest {
+  private static final long SEND_NANOS = (1 << 30) - 1;
+
+  private final SendBatcher batcher = new SendBatcher(1);
+
+  @ParameterizedTest
+  @CsvSource({"100000, 262144", "1500000, 2097152"})
+  void holdsForIntervalOfShortestRoundTrip(long roundTripNanos, long expectedHoldNanos) {
+    batcher.recordSend(roundTripNanos, 0, SEND_NANOS);
+    assertThat(batcher.holdRequests(SEND_NANOS + expectedHoldNanos - 1)).isTrue();
+    assertThat(batcher.getHoldEndNanos()).isEqualTo(SEND_NANOS + expectedHoldNanos);
+    assertThat(batcher.holdRequests(SEND_NANOS + expectedHoldNanos)).isFalse();
+    assertThat(batcher.getHoldEndNanos()).isEqualTo(MonotonicClock.NEVER);
+  }
+
+  @Test
+  void doublesIntervalForManyShards() {
+    SendBatcher wideBatcher = new SendBatcher(SendBatcher.MAX_SHORT_INTERVAL_SHARD_COUNT + 1);
+    wideBatcher.recordSend(800_000, 0, SEND_NANOS);
+    assertThat(wideBatcher.holdRequests(SEND_NANOS)).isTrue();
+    assertThat(wideBatcher.getHoldEndNanos())
+        .isEqualTo(SEND_NANOS + 2 * SendBatcher.MAX_INTERVAL_NANOS);
+  }
+
+  @Test
+  void endsHoldsOfAllConnectionsTogether() {
+    SendBatcher other = new SendBatcher(1);
+    batcher.recordSend(800_000, 0, SEND_NANOS + 100_000);
+    other.recordSend(1_300_000, 0, SEND_NANOS + 900_000);
+    assertThat(batcher.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
+    assertThat(other.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
+    assertThat(other.getHoldEndNanos()).isEqualTo(batcher.getHoldEndNanos());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 21", "1500000, 21", "3000000, 22", "5000000, 23", "20000000, 25"})
+  void standingDelayLengthensTheInterval(long standingDelayNanos, int expectedIntervalBits) {
+    batcher.recordSend(1_500_000, standingDelayNanos, 0);
+    assertThat(batcher.holdRequests(0)).isTrue();
+    assertThat(batcher.getHoldEndNanos()).isEqualTo((1L << expectedIntervalBits) - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000000, 3194303", "5000000, 16000000", "20000000, 33554432"})
+  void longQueueWithManyShardsEndsTheAlignment(long standingDelayNanos, long expectedHoldNanos) {
+    SendBatcher wideBatcher = new SendBatcher(313);
+    wideBatcher.recordSend(1_500_000, standingDelayNanos, 1_000_000);
+    assertThat(wideBatcher.holdRequests(1_000_000)).isTrue();
+    assertThat(wideBatcher.getHoldEndNanos()).isEqualTo(1_000_000 + expectedHoldNanos);
+  }
+
+  @Test
+  void holdsForOneMillisecondOnDistantLink() {
+    batcher.recordSend(SendBatcher.MAX_ROUND_TRIP_NANOS, 0, SEND_NANOS);
+    assertThat(batcher.holdRequests(SEND_NANOS)).isTrue();
+    assertThat(batcher.getHoldEndNanos()).isEqualTo(SEND_NANOS + (1 << 20));
+  }
+}

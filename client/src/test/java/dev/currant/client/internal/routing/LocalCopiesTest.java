@@ -1,0 +1,110 @@
+package dev.currant.client.internal.routing;
+
+import static dev.currant.client.FakeCluster.LONG_DEADLINE;
+import static dev.currant.client.FakeCluster.waitUntil;
+import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.client.CurrantClient;
+import dev.currant.client.FakeCluster;
+import dev.currant.client.FakeNode;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class LocalCopiesTest {
+  @Test
+  void readsAreSpreadOverBothCopiesAndWritesGoToTheVoter() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      cluster.addReadReplica().handler = command -> command.replyValue("read replica", 1);
+      cluster.getNode(0).handler =
+          command -> {
+            if (command.arguments.get(0).equals("CSET")) {
+              command.replySaved(1);
+            } else {
+              command.replyValue("voter", 1);
+            }
+          };
+      CurrantClient client = cluster.connectClient();
+      Map<String, Integer> countByNode = new HashMap<>(Map.of("voter", 0, "read replica", 0));
+
+      waitUntil(
+          () -> {
+            assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(1);
+            countByNode.merge(client.get("key", LONG_DEADLINE).getValueAsString(), 1, Integer::sum);
+            return Collections.min(countByNode.values()) > 250;
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eitherCopyAnswersWhileTheOtherIsFrozen(int frozenIndex) throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      cluster.addReadReplica();
+      cluster.getNode(1 - frozenIndex).handler = command -> command.replyValue("value", 1);
+      CurrantClient client = cluster.connectClient();
+      cluster.getNode(frozenIndex).freezeNode();
+
+      for (int count = 0; count < 500; count++) {
+        assertThat(client.get("key", LONG_DEADLINE).getVersion()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void answerBelowARecentVersionIsRequestedAgainWithTheCurrentToken() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      cluster.addReadReplica().handler =
+          command ->
+              command.replyValue(
+                  "value",
+                  command.getOption("SESSION").equals(FakeCluster.formatToken(16)) ? 16 : 8);
+      cluster.getNode(0).handler = command -> command.replySaved(16);
+      CurrantClient client = cluster.connectClient();
+      client.set("key", "value", LONG_DEADLINE);
+      cluster.getNode(0).freezeNode();
+
+      assertThat(client.get("key", LONG_DEADLINE).getVersion()).isEqualTo(16);
+    }
+  }
+
+  @Test
+  void readReplicaIsAddedAndRemovedWhileTheClientRuns() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(2, 1)) {
+      CurrantClient client = cluster.connectClient();
+      cluster.getNode(1).handler = command -> command.replyValue("remote", 1);
+      FakeNode readReplica = cluster.addReadReplica();
+      readReplica.handler = command -> command.replyValue("read replica", 1);
+      cluster.getNode(0).close();
+
+      waitUntil(() -> "read replica".equals(client.get("key", LONG_DEADLINE).getValueAsString()));
+      cluster.readReplicas.clear();
+      waitUntil(
+          () ->
+              "remote".equals(client.get("key", LONG_DEADLINE).getValueAsString())
+                  && client.getStatistics().openConnectionCount() == 1);
+    }
+  }
+
+  @Test
+  void hedgesStayWithinThePacketBudgetAndTheDelayWithinItsBounds() {
+    LocalHedgePolicy policy = new LocalHedgePolicy();
+    int hedgePacketCount = 0;
+    for (long millis = 1; millis <= 1_000; millis++) {
+      policy.recordRead(millis * NANOS_PER_MILLI);
+      hedgePacketCount += policy.tryHedge(millis * NANOS_PER_MILLI) ? 1 : 0;
+    }
+    assertThat(hedgePacketCount).isBetween(200, 200 + LocalHedgePolicy.MAX_BURST_PACKET_COUNT);
+    assertThat(policy.getDelayNanos()).isEqualTo(LocalHedgePolicy.MAX_DELAY_NANOS);
+
+    IntStream.range(0, 10_000).forEach(count -> policy.recordRead(0));
+    assertThat(policy.getDelayNanos()).isEqualTo(LocalHedgePolicy.MIN_DELAY_NANOS);
+  }
+}
