@@ -3,6 +3,7 @@ package dev.currant.cluster;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
+import dev.currant.server.config.ReshardState;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
@@ -116,7 +117,8 @@ public final class Deployment {
         List.copyOf(hostsByRegion.keySet()),
         Topology.createEvenShards(shardCount),
         nodes.stream().filter(node -> !node.isReadReplica()).toList(),
-        nodes.stream().filter(Topology.Node::isReadReplica).toList());
+        nodes.stream().filter(Topology.Node::isReadReplica).toList(),
+        ReshardState.INITIAL);
   }
 
   /** Creates a node for the next version of {@code topology}. The default port is the voter's. */

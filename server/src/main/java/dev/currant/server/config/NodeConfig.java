@@ -94,7 +94,14 @@ public final class NodeConfig {
         node.id(),
         replicaConfig.replicaCount(),
         replicaConfig.writeQuorum(),
-        computeHash(identity));
+        computeHash(identity, node.shard()));
+  }
+
+  /** Returns the {@link ReplicaConfig#shardFingerprint} of any shard. */
+  public long computeShardFingerprint(int shardIndex) {
+    return computeHash(
+        List.of(topology.clusterId(), topology.regions(), shardIndex, getWriteQuorum()),
+        shardIndex);
   }
 
   public InetSocketAddress getClientListenAddress() {
@@ -126,13 +133,13 @@ public final class NodeConfig {
           "replica_count is %d; it must be %d, the number of regions in the topology"
               .formatted(replicaCount, regionCount));
     }
-    int writeQuorum = settings.getInteger(Setting.WRITE_QUORUM, replicaCount / 2 + 1);
+
     return new ReplicaConfig(
         topology.getMemberId(node),
         replicaCount,
-        writeQuorum,
+        getWriteQuorum(),
         topology.countAnsweringNodes(),
-        computeHash(List.of(topology.clusterId(), topology.regions(), node.shard(), writeQuorum)),
+        computeShardFingerprint(node.shard()),
         AckHold.valueOf(settings.getText(Setting.ACK_HOLD).toUpperCase(Locale.ROOT)),
         ReadFanOut.valueOf(settings.getText(Setting.READ_FAN_OUT).toUpperCase(Locale.ROOT)),
         settings.getNanos(Setting.CLOCK_ERROR_MS),
@@ -144,6 +151,10 @@ public final class NodeConfig {
         settings.getNanos(Setting.MAX_HOLD_MS),
         settings.getNanos(Setting.MAX_ESTIMATE_GAP_MS),
         settings.getInteger(Setting.STREAM_BUFFER_MB) << 20);
+  }
+
+  private int getWriteQuorum() {
+    return settings.getInteger(Setting.WRITE_QUORUM, topology.regions().size() / 2 + 1);
   }
 
   private long getHeartbeatNanos() {
@@ -178,10 +189,16 @@ public final class NodeConfig {
     return address;
   }
 
-  /** Hashes {@code identity} together with the slot map. */
-  private long computeHash(List<Object> identity) {
-    byte[] identityBytes = identity.toString().getBytes(StandardCharsets.UTF_8);
-    int[] slotTable = topology.buildSlotTable();
+  /**
+   * Hashes {@code identity} with what never changes for a shard: the step that added it, and the
+   * slot map with which the cluster was created. A slot map that was edited by hand alters that
+   * one.
+   */
+  private long computeHash(List<Object> identity, int shardIndex) {
+    int addedStep = topology.shards().get(shardIndex).addedStep();
+    byte[] identityBytes =
+        (identity + (addedStep == 0 ? "" : " " + addedStep)).getBytes(StandardCharsets.UTF_8);
+    int[] slotTable = new SlotMap(topology).getInitialOwners();
     ByteBuffer input = ByteBuffer.allocate(identityBytes.length + Integer.BYTES * slotTable.length);
     input.put(identityBytes).asIntBuffer().put(slotTable);
     UUID digest = UUID.nameUUIDFromBytes(input.array());

@@ -3,6 +3,7 @@ package dev.currant.server.config;
 import dev.currant.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,8 @@ public record Topology(
     List<String> regions,
     List<Shard> shards,
     List<Node> nodes,
-    List<Node> readReplicaEntries) {
+    List<Node> readReplicaEntries,
+    ReshardState resharding) {
   /** The most read replicas of a shard in one region. */
   public static final int MAX_COPY_INDEX = 2;
 
@@ -49,10 +51,36 @@ public record Topology(
   }
 
   /** An inclusive range of slots. */
-  public record SlotRange(int first, int last) {}
+  public record SlotRange(int first, int last) {
+    public static BitSet buildSlotSet(List<SlotRange> ranges) {
+      BitSet slots = new BitSet(Slots.SLOT_COUNT);
+      ranges.forEach(range -> slots.set(range.first(), range.last() + 1));
+      return slots;
+    }
 
-  /** The slots that one group of replicas stores. */
-  public record Shard(List<SlotRange> slots) {
+    /** Returns the fewest ranges that hold {@code slots}, in ascending order. */
+    public static List<SlotRange> listRanges(BitSet slots) {
+      List<SlotRange> ranges = new ArrayList<>();
+      for (int first = slots.nextSetBit(0); first >= 0; ) {
+        int end = slots.nextClearBit(first);
+        ranges.add(new SlotRange(first, end - 1));
+        first = slots.nextSetBit(end);
+      }
+      return ranges;
+    }
+
+    public static int countSlots(List<SlotRange> ranges) {
+      return ranges.stream().mapToInt(range -> range.last() - range.first() + 1).sum();
+    }
+  }
+
+  /**
+   * The slots that one group of replicas owns, which may be none.
+   *
+   * @param addedStep the {@link ReshardStep} that added the shard, or 0. It tells the shard from a
+   *     removed one with the same index.
+   */
+  public record Shard(List<SlotRange> slots, int addedStep) {
     public Shard {
       slots = List.copyOf(slots);
     }
@@ -165,6 +193,7 @@ public record Topology(
             .toList();
     TopologyValidator.validateTopology(
         clusterId, topologyVersion, regions, shards, nodes, readReplicaEntries);
+    TopologyValidator.validateResharding(resharding, shards);
   }
 
   /** Creates a topology without read replicas. */
@@ -174,7 +203,7 @@ public record Topology(
       List<String> regions,
       List<Shard> shards,
       List<Node> nodes) {
-    this(clusterId, topologyVersion, regions, shards, nodes, List.of());
+    this(clusterId, topologyVersion, regions, shards, nodes, List.of(), ReshardState.INITIAL);
   }
 
   /** Splits all slots into {@code shardCount} consecutive ranges of nearly equal size. */
@@ -183,7 +212,7 @@ public record Topology(
     for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
       int first = shardIndex * Slots.SLOT_COUNT / shardCount;
       int last = (shardIndex + 1) * Slots.SLOT_COUNT / shardCount - 1;
-      evenShards.add(new Shard(List.of(new SlotRange(first, last))));
+      evenShards.add(new Shard(List.of(new SlotRange(first, last)), 0));
     }
     return evenShards;
   }
@@ -283,11 +312,42 @@ public record Topology(
             .formatted(node.shard(), MAX_COPY_INDEX, node.region()));
   }
 
-  /** Returns whether {@code other} differs at most in its version and its nodes. */
-  public boolean hasSameLayout(Topology other) {
+  /** Returns whether {@code other} has the same cluster id, regions and initial slot map. */
+  public boolean hasSameOrigin(Topology other) {
     return clusterId.equals(other.clusterId)
         && regions.equals(other.regions)
-        && shards.equals(other.shards);
+        && Arrays.equals(
+            new SlotMap(this).getInitialOwners(), new SlotMap(other).getInitialOwners());
+  }
+
+  /** Returns whether both topologies have a shard at {@code shardIndex}, and the same one. */
+  public boolean hasSameShard(Topology other, int shardIndex) {
+    return shardIndex < Math.min(shards.size(), other.shards.size())
+        && shards.get(shardIndex).addedStep() == other.shards.get(shardIndex).addedStep();
+  }
+
+  /** Returns the moves that have been chosen, and whose slots have not been handed off yet. */
+  public List<SlotMove> listActiveMoves() {
+    return resharding.activeMoves();
+  }
+
+  /** Adds or removes the shards of a chosen step, and makes its moves active. Idempotent. */
+  public Topology applyStep(ReshardStep step) {
+    return ShardChanges.applyStep(this, step);
+  }
+
+  /** Gives the slots of {@code move} to its destination, if that move is active. */
+  public Topology completeMove(SlotMove move) {
+    return ShardChanges.completeMove(this, move);
+  }
+
+  /** See {@link ReshardState#raiseRegisters}. */
+  public Topology raiseRegisters(long ballot, @Nullable ReshardStep proposal) {
+    ReshardState raised = resharding.raiseRegisters(ballot, proposal);
+    return raised.equals(resharding)
+        ? this
+        : new Topology(
+            clusterId, topologyVersion, regions, shards, nodes, readReplicaEntries, raised);
   }
 
   /** Returns this topology with {@code entry} instead of any other at its position. */
@@ -302,7 +362,8 @@ public record Topology(
         Stream.concat(
                 readReplicaEntries.stream().filter(isReplaced.negate()),
                 Stream.of(entry).filter(Node::isReadReplica))
-            .toList());
+            .toList(),
+        resharding);
   }
 
   /** Returns the next version of this topology, without the read replica {@code nodeId}. */
@@ -320,13 +381,14 @@ public record Topology(
    * merges does not matter, so concurrent changes converge and none is undone.
    */
   public Topology mergeChanges(Topology other) {
-    if (!hasSameLayout(other)) {
+    if (!hasSameOrigin(other)) {
       throw new ConfigException("the topologies differ in cluster_id, regions or shards");
     }
-    Topology merged = this;
+    Topology merged = ShardChanges.mergeResharding(this, other);
     for (Node node : other.listChangedEntries()) {
-      Node counterpart = findEntry(node.getPosition());
-      if (counterpart == null || CHANGE_ORDER.compare(node, counterpart) > 0) {
+      Node counterpart = merged.findEntry(node.getPosition());
+      if (merged.hasSameShard(other, node.shard())
+          && (counterpart == null || CHANGE_ORDER.compare(node, counterpart) > 0)) {
         merged = merged.putNode(node);
       }
     }

@@ -1,5 +1,13 @@
 package dev.currant.server.config;
 
+import static dev.currant.server.config.JsonFields.parseInteger;
+import static dev.currant.server.config.JsonFields.parseList;
+import static dev.currant.server.config.JsonFields.parseString;
+import static dev.currant.server.config.JsonFields.removeField;
+import static dev.currant.server.config.JsonFields.removeOptionalInteger;
+import static dev.currant.server.config.JsonFields.requireFields;
+import static dev.currant.server.config.JsonFields.requireType;
+
 import dev.currant.server.config.Topology.Node;
 import dev.currant.server.config.Topology.Shard;
 import dev.currant.server.config.Topology.SlotRange;
@@ -11,8 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -61,18 +67,31 @@ public final class TopologyFile {
     topology.regions().forEach(root.putArray("regions")::add);
     ArrayNode shards = root.putArray("shards");
     for (Shard shard : topology.shards()) {
-      ArrayNode slots = shards.addObject().putArray("slots");
-      shard.slots().forEach(range -> slots.addArray().add(range.first()).add(range.last()));
+      ObjectNode json = shards.addObject();
+      putSlots(json, shard.slots());
+      putOptionalInteger(json, "added_step", shard.addedStep());
     }
     ArrayNode nodes = root.putArray("nodes");
     topology.nodes().forEach(node -> putNode(nodes.addObject(), node));
     for (Node node : topology.readReplicaEntries()) {
       putNode(root.withArrayProperty("read_replicas").addObject(), node);
     }
+    if (!topology.resharding().equals(ReshardState.INITIAL)) {
+      ReshardStateJson.putState(root.putObject("resharding"), topology.resharding());
+    }
     return root.toPrettyString() + "\n";
   }
 
-  private static void putNode(ObjectNode json, Node node) {
+  static void putSlots(ObjectNode json, List<SlotRange> ranges) {
+    ArrayNode slots = json.putArray("slots");
+    ranges.forEach(range -> putSlotRange(slots.addArray(), range));
+  }
+
+  static void putSlotRange(ArrayNode json, SlotRange range) {
+    json.add(range.first()).add(range.last());
+  }
+
+  static void putNode(ObjectNode json, Node node) {
     json.put("id", node.id()).put("region", node.region()).put("shard", node.shard());
     putOptionalInteger(json, "copy_index", node.copyIndex());
     putAddresses(json.putObject("addresses"), node.addresses());
@@ -93,6 +112,7 @@ public final class TopologyFile {
 
   private static Topology parseTopology(JsonNode json) {
     JsonNode readReplicas = removeField(json, "read_replicas");
+    JsonNode resharding = removeField(json, "resharding");
     requireFields(
         json, "the topology", "cluster_id", "topology_version", "regions", "shards", "nodes");
     return new Topology(
@@ -103,20 +123,26 @@ public final class TopologyFile {
         parseList(json.get("nodes"), "nodes", TopologyFile::parseNode),
         readReplicas == null
             ? List.of()
-            : parseList(readReplicas, "read_replicas", TopologyFile::parseNode));
+            : parseList(readReplicas, "read_replicas", TopologyFile::parseNode),
+        resharding == null ? ReshardState.INITIAL : ReshardStateJson.parseState(resharding));
   }
 
   private static Shard parseShard(JsonNode json) {
+    int addedStep = removeOptionalInteger(json, "added_step");
     requireFields(json, "a shard", "slots");
-    return new Shard(parseList(json.get("slots"), "slots", TopologyFile::parseSlotRange));
+    return new Shard(parseSlots(json), addedStep);
   }
 
-  private static SlotRange parseSlotRange(JsonNode json) {
+  static List<SlotRange> parseSlots(JsonNode json) {
+    return parseList(json.get("slots"), "slots", TopologyFile::parseSlotRange);
+  }
+
+  static SlotRange parseSlotRange(JsonNode json) {
     requireType(json.isArray() && json.size() == 2, json, "a slot range", "[first, last]");
     return new SlotRange(parseInteger(json.get(0), "a slot"), parseInteger(json.get(1), "a slot"));
   }
 
-  private static Node parseNode(JsonNode json) {
+  static Node parseNode(JsonNode json) {
     int joinedVersion = removeOptionalInteger(json, "joined_version");
     int copyIndex = removeOptionalInteger(json, "copy_index");
     int removedVersion = removeOptionalInteger(json, "removed_version");
@@ -132,15 +158,6 @@ public final class TopologyFile {
         removedVersion);
   }
 
-  private static @Nullable JsonNode removeField(JsonNode json, String name) {
-    return json instanceof ObjectNode object ? object.remove(name) : null;
-  }
-
-  private static int removeOptionalInteger(JsonNode json, String name) {
-    JsonNode value = removeField(json, name);
-    return value == null ? 0 : parseInteger(value, name);
-  }
-
   private static Map<String, Address> parseAddresses(JsonNode json, String name) {
     requireType(json.isObject(), json, name, "an object");
     Map<String, Address> addresses = new HashMap<>();
@@ -148,44 +165,5 @@ public final class TopologyFile {
         (region, text) ->
             addresses.put(region, Address.parseAddress(parseString(text, "an address"))));
     return addresses;
-  }
-
-  private static <T> List<T> parseList(JsonNode json, String name, Function<JsonNode, T> parser) {
-    requireType(json.isArray(), json, name, "an array");
-    return json.valueStream().map(parser).toList();
-  }
-
-  private static String parseString(JsonNode json, String name) {
-    requireType(json.isString(), json, name, "a string");
-    return json.stringValue();
-  }
-
-  private static int parseInteger(JsonNode json, String name) {
-    requireType(json.isInt(), json, name, "a 32-bit integer");
-    return json.intValue();
-  }
-
-  private static void requireFields(JsonNode json, String name, String... fieldNames) {
-    requireType(json.isObject(), json, name, "an object");
-    List<String> validNames = List.of(fieldNames);
-    for (String fieldName : json.propertyNames()) {
-      if (!validNames.contains(fieldName)) {
-        throw new ConfigException(
-            "%s has the unknown field '%s'; its fields are %s"
-                .formatted(name, fieldName, validNames));
-      }
-    }
-    for (String fieldName : validNames) {
-      if (!json.has(fieldName)) {
-        throw new ConfigException("%s lacks the field '%s'".formatted(name, fieldName));
-      }
-    }
-  }
-
-  private static void requireType(boolean matches, JsonNode json, String name, String type) {
-    if (!matches) {
-      String text = json.isMissingNode() ? "empty" : json.toString();
-      throw new ConfigException("%s is %.80s; it must be %s".formatted(name, text, type));
-    }
   }
 }

@@ -91,15 +91,8 @@ final class TopologyValidator {
   private static void validateSlots(List<Shard> shards) {
     BitSet assignedSlots = new BitSet(Slots.SLOT_COUNT);
     for (Shard shard : shards) {
-      if (shard.slots().isEmpty()) {
-        throw new ConfigException("shard %d has no slots".formatted(shards.indexOf(shard)));
-      }
       for (SlotRange range : shard.slots()) {
-        if (range.first() < 0 || range.first() > range.last() || range.last() >= Slots.SLOT_COUNT) {
-          throw new ConfigException(
-              "slot range [%d, %d] must be ascending and within [0, %d]"
-                  .formatted(range.first(), range.last(), Slots.SLOT_COUNT - 1));
-        }
+        validateRange(range);
         int assignedSlot = assignedSlots.nextSetBit(range.first());
         if (assignedSlot >= 0 && assignedSlot <= range.last()) {
           throw new ConfigException("slot %d is in two slot ranges".formatted(assignedSlot));
@@ -109,6 +102,36 @@ final class TopologyValidator {
     }
     if (assignedSlots.nextClearBit(0) < Slots.SLOT_COUNT) {
       throw new ConfigException("slot %d is in no shard".formatted(assignedSlots.nextClearBit(0)));
+    }
+  }
+
+  private static void validateRange(SlotRange range) {
+    if (range.first() < 0 || range.first() > range.last() || range.last() >= Slots.SLOT_COUNT) {
+      throw new ConfigException(
+          "slot range [%d, %d] must be ascending and within [0, %d]"
+              .formatted(range.first(), range.last(), Slots.SLOT_COUNT - 1));
+    }
+  }
+
+  static void validateResharding(ReshardState state, List<Shard> shards) {
+    state.movedRanges().forEach(range -> validateRange(range.slots()));
+    Set<Integer> movingShards = new HashSet<>();
+    for (SlotMove move : state.activeMoves()) {
+      for (int shardIndex : List.of(move.sourceShard(), move.destinationShard())) {
+        if (shardIndex < 0 || shardIndex >= shards.size() || !movingShards.add(shardIndex)) {
+          throw new ConfigException(
+              "active_moves names shard %d, which does not exist or is named twice"
+                  .formatted(shardIndex));
+        }
+      }
+      move.slots().forEach(TopologyValidator::validateRange);
+      BitSet foreignSlots = move.buildSlotSet();
+      foreignSlots.andNot(SlotRange.buildSlotSet(shards.get(move.sourceShard()).slots()));
+      if (!foreignSlots.isEmpty()) {
+        throw new ConfigException(
+            "active_moves takes slot %d from shard %d, which does not own it"
+                .formatted(foreignSlots.nextSetBit(0), move.sourceShard()));
+      }
     }
   }
 

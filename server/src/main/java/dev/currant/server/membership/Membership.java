@@ -3,6 +3,7 @@ package dev.currant.server.membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.ReshardState;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
@@ -19,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's current configuration. Only node replacements and changes of read replicas alter it, and
- * they are never undone: each is on disk before it takes effect. Thread-safe. See
+ * A node's current configuration. Only changes of nodes, shards and slots alter it, and they are
+ * never undone: each is on disk before it takes effect. Thread-safe. See
  * journal/node-replacement.md.
  */
 public final class Membership {
@@ -47,15 +48,17 @@ public final class Membership {
     Topology topology = config.getTopology();
     Path file = getTopologyFile(config);
     Topology stored = Files.exists(file) ? TopologyFile.readTopology(file) : null;
-    if (stored != null && !stored.hasSameLayout(topology)) {
+    if (stored != null && !stored.hasSameOrigin(topology)) {
       // The storage refuses this directory, and says why.
       return config;
     }
     Topology merged = stored == null ? topology : topology.mergeChanges(stored);
-    if (!merged.listChangedEntries().isEmpty() && !merged.equals(stored)) {
+    boolean hasChanges =
+        !merged.listChangedEntries().isEmpty() || !merged.resharding().equals(ReshardState.INITIAL);
+    if (hasChanges && !merged.equals(stored)) {
       storeTopology(merged, config);
     }
-    requireMember(merged, config.getNode());
+    requireMember(merged, config);
     return new NodeConfig(config.getSettings(), merged);
   }
 
@@ -99,13 +102,19 @@ public final class Membership {
 
   private void retireIfReplaced(Topology topology) {
     try {
-      requireMember(topology, config.getNode());
+      requireMember(topology, config);
     } catch (IOException exception) {
       retirement.complete(exception);
     }
   }
 
-  private static void requireMember(Topology topology, Topology.Node node) throws IOException {
+  private static void requireMember(Topology topology, NodeConfig config) throws IOException {
+    Topology.Node node = config.getNode();
+    if (!topology.hasSameShard(config.getTopology(), node.shard())) {
+      throw new IOException(
+          "node %s was removed with shard %d, whose slots have moved, and cannot rejoin; delete its data_directory"
+              .formatted(node.id(), node.shard()));
+    }
     Topology.Node current = topology.findEntry(node.getPosition());
     if (current == null || (node.isReadReplica() && !current.equals(node))) {
       throw new IOException(

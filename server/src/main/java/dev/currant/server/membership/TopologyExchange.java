@@ -29,7 +29,7 @@ public final class TopologyExchange {
             .map(node -> node.formatIdentity() + " " + node.removedVersion())
             .sorted()
             .collect(Collectors.joining(" "));
-    return UUID.nameUUIDFromBytes(changes.getBytes(UTF_8)).toString();
+    return UUID.nameUUIDFromBytes((changes + topology.resharding()).getBytes(UTF_8)).toString();
   }
 
   /**

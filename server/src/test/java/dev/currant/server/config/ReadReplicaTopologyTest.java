@@ -89,7 +89,7 @@ class ReadReplicaTopologyTest {
         joinedVersion);
   }
 
-  private static NodeConfig createConfig(String nodeId, Topology topology) {
+  static NodeConfig createConfig(String nodeId, Topology topology) {
     return new NodeConfig(
         NodeSettings.parseSettings(
             Map.of("node_id", nodeId, "topology_file", "unused", "data_directory", "unused")),

@@ -1,0 +1,90 @@
+package dev.currant.server.config;
+
+import dev.currant.protocol.Slots;
+import dev.currant.server.config.ReshardState.MovedRange;
+import dev.currant.server.config.Topology.SlotRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A topology's owner and history of each slot, as tables. Immutable outside this package. */
+public final class SlotMap {
+  private final int[] owners;
+  private final int[] previousOwners;
+  private final int[] initialOwners;
+  private final int[] epochs = new int[Slots.SLOT_COUNT];
+  private final int[] highestEpochsByShard;
+
+  public SlotMap(Topology topology) {
+    owners = topology.buildSlotTable();
+    previousOwners = owners.clone();
+    initialOwners = owners.clone();
+    highestEpochsByShard = new int[topology.shards().size()];
+    for (MovedRange range : topology.resharding().movedRanges()) {
+      for (int slot = range.slots().first(); slot <= range.slots().last(); slot++) {
+        previousOwners[slot] = range.previousShard();
+        initialOwners[slot] = range.initialShard();
+        epochs[slot] = range.epoch();
+        highestEpochsByShard[owners[slot]] =
+            Math.max(highestEpochsByShard[owners[slot]], range.epoch());
+      }
+    }
+  }
+
+  public int getOwner(int slot) {
+    return owners[slot];
+  }
+
+  /** Returns the source of the slot's last move, or its owner if it has never moved. */
+  public int getPreviousOwner(int slot) {
+    return previousOwners[slot];
+  }
+
+  /** Returns the epoch of the slot's last move, or 0. */
+  public int getEpoch(int slot) {
+    return epochs[slot];
+  }
+
+  /** Returns the highest epoch among the slots of a shard. */
+  public int getHighestEpoch(int shardIndex) {
+    return highestEpochsByShard[shardIndex];
+  }
+
+  public int countInitialShards() {
+    return Arrays.stream(initialOwners).max().orElseThrow() + 1;
+  }
+
+  int[] getInitialOwners() {
+    return initialOwners;
+  }
+
+  /** Returns {@link ReshardState#movedRanges} as it is once {@code move} is complete. */
+  static List<MovedRange> listMovedRanges(Topology topology, SlotMove move) {
+    SlotMap map = new SlotMap(topology);
+    for (SlotRange range : move.slots()) {
+      Arrays.fill(map.epochs, range.first(), range.last() + 1, move.epoch());
+      Arrays.fill(map.previousOwners, range.first(), range.last() + 1, move.sourceShard());
+    }
+    List<MovedRange> ranges = new ArrayList<>();
+    int first = 0;
+    for (int slot = 1; slot <= Slots.SLOT_COUNT; slot++) {
+      if (slot == Slots.SLOT_COUNT || !map.hasSameHistory(first, slot)) {
+        ranges.add(
+            new MovedRange(
+                new SlotRange(first, slot - 1),
+                map.epochs[first],
+                map.previousOwners[first],
+                map.initialOwners[first]));
+        first = slot;
+      }
+    }
+    ranges.removeIf(range -> range.epoch() == 0);
+    return ranges;
+  }
+
+  private boolean hasSameHistory(int slot, int otherSlot) {
+    return epochs[slot] == epochs[otherSlot]
+        && previousOwners[slot] == previousOwners[otherSlot]
+        && initialOwners[slot] == initialOwners[otherSlot];
+  }
+}
