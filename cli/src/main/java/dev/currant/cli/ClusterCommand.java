@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
       ClusterStatusCommand.class,
       ClusterLinkCommand.class,
       ClusterConfigureCommand.class,
+      ClusterReshardCommand.class,
       ClusterReplaceNodeCommand.class,
       ClusterAddReadReplicaCommand.class,
       ClusterRemoveReadReplicaCommand.class,

@@ -65,7 +65,8 @@ final class ClusterConfigureCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Deployment deployment =
-        new Deployment(parseRegions(), readReplicaCount, basePort, dataRoot, settings, !withoutTls);
+        new Deployment(
+            parseRegions(regions), readReplicaCount, basePort, dataRoot, settings, !withoutTls);
     deployment.writeFiles(outputDirectory);
     for (Topology.Node node : deployment.getTopology().listAllNodes()) {
       String host = node.getAddress(node.region()).host();
@@ -75,7 +76,7 @@ final class ClusterConfigureCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private SequencedMap<String, List<String>> parseRegions() {
+  static SequencedMap<String, List<String>> parseRegions(List<String> regions) {
     SequencedMap<String, List<String>> hostsByRegion = new LinkedHashMap<>();
     for (String text : regions) {
       String[] parts = text.split("=", 2);

@@ -119,10 +119,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
   private static List<NodeStatus> printTopologyStatus(
       Topology topology, ClientCredentials credentials, PrintWriter output) {
     List<Topology.Node> nodes = topology.listAllNodes();
-    List<NodeStatus> statuses =
-        NodeProbe.probeConcurrently(
-            nodes,
-            node -> NodeProbe.probeNode(node.id(), node.getAddress(node.region()), credentials));
+    List<NodeStatus> statuses = NodeProbe.probeNodes(nodes, credentials);
     List<StatusTables.NodeRow> rows = new ArrayList<>();
     for (NodeStatus status : statuses) {
       Topology.Node node = nodes.get(rows.size());

@@ -4,6 +4,7 @@ import dev.currant.cluster.link.DirectedLink;
 import dev.currant.cluster.link.LinkSettings;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
+import dev.currant.server.config.Topology;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 
-/** Prints the state of nodes and links as aligned columns. */
+/** Prints the state of nodes, shards and links as aligned columns. */
 final class StatusTables {
   private static final String CATCH_UP_FIELD_PREFIX = "catch_up_";
 
@@ -26,6 +27,21 @@ final class StatusTables {
       NodeStatus status = node.status();
       String state = status.state().name().toLowerCase(Locale.ROOT);
       rows.add(List.of(status.nodeId(), node.address(), node.pid(), state, formatDetail(status)));
+    }
+    printTable(rows, output);
+  }
+
+  static void printShards(Topology topology, PrintWriter output) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("SHARD", "SLOTS", "RANGES"));
+    for (Topology.Shard shard : topology.shards()) {
+      StringJoiner ranges = new StringJoiner(" ");
+      shard.slots().forEach(range -> ranges.add(range.first() + "-" + range.last()));
+      rows.add(
+          List.of(
+              Integer.toString(rows.size() - 1),
+              Integer.toString(Topology.SlotRange.countSlots(shard.slots())),
+              ranges.toString()));
     }
     printTable(rows, output);
   }

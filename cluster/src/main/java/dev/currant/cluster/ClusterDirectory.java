@@ -122,6 +122,16 @@ record ClusterDirectory(Path root) {
     }
   }
 
+  /** Fails at once if another reshard holds the lock. */
+  Closeable acquireReshardLock() throws IOException {
+    FileChannel channel = FileChannel.open(root.resolve("reshard.lock"), CREATE, WRITE);
+    if (!tryLock(channel)) {
+      channel.close();
+      throw new IllegalStateException("another 'cluster reshard' is running on " + root);
+    }
+    return channel;
+  }
+
   private static boolean tryLock(FileChannel channel) throws IOException {
     try {
       return channel.tryLock() != null;

@@ -4,6 +4,7 @@ import dev.currant.cluster.process.MachineResources;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
+import dev.currant.server.config.SlotMap;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.security.SecretFiles;
@@ -31,7 +32,7 @@ final class ClusterPlan {
 
   ClusterPlan(ClusterDirectory directory, ClusterSpec spec, Topology topology) {
     this.directory = directory;
-    this.spec = spec;
+    this.spec = spec.withShardCount(topology.shards().size());
     this.topology = topology;
     MachineResources share =
         MachineResources.detectResources().computeNodeShare(topology.listAllNodes().size());
@@ -75,7 +76,10 @@ final class ClusterPlan {
     values.put(Setting.CACHE_SIZE_MB.getName(), Integer.toString(share.computeCacheMb()));
     values.put(Setting.CLUSTER_SECRET_FILE.getName(), directory.getSecretFile().toString());
     values.putAll(spec.settings());
-    SharedSettings.shiftMetricsPort(values, PortLayout.computeNodeIndex(spec, node.getPosition()));
+    SharedSettings.shiftMetricsPort(
+        values,
+        PortLayout.computeNodeIndex(
+            spec, new SlotMap(topology).countInitialShards(), node.getPosition()));
     SharedSettings.putNodeSettings(
         values, node.id(), directory.getTopologyFile(), directory.getDataDirectory(node.id()));
     return new NodeConfig(NodeSettings.parseSettings(values), topology);

@@ -12,7 +12,14 @@ import java.util.List;
 /** Finds and spawns the processes of the cluster in {@code directory}, as of {@code state}. */
 record ClusterProcesses(ClusterDirectory directory, ClusterState state) {
   static ClusterProcesses readProcesses(ClusterDirectory directory) throws IOException {
-    return new ClusterProcesses(directory, directory.readState());
+    ClusterState state = directory.readState();
+    for (LocalNode node : state.listAllNodes()) {
+      // A command may have been killed between spawning the node and recording it.
+      if (node.pid() == 0) {
+        state = state.withNodePid(node.id(), JvmProcess.findPid(directory.getLogFile(node.id())));
+      }
+    }
+    return new ClusterProcesses(directory, state);
   }
 
   JvmProcess getNodeProcess(String nodeId) {

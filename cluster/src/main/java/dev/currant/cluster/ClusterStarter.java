@@ -2,6 +2,7 @@ package dev.currant.cluster;
 
 import dev.currant.cluster.process.JvmProcess;
 import dev.currant.cluster.process.Polling;
+import dev.currant.cluster.status.TopologyPublisher;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;
 import java.io.Closeable;

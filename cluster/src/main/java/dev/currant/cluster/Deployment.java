@@ -124,13 +124,11 @@ public final class Deployment {
   /** Creates a node for the next version of {@code topology}. The default port is the voter's. */
   static Topology.Node createJoiningNode(
       Topology topology, String nodeId, Topology.Position position, String hostText) {
-    Set<Address> usedAddresses = new HashSet<>();
-    for (Topology.Node node : topology.listAllNodes()) {
-      if (!node.getPosition().equals(position)) {
-        usedAddresses.addAll(node.addresses().values());
-        usedAddresses.addAll(node.peerAddresses().values());
-      }
-    }
+    Set<Address> usedAddresses =
+        collectAddresses(
+            topology.listAllNodes().stream()
+                .filter(node -> !node.getPosition().equals(position))
+                .toList());
     int defaultPort =
         topology
             .getReplica(position.shard(), position.region())
@@ -143,7 +141,17 @@ public final class Deployment {
         topology.topologyVersion() + 1);
   }
 
-  private static Topology.Node createNode(
+  /** Returns a mutable set of the client and peer addresses of {@code nodes}. */
+  static Set<Address> collectAddresses(List<Topology.Node> nodes) {
+    Set<Address> addresses = new HashSet<>();
+    for (Topology.Node node : nodes) {
+      addresses.addAll(node.addresses().values());
+      addresses.addAll(node.peerAddresses().values());
+    }
+    return addresses;
+  }
+
+  static Topology.Node createNode(
       String nodeId, Topology.Position position, Address address, long joinedVersion) {
     return new Topology.Node(
         nodeId,
@@ -154,12 +162,10 @@ public final class Deployment {
   }
 
   /** Adds a node's client address, which it returns, and its peer address to the used ones. */
-  private static Address reserveAddress(String hostText, int basePort, Set<Address> usedAddresses) {
-    String host = hostText.strip().toLowerCase(Locale.ROOT);
-    boolean hasPort = host.contains(":") && !host.endsWith("]");
-    Address address = Address.parseAddress(hasPort ? host : host + ":" + basePort);
+  static Address reserveAddress(String hostText, int basePort, Set<Address> usedAddresses) {
+    Address address = parseHost(hostText, basePort);
     while (usedAddresses.contains(address) || usedAddresses.contains(getNextAddress(address))) {
-      if (hasPort) {
+      if (hasPort(hostText)) {
         throw new IllegalArgumentException(
             "%s overlaps the ports of another node; a node uses its port and the next one"
                 .formatted(address));
@@ -168,6 +174,15 @@ public final class Deployment {
     }
     usedAddresses.addAll(List.of(address, getNextAddress(address)));
     return address;
+  }
+
+  static Address parseHost(String hostText, int defaultPort) {
+    String host = hostText.strip().toLowerCase(Locale.ROOT);
+    return Address.parseAddress(hasPort(host) ? host : host + ":" + defaultPort);
+  }
+
+  private static boolean hasPort(String hostText) {
+    return hostText.contains(":") && !hostText.strip().endsWith("]");
   }
 
   private static Address getNextAddress(Address address) {

@@ -1,10 +1,12 @@
 package dev.currant.cluster;
 
+import dev.currant.cluster.status.TopologyPublisher;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -20,11 +22,34 @@ record DeploymentFiles(Path topologyFile) {
       throws IOException {
     Topology changed = topology.putNode(node);
     Path settingsFile = getSettingsFile(node.id());
-    createSettings(template, node).writeSettings(settingsFile);
+    writeSettings(node, template);
     TopologyFile.writeTopology(changed, topologyFile);
     Map<String, String> failures = publisher.publishTopology(changed);
     failures.remove(node.id());
     return new TopologyChange(node, settingsFile, failures);
+  }
+
+  void writeSettings(Topology.Node node, NodeSettings template) throws IOException {
+    createSettings(template, node).writeSettings(getSettingsFile(node.id()));
+  }
+
+  /** Raises {@code metrics_port} past those of the other nodes on the host of {@code node}. */
+  NodeSettings assignMetricsPort(NodeSettings template, Topology topology, Topology.Node node) {
+    if (template.isNone(Setting.METRICS_PORT)) {
+      return template;
+    }
+    int port = template.getInteger(Setting.METRICS_PORT);
+    String host = node.getAddress(node.region()).host();
+    for (Topology.Node other : topology.listAllNodes()) {
+      if (other.getAddress(other.region()).host().equals(host)
+          && Files.exists(getSettingsFile(other.id()))) {
+        NodeSettings settings = NodeSettings.readSettings(getSettingsFile(other.id()));
+        if (!settings.isNone(Setting.METRICS_PORT)) {
+          port = Math.max(port, settings.getInteger(Setting.METRICS_PORT) + 1);
+        }
+      }
+    }
+    return template.withValue(Setting.METRICS_PORT, Integer.toString(port));
   }
 
   private static NodeSettings createSettings(NodeSettings template, Topology.Node node) {

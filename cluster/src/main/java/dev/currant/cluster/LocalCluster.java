@@ -4,10 +4,13 @@ import dev.currant.cluster.link.DirectedLink;
 import dev.currant.cluster.link.LinkSettings;
 import dev.currant.cluster.process.JvmProcess;
 import dev.currant.cluster.process.Polling;
+import dev.currant.cluster.reshard.ReshardTarget;
+import dev.currant.cluster.reshard.Resharder;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
 import dev.currant.server.config.Address;
+import dev.currant.server.config.Topology;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -134,6 +138,7 @@ public final class LocalCluster {
                     topology.putNode(
                         PortLayout.createNode(
                             spec,
+                            topology,
                             topology.getFreePosition(nodeId),
                             topology.topologyVersion() + 1)))
             .getFirst()
@@ -146,6 +151,15 @@ public final class LocalCluster {
   public void removeReadReplica(String nodeId) throws IOException {
     new ClusterStarter(directory, getSpec())
         .changeReadReplicas(topology -> topology.removeReadReplica(nodeId));
+  }
+
+  /** See {@link Resharder#reshardCluster}. Deletes the data directories of removed nodes. */
+  public Topology reshardCluster(ReshardTarget target, boolean force, Consumer<String> reporter)
+      throws IOException {
+    Polling.waitUntil(
+        () -> getStatus().stream().noneMatch(status -> status.state() == NodeState.STARTING),
+        START_TIMEOUT);
+    return new LocalShardHosts(directory).reshardCluster(target, force, reporter);
   }
 
   /** Sends SIGTERM, and returns when the node has drained its connections and exited. */

@@ -14,7 +14,20 @@ final class LocalTopology {
   static Topology deriveTopology(ClusterSpec spec, Topology previous) {
     long version = previous.topologyVersion();
     Topology topology =
-        PortLayout.createTopology(spec, previous.clusterId(), version).mergeChanges(previous);
+        new Topology(
+            previous.clusterId(),
+            version,
+            previous.regions(),
+            previous.shards(),
+            previous.nodes().stream()
+                .map(
+                    voter ->
+                        voter.joinedVersion() > 0
+                            ? voter
+                            : PortLayout.createNode(spec, previous, voter.getPosition(), 0))
+                .toList(),
+            previous.readReplicaEntries(),
+            previous.resharding());
     List<Topology.Position> positions = listReadReplicaPositions(spec, previous);
     for (Topology.Node node : topology.listReadReplicas()) {
       if (!positions.contains(node.getPosition())) {
@@ -24,8 +37,9 @@ final class LocalTopology {
     for (Topology.Position position : positions) {
       Topology.Node entry = topology.findEntry(position);
       if (entry == null
-          || !entry.equals(PortLayout.createNode(spec, position, entry.joinedVersion()))) {
-        topology = topology.putNode(PortLayout.createNode(spec, position, version + 1));
+          || !entry.equals(
+              PortLayout.createNode(spec, previous, position, entry.joinedVersion()))) {
+        topology = topology.putNode(PortLayout.createNode(spec, previous, position, version + 1));
       }
     }
     return topology;

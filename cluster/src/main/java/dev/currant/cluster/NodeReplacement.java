@@ -1,10 +1,11 @@
 package dev.currant.cluster;
 
-import dev.currant.cluster.TopologyPublisher.Exchange;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
+import dev.currant.cluster.status.TopologyPublisher;
+import dev.currant.cluster.status.TopologyPublisher.Exchange;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;

@@ -1,6 +1,7 @@
 package dev.currant.cluster;
 
 import dev.currant.server.config.Address;
+import dev.currant.server.config.SlotMap;
 import dev.currant.server.config.Topology;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -52,7 +53,7 @@ final class PortLayout {
     List<Topology.Node> nodes = new ArrayList<>();
     for (int shard = 0; shard < spec.shardCount(); shard++) {
       for (String region : regions) {
-        nodes.add(createNode(spec, new Topology.Position(shard, region, 0), 0));
+        nodes.add(createNode(spec, spec.shardCount(), new Topology.Position(shard, region, 0), 0));
       }
     }
     return new Topology(
@@ -60,9 +61,14 @@ final class PortLayout {
   }
 
   static Topology.Node createNode(
-      ClusterSpec spec, Topology.Position position, long joinedVersion) {
+      ClusterSpec spec, Topology topology, Topology.Position position, long joinedVersion) {
+    return createNode(spec, new SlotMap(topology).countInitialShards(), position, joinedVersion);
+  }
+
+  private static Topology.Node createNode(
+      ClusterSpec spec, int initialShardCount, Topology.Position position, long joinedVersion) {
     List<String> regions = spec.listRegions();
-    int portOffset = computeNodeIndex(spec, position) * regions.size();
+    int portOffset = computeNodeIndex(spec, initialShardCount, position) * regions.size();
     if (PEER_PORT_OFFSET + portOffset + regions.size() > CONTROL_PORT_OFFSET) {
       throw new IllegalArgumentException(
           "node %s does not fit in 1,000 ports; use fewer shards or read replicas"
@@ -78,10 +84,13 @@ final class PortLayout {
   }
 
   /** Returns a number that is unique in the cluster, and independent of which other nodes exist. */
-  static int computeNodeIndex(ClusterSpec spec, Topology.Position position) {
+  static int computeNodeIndex(ClusterSpec spec, int initialShardCount, Topology.Position position) {
     List<String> regions = spec.listRegions();
-    return (position.copyIndex() * spec.shardCount() + position.shard()) * regions.size()
-        + regions.indexOf(position.region());
+    int groupIndex =
+        position.shard() < initialShardCount
+            ? position.copyIndex() * initialShardCount + position.shard()
+            : position.shard() * (1 + Topology.MAX_COPY_INDEX) + position.copyIndex();
+    return groupIndex * regions.size() + regions.indexOf(position.region());
   }
 
   /** Throws unless the ports of {@code node} that {@code viewerRegion} uses can be bound. */

@@ -4,9 +4,9 @@ import dev.currant.cluster.process.Polling;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
+import dev.currant.cluster.status.TopologyPublisher;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
-import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import java.io.IOException;
@@ -44,7 +44,7 @@ public final class ReadReplicaChanges {
             topology, position.formatNodeId() + suffix, position, hostText);
     var _ = new NodeConfig(template, topology.putNode(node));
     return files.publishNode(
-        topology, node, assignMetricsPort(template, topology, node), publisher);
+        topology, node, files.assignMetricsPort(template, topology, node), publisher);
   }
 
   /** Tells the read replica first, so that the voters stream to it until it has drained. */
@@ -75,24 +75,5 @@ public final class ReadReplicaChanges {
               .formatted(exchanges.getFirst().node().id(), exchanges.getFirst().failure()));
     }
     return TopologyPublisher.mergeReplies(topology, exchanges);
-  }
-
-  /** Raises {@code metrics_port} past those of the other nodes on the host of {@code node}. */
-  private NodeSettings assignMetricsPort(
-      NodeSettings template, Topology topology, Topology.Node node) {
-    if (template.isNone(Setting.METRICS_PORT)) {
-      return template;
-    }
-    int port = template.getInteger(Setting.METRICS_PORT);
-    String host = node.getAddress(node.region()).host();
-    for (Topology.Node other : topology.listAllNodes()) {
-      if (other.getAddress(other.region()).host().equals(host)) {
-        NodeSettings settings = NodeSettings.readSettings(files.getSettingsFile(other.id()));
-        if (!settings.isNone(Setting.METRICS_PORT)) {
-          port = Math.max(port, settings.getInteger(Setting.METRICS_PORT) + 1);
-        }
-      }
-    }
-    return template.withValue(Setting.METRICS_PORT, Integer.toString(port));
   }
 }

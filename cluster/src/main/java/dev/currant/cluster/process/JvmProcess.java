@@ -56,6 +56,19 @@ public record JvmProcess(long pid, Path logFile) {
     return jvm;
   }
 
+  /** Returns the pid of the running process that was spawned with {@code logFile}, or 0. */
+  public static long findPid(Path logFile) {
+    String marker = createMarker(logFile);
+    return !Files.exists(logFile)
+        ? 0
+        : ProcessHandle.allProcesses()
+            .filter(process -> process.info().command().orElse("").endsWith("java"))
+            .mapToLong(ProcessHandle::pid)
+            .filter(pid -> ProcessTable.hasArgument(pid, marker))
+            .findFirst()
+            .orElse(0);
+  }
+
   /** Sends SIGTERM to all of {@code processes}, then SIGKILL to those that do not exit in time. */
   public static void stopProcesses(List<JvmProcess> processes) throws IOException {
     for (JvmProcess process : processes) {

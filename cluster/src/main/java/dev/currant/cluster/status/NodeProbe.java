@@ -4,6 +4,7 @@ import static dev.currant.server.membership.TopologyExchange.readLine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.currant.server.config.Address;
+import dev.currant.server.config.Topology;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,6 +31,13 @@ public final class NodeProbe {
   public static <T> List<NodeStatus> probeConcurrently(
       List<T> nodes, Function<T, NodeStatus> probe) {
     return nodes.stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PROBES, probe)).toList();
+  }
+
+  /** Probes each node at its own region's address. */
+  public static List<NodeStatus> probeNodes(
+      List<Topology.Node> nodes, ClientCredentials credentials) {
+    return probeConcurrently(
+        nodes, node -> probeNode(node.id(), node.getAddress(node.region()), credentials));
   }
 
   public static NodeStatus probeNode(

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -310,6 +311,21 @@ public record Topology(
     throw new ConfigException(
         "shard %d has %d read replicas in region '%s', which is the limit"
             .formatted(node.shard(), MAX_COPY_INDEX, node.region()));
+  }
+
+  /**
+   * Returns the positions of the shards that are missing from {@code shardCount}, the voters first.
+   * Each has the read replicas of shard 0.
+   */
+  public List<Position> listAddedPositions(int shardCount) {
+    return IntStream.range(shards.size(), shardCount)
+        .boxed()
+        .flatMap(
+            shard ->
+                listMembers(0).stream()
+                    .map(node -> new Position(shard, node.region(), node.copyIndex())))
+        .sorted(Comparator.comparingInt(Position::copyIndex))
+        .toList();
   }
 
   /** Returns whether {@code other} has the same cluster id, regions and initial slot map. */
