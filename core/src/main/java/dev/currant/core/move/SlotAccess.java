@@ -1,0 +1,57 @@
+package dev.currant.core.move;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica may do with each slot now. It overrules the topology's slot map, which can lag or
+ * lead. Thread-safe. The methods that take a slot neither lock nor allocate.
+ */
+public interface SlotAccess {
+  /** The result of {@link #getFinalAttempt} while the source's rows can still change. */
+  int NOT_FINAL = 0;
+
+  /**
+   * Returns whether the local rows of {@code slot} may be read. A caller that reads the store
+   * itself asks after its barrier, and again after the rows, when {@link #getEpoch} must be
+   * unchanged too.
+   */
+  boolean canRead(int slot);
+
+  boolean canWrite(int slot);
+
+  /** Returns whether {@code slot} is unwritable until a handoff from or to this shard ends. */
+  boolean isInHandoff(int slot);
+
+  /** Returns the epoch of the last move that opened or released {@code slot} here, or 0. */
+  int getEpoch(int slot);
+
+  /**
+   * Returns a clock by which the source had saved every write of {@code slot}, and above which the
+   * destination stamps; 0 if the slot never moved from or to this shard.
+   */
+  long getHandoffClock(int slot);
+
+  /**
+   * Returns the clock that each reply merges into another region's entry of its session token, or
+   * 0. A member of an earlier owner cannot cover it without learning of the move. Call it after the
+   * rows were read.
+   */
+  long getFenceClock();
+
+  /** Returns this shard's last move if it has released that move's slots. */
+  @Nullable SlotMove findReleasedMove();
+
+  /** Returns this shard's last move if its destination is known to have opened the slots. */
+  @Nullable SlotMove findCompletedMove();
+
+  /** Returns whether a copy of slots relies on this shard's tombstones. */
+  boolean blocksPurge();
+
+  /**
+   * Returns whether this replica may send rows to the destination of the move with {@code epoch}.
+   */
+  boolean canDonate(int epoch);
+
+  /** Returns the attempt whose final rows are all in the durable log, or {@link #NOT_FINAL}. */
+  int getFinalAttempt(int epoch);
+}
