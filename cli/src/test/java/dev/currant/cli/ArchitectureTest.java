@@ -1,6 +1,8 @@
 package dev.currant.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,9 +111,32 @@ class ArchitectureTest {
                 .check(PRODUCT_CLASSES));
   }
 
+  /**
+   * The client's API constructs its implementation, and its requests, routers and connections call
+   * each other on one thread, so those packages count as one. Its cache and TLS are separate.
+   */
   @Test
   void packagesHaveNoCycles() {
-    slices().matching("dev.currant.(**)").should().beFreeOfCycles().check(PRODUCT_CLASSES);
+    var clientEngine =
+        resideInAPackage("dev.currant.client..")
+            .and(resideOutsideOfPackages("..internal.cache", "..internal.tls"));
+    slices()
+        .matching("dev.currant.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(clientEngine, clientEngine)
+        .check(PRODUCT_CLASSES);
+  }
+
+  @Test
+  void onlyTheSimulationUsesClientInternals() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("dev.currant.client..", "dev.currant.simulation..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("dev.currant.client.internal..")
+        .check(PRODUCT_CLASSES);
   }
 
   @Test

@@ -21,4 +21,10 @@ public record ClientStatistics(
     long openConnectionCount,
     long nearCacheHitCount,
     long nearCacheMissCount,
-    long lapsedLeaseCount) {}
+    long lapsedLeaseCount) {
+  /** Creates the statistics of a client without a near cache. */
+  public ClientStatistics(
+      long hedgedReadCount, long failoverCount, long suspicionCount, long openConnectionCount) {
+    this(hedgedReadCount, failoverCount, suspicionCount, openConnectionCount, 0, 0, 0);
+  }
+}
