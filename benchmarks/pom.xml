@@ -14,6 +14,8 @@
     <module>../server</module>
     <module>../client</module>
     <module>../cluster</module>
+    <module>../history</module>
+    <module>../bench</module>
     <module>comparison</module>
     <module>estimator</module>
     <module>ycsb</module>

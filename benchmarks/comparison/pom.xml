@@ -24,8 +24,8 @@
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-rng-sampling</artifactId>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-bench</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -1,5 +1,6 @@
 package dev.currant.bench.load;
 
+import dev.currant.bench.mix.OpenLoop;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Traffic;
@@ -9,18 +10,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/**
- * Sends the open-loop traffic, with one thread per region. A thread never waits for a reply. When
- * it is late it sends the overdue requests at once, and their latency includes the delay.
- */
+/** Sends a scenario's traffic, with one {@link OpenLoop} thread per region. */
 public final class LoadGenerator {
-  private static final long MAX_PARK_NANOS = 10_000_000;
-
   private final List<CompletableFuture<Void>> threads = new ArrayList<>();
-  private volatile boolean isStopped;
+  private final List<OpenLoop> loops = new ArrayList<>();
 
   private LoadGenerator() {}
 
@@ -40,38 +35,17 @@ public final class LoadGenerator {
             .toList();
     LoadGenerator generator = new LoadGenerator();
     for (int regionIndex : clients.listRegionIndexes()) {
-      List<ArrivalProcess> processes = new ArrayList<>();
-      for (TrafficSource source : sources) {
-        processes.addAll(source.createProcesses(regionIndex, timeline, random));
-      }
-      if (!processes.isEmpty()) {
-        generator.threads.add(tasks.startTask(() -> generator.runProcesses(processes)));
-      }
+      OpenLoop loop = new OpenLoop(timeline, random.split());
+      sources.forEach(source -> source.addSourcesTo(loop, regionIndex, random.split()));
+      generator.loops.add(loop);
+      generator.threads.add(tasks.startTask(loop::runArrivals));
     }
     return generator;
   }
 
   /** Returns when no thread sends any more. Requests may still be in flight. */
   public void stopTraffic() {
-    isStopped = true;
+    loops.forEach(OpenLoop::stopArrivals);
     threads.forEach(CompletableFuture::join);
-  }
-
-  private void runProcesses(List<ArrivalProcess> processes) {
-    while (!isStopped && !Thread.currentThread().isInterrupted()) {
-      ArrivalProcess earliest = processes.getFirst();
-      for (ArrivalProcess process : processes) {
-        if (process.getNextArrivalNanos() < earliest.getNextArrivalNanos()) {
-          earliest = process;
-        }
-      }
-      long nowNanos = System.nanoTime();
-      if (earliest.getNextArrivalNanos() <= nowNanos) {
-        earliest.runNextArrival();
-      } else {
-        LockSupport.parkNanos(
-            Math.min(earliest.getNextArrivalNanos(), nowNanos + MAX_PARK_NANOS) - nowNanos);
-      }
-    }
   }
 }

@@ -1,13 +1,12 @@
 package dev.currant.bench.load;
 
+import dev.currant.bench.mix.KeyDistribution;
+import dev.currant.bench.mix.OpenLoop;
 import dev.currant.bench.runtime.TaskGroup;
-import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.Session;
 import dev.currant.history.ReadRecord;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -17,19 +16,15 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
-import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
-import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one open-loop traffic entry into arrival processes. Each process has its own random
- * generator; the state that the regions' threads share is thread-safe.
+ * Turns one open-loop traffic entry into requests. Each region has its own random generator; the
+ * state that the regions' threads share is thread-safe.
  */
 final class TrafficSource {
-  private static final double READ_ZIPF_EXPONENT = 0.99;
-  private static final double WRITE_ZIPF_EXPONENT = 0.6;
-
   /** A session between two of its requests. It uses one key, so that it rereads what it wrote. */
   private record IdleSession(int sessionId, @Nullable String token) {}
 
@@ -67,51 +62,43 @@ final class TrafficSource {
     this.readMode = traffic.isQuorum() ? ReadRecord.Mode.QUORUM : ReadRecord.Mode.DYNAMIC;
   }
 
-  List<ArrivalProcess> createProcesses(
-      int regionIndex, Timeline timeline, SplittableRandom random) {
+  void addSourcesTo(OpenLoop loop, int regionIndex, SplittableRandom random) {
     RecordingClient client = clients.getClient(regionIndex);
-    List<ArrivalProcess> processes = new ArrayList<>();
     if (traffic.readsPerSecond() > 0 && traffic.readRegions().contains(regionIndex)) {
-      // Half of the items are read singly, and half in pages.
-      double itemRate = traffic.readsPerSecond() / traffic.readRegions().size() / 2;
-      for (int itemCount : new int[] {1, traffic.pageSize()}) {
-        LongConsumer action = createReadAction(client, itemCount, random.split());
-        processes.add(
-            new ArrivalProcess(
-                traffic.timing(), timeline, itemRate / itemCount, random.split(), action));
-      }
+      loop.addSources(
+          traffic.timing(),
+          OpenLoop.createReadSources(
+              traffic.readsPerSecond() / traffic.readRegions().size(),
+              traffic.pageSize(),
+              offsetRanks(getDistribution().createReadRankSampler(traffic.keyCount(), random)),
+              (keyIndexes, scheduledNanos) ->
+                  sendRead(client, keyIndexes, drawElement(readOptions, random), scheduledNanos)));
     }
     if (traffic.writesPerSecond() > 0 && traffic.writeRegions().contains(regionIndex)) {
       double rate = traffic.writesPerSecond() / traffic.writeRegions().size();
-      LongConsumer action = createWriteAction(client, random.split());
-      processes.add(new ArrivalProcess(traffic.timing(), timeline, rate, random.split(), action));
+      loop.addSources(
+          traffic.timing(), List.of(new OpenLoop.Source(rate, createWriteAction(client, random))));
     }
-    return processes;
   }
 
-  private LongConsumer createReadAction(
-      RecordingClient client, int itemCount, SplittableRandom random) {
-    DiscreteSampler keys = createKeySampler(READ_ZIPF_EXPONENT, random);
-    return scheduledNanos -> {
-      RequestOptions options = drawElement(readOptions, random);
-      if (traffic.kind() == Traffic.Kind.SESSIONS) {
-        sendSessionRequest(
-            client,
-            options,
-            scheduledNanos,
-            (call, keyIndex) -> client.sendRead(call, new int[] {keyIndex}, readMode));
-        return;
-      }
-      int[] keyIndexes = new int[itemCount];
-      Arrays.setAll(keyIndexes, _ -> keys.sample());
+  private void sendRead(
+      RecordingClient client, int[] keyIndexes, RequestOptions options, long scheduledNanos) {
+    if (traffic.kind() == Traffic.Kind.SESSIONS) {
+      sendSessionRequest(
+          client,
+          options,
+          scheduledNanos,
+          (call, keyIndex) -> client.sendRead(call, new int[] {keyIndex}, readMode));
+    } else {
       tasks.watchFuture(
           client.sendRead(
               client.createCall(options, trafficIndex, scheduledNanos), keyIndexes, readMode));
-    };
+    }
   }
 
   private LongConsumer createWriteAction(RecordingClient client, SplittableRandom random) {
-    DiscreteSampler keys = createKeySampler(WRITE_ZIPF_EXPONENT, random);
+    IntSupplier keys =
+        offsetRanks(getDistribution().createWriteRankSampler(traffic.keyCount(), random));
     return scheduledNanos -> {
       boolean isDelete = random.nextDouble() < traffic.deleteShare();
       var call = client.createCall(RequestOptions.DEFAULT, trafficIndex, scheduledNanos);
@@ -124,7 +111,7 @@ final class TrafficSource {
                 (sessionCall, keyIndex) -> client.sendWrite(sessionCall, keyIndex, isDelete));
         case REPRICE, FOLLOWERS -> sendSequentialWrite(client, call, isDelete, random);
         case STANDARD, SALE, BULK, IMPORT ->
-            tasks.watchFuture(client.sendWrite(call, keys.sample(), isDelete));
+            tasks.watchFuture(client.sendWrite(call, keys.getAsInt(), isDelete));
       }
     };
   }
@@ -181,13 +168,12 @@ final class TrafficSource {
                         new IdleSession(idle.sessionId(), session.exportToken()))));
   }
 
-  private DiscreteSampler createKeySampler(double zipfExponent, SplittableRandom random) {
-    if (traffic.kind() != Traffic.Kind.STANDARD) {
-      return () -> traffic.firstKeyIndex() + random.nextInt(traffic.keyCount());
-    }
-    DiscreteSampler ranks =
-        RejectionInversionZipfSampler.of(random::nextLong, traffic.keyCount(), zipfExponent);
-    return () -> ranks.sample() - 1;
+  private KeyDistribution getDistribution() {
+    return traffic.kind() == Traffic.Kind.STANDARD ? KeyDistribution.ZIPF : KeyDistribution.UNIFORM;
+  }
+
+  private IntSupplier offsetRanks(IntSupplier ranks) {
+    return () -> traffic.firstKeyIndex() + ranks.getAsInt();
   }
 
   private static <T> T drawElement(List<T> elements, SplittableRandom random) {

@@ -1,10 +1,10 @@
 package dev.currant.comparison;
 
+import dev.currant.bench.mix.OpenLoop;
 import dev.currant.client.BulkWriter;
 import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.ReadResult;
-import dev.currant.comparison.mix.MixGenerator;
 import dev.currant.comparison.mix.RequestTracker;
 import dev.currant.comparison.workload.Dataset;
 import dev.currant.comparison.workload.Measurement;
@@ -105,7 +105,7 @@ final class CacheHitsCommand implements Callable<Integer> {
     Supplier<CompletionStage<?>> write =
         () -> writer.setAsync(Dataset.createKey(random.nextInt(keyCount)), new byte[valueBytes]);
     if (writesPerSecond > 0) {
-      MixGenerator.runArrivals(
+      OpenLoop.runSource(
           writesPerSecond,
           Duration.ofSeconds(seconds),
           dueNanos -> writes.sendOrFail(dueNanos, 1, write));

@@ -1,5 +1,6 @@
 package dev.currant.comparison;
 
+import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.cluster.FileTrees;
 import dev.currant.comparison.server.CassandraCluster;
 import dev.currant.comparison.server.CoreLayout;
@@ -15,7 +16,6 @@ import dev.currant.comparison.suite.Report;
 import dev.currant.comparison.suite.Schedule;
 import dev.currant.comparison.suite.ValkeySuite;
 import dev.currant.comparison.suite.WriteSuite;
-import dev.currant.comparison.workload.KeyDistribution;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package dev.currant.comparison;
 
+import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.client.CurrantClient;
 import dev.currant.comparison.mix.ClientGroup;
 import dev.currant.comparison.mix.CurrantStoreClient;
@@ -8,7 +9,6 @@ import dev.currant.comparison.mix.Loader;
 import dev.currant.comparison.mix.MixGenerator;
 import dev.currant.comparison.mix.StoreClient;
 import dev.currant.comparison.workload.Dataset;
-import dev.currant.comparison.workload.KeyDistribution;
 import dev.currant.comparison.workload.ThreadTimes;
 import java.io.IOException;
 import java.time.Duration;

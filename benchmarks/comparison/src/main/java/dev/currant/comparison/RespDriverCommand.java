@@ -1,9 +1,9 @@
 package dev.currant.comparison;
 
+import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.comparison.resp.RespCommand;
 import dev.currant.comparison.resp.RespDriver;
 import dev.currant.comparison.resp.RespWorkload;
-import dev.currant.comparison.workload.KeyDistribution;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package dev.currant.comparison;
 
+import dev.currant.bench.mix.OpenLoop;
 import dev.currant.comparison.mix.LettuceStoreClient;
-import dev.currant.comparison.mix.MixGenerator;
 import dev.currant.comparison.mix.RequestTracker;
 import dev.currant.comparison.mix.StoreClient;
 import dev.currant.comparison.resp.TaggedWriter;
@@ -130,7 +130,7 @@ final class WriteOverloadCommand implements Callable<Integer> {
   private Measurement runProbe(Probe probe) throws InterruptedException {
     RequestTracker tracker = new RequestTracker(10 * PROBES_PER_SECOND);
     Stopwatch stopwatch = new Stopwatch(List.of());
-    MixGenerator.runArrivals(
+    OpenLoop.runSource(
         PROBES_PER_SECOND,
         Duration.ofSeconds(durationSeconds),
         dueNanos -> tracker.sendOrFail(dueNanos, 1, probe.request));

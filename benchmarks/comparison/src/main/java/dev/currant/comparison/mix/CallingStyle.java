@@ -1,6 +1,7 @@
 package dev.currant.comparison.mix;
 
-import dev.currant.comparison.workload.KeyDistribution;
+import dev.currant.bench.mix.KeyDistribution;
+import dev.currant.bench.mix.OpenLoop;
 import dev.currant.comparison.workload.Measurement;
 import dev.currant.comparison.workload.Parallel;
 import dev.currant.comparison.workload.Stopwatch;
@@ -44,7 +45,7 @@ public enum CallingStyle {
       }
       case OPEN_LOOP -> {
         RequestTracker reads = new RequestTracker(OPEN_LOOP_READS_PER_SECOND);
-        MixGenerator.runArrivals(
+        OpenLoop.runSource(
             OPEN_LOOP_READS_PER_SECOND,
             duration,
             dueNanos -> reads.sendOrFail(dueNanos, 1, () -> client.readItem(keys.getAsInt())));

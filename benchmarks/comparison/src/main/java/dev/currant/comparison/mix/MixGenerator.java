@@ -1,20 +1,19 @@
 package dev.currant.comparison.mix;
 
-import dev.currant.comparison.workload.KeyDistribution;
+import dev.currant.bench.mix.KeyDistribution;
+import dev.currant.bench.mix.OpenLoop;
 import dev.currant.comparison.workload.Measurement;
 import dev.currant.comparison.workload.Parallel;
 import dev.currant.comparison.workload.Stopwatch;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletionStage;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /**
- * Sends traffic to one store.
+ * Measures one store under the traffic of {@code bench}'s generator.
  *
  * @param processes whose CPU time the measurements report
  */
@@ -65,12 +64,16 @@ public record MixGenerator(
     RequestTracker reads = new RequestTracker(MAX_OUTSTANDING_REQUESTS);
     RequestTracker writes = new RequestTracker(MAX_OUTSTANDING_REQUESTS);
     List<Runnable> sources = new ArrayList<>();
-    double singlesPerSecond = itemsPerSecond / 2 / clients.readers().size();
-    double requestsPerSecond = singlesPerSecond + singlesPerSecond / PAGE_SIZE;
     for (StoreClient client : clients.readers()) {
-      IntSupplier keys = distribution.createReadSampler(keyCount);
-      LongConsumer sender = dueNanos -> sendRead(client, keys, reads, dueNanos);
-      sources.add(() -> runArrivals(requestsPerSecond, duration, sender));
+      List<OpenLoop.Source> readSources =
+          OpenLoop.createReadSources(
+              itemsPerSecond / clients.readers().size(),
+              PAGE_SIZE,
+              distribution.createReadSampler(keyCount),
+              (keyIndexes, dueNanos) ->
+                  reads.sendOrFail(
+                      dueNanos, keyIndexes.length, () -> sendRead(client, keyIndexes)));
+      sources.add(() -> OpenLoop.runSources(duration, readSources));
     }
     sources.addAll(
         createWriteSources(writesPerSecond / clients.writers().size(), duration, writes));
@@ -81,8 +84,8 @@ public record MixGenerator(
           dueNanos -> reads.sendOrFail(dueNanos, 1, () -> reader.readItem(SALE_KEY_INDEX));
       LongConsumer writeSender =
           dueNanos -> writes.sendOrFail(dueNanos, 1, () -> writer.writeItem(SALE_KEY_INDEX));
-      sources.add(() -> runArrivals(SALE_READS_PER_SECOND, duration, readSender));
-      sources.add(() -> runArrivals(SALE_WRITES_PER_SECOND, duration, writeSender));
+      sources.add(() -> OpenLoop.runSource(SALE_READS_PER_SECOND, duration, readSender));
+      sources.add(() -> OpenLoop.runSource(SALE_WRITES_PER_SECOND, duration, writeSender));
     }
     Stopwatch stopwatch = new Stopwatch(processes);
     Parallel.runTasks(sources, Runnable::run);
@@ -115,22 +118,6 @@ public record MixGenerator(
     return writes.finishRun(stopwatch);
   }
 
-  /** Calls {@code sender} with each due time of a Poisson process. */
-  public static void runArrivals(double ratePerSecond, Duration duration, LongConsumer sender) {
-    long startNanos = System.nanoTime();
-    double offsetNanos = 0;
-    while (offsetNanos < duration.toNanos()) {
-      long dueNanos = startNanos + (long) offsetNanos;
-      for (long nanos = dueNanos - System.nanoTime();
-          nanos > 0;
-          nanos = dueNanos - System.nanoTime()) {
-        LockSupport.parkNanos(nanos);
-      }
-      sender.accept(dueNanos);
-      offsetNanos += ThreadLocalRandom.current().nextExponential() * 1e9 / ratePerSecond;
-    }
-  }
-
   private List<Runnable> createWriteSources(
       double ratePerRegion, Duration duration, RequestTracker writes) {
     List<Runnable> sources = new ArrayList<>();
@@ -138,19 +125,12 @@ public record MixGenerator(
       IntSupplier keys = distribution.createWriteSampler(keyCount);
       LongConsumer sender =
           dueNanos -> writes.sendOrFail(dueNanos, 1, () -> client.writeItem(keys.getAsInt()));
-      sources.add(() -> runArrivals(ratePerRegion, duration, sender));
+      sources.add(() -> OpenLoop.runSource(ratePerRegion, duration, sender));
     }
     return sources;
   }
 
-  private static void sendRead(
-      StoreClient client, IntSupplier keys, RequestTracker reads, long dueNanos) {
-    if (ThreadLocalRandom.current().nextInt(PAGE_SIZE + 1) > 0) {
-      reads.sendOrFail(dueNanos, 1, () -> client.readItem(keys.getAsInt()));
-    } else {
-      int[] keyIndexes = new int[PAGE_SIZE];
-      Arrays.setAll(keyIndexes, _ -> keys.getAsInt());
-      reads.sendOrFail(dueNanos, PAGE_SIZE, () -> client.readPage(keyIndexes));
-    }
+  private static CompletionStage<?> sendRead(StoreClient client, int[] keyIndexes) {
+    return keyIndexes.length == 1 ? client.readItem(keyIndexes[0]) : client.readPage(keyIndexes);
   }
 }

@@ -1,7 +1,7 @@
 package dev.currant.comparison.resp;
 
+import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.comparison.workload.Dataset;
-import dev.currant.comparison.workload.KeyDistribution;
 import dev.currant.comparison.workload.Measurement;
 import dev.currant.comparison.workload.Parallel;
 import dev.currant.comparison.workload.Stopwatch;

@@ -3,13 +3,13 @@ package dev.currant.comparison.suite;
 import static dev.currant.comparison.suite.Schedule.CASSANDRA;
 import static dev.currant.comparison.suite.Schedule.CURRANT;
 
+import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.comparison.mix.ClientGroup;
 import dev.currant.comparison.mix.MixGenerator;
 import dev.currant.comparison.mix.StoreClient;
 import dev.currant.comparison.server.CassandraCluster;
 import dev.currant.comparison.server.Store;
 import dev.currant.comparison.server.Workspace;
-import dev.currant.comparison.workload.KeyDistribution;
 import dev.currant.comparison.workload.Measurement;
 import java.time.Duration;
 import java.util.HashMap;

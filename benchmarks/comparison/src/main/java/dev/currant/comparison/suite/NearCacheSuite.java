@@ -2,12 +2,12 @@ package dev.currant.comparison.suite;
 
 import static dev.currant.comparison.mix.ClientGroup.REGION_COUNT;
 
+import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.comparison.mix.ClientGroup;
 import dev.currant.comparison.mix.MixGenerator;
 import dev.currant.comparison.mix.StaleReadCounter;
 import dev.currant.comparison.server.CachingStore;
 import dev.currant.comparison.server.Workspace;
-import dev.currant.comparison.workload.KeyDistribution;
 import dev.currant.comparison.workload.Measurement;
 import dev.currant.comparison.workload.Stopwatch;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.currant.comparison.suite;
 
-import dev.currant.comparison.workload.KeyDistribution;
+import dev.currant.bench.mix.KeyDistribution;
 import java.time.Duration;
 import java.util.List;
 

@@ -5,13 +5,13 @@ import static dev.currant.comparison.resp.RespCommand.CMGET;
 import static dev.currant.comparison.resp.RespCommand.GET;
 import static dev.currant.comparison.resp.RespCommand.MGET;
 
+import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.comparison.mix.ClientGroup;
 import dev.currant.comparison.mix.MixGenerator;
 import dev.currant.comparison.resp.RespCommand;
 import dev.currant.comparison.resp.RespWorkload;
 import dev.currant.comparison.server.RespStore;
 import dev.currant.comparison.server.Workspace;
-import dev.currant.comparison.workload.KeyDistribution;
 import dev.currant.comparison.workload.Measurement;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.currant.comparison.suite;
 
+import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.comparison.mix.ClientGroup;
 import dev.currant.comparison.mix.MixGenerator;
 import dev.currant.comparison.server.Store;
 import dev.currant.comparison.server.Workspace;
-import dev.currant.comparison.workload.KeyDistribution;
 import dev.currant.comparison.workload.Measurement;
 import java.time.Duration;
 import java.util.ArrayList;

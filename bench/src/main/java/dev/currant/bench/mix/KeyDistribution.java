@@ -1,11 +1,11 @@
-package dev.currant.comparison.workload;
+package dev.currant.bench.mix;
 
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
-/** How requests choose keys. Each sampler has a new seed and belongs to one thread. */
+/** How requests choose keys. Each sampler belongs to one thread. */
 public enum KeyDistribution {
   UNIFORM(0, 0),
   /** The standard mix's: exponent 0.99 for reads and 0.6 for writes, on the same ranking. */
@@ -22,20 +22,34 @@ public enum KeyDistribution {
     this.writeExponent = writeExponent;
   }
 
+  /** Returns a sampler whose most popular key has index 0. */
+  public IntSupplier createReadRankSampler(int keyCount, SplittableRandom random) {
+    return createRankSampler(keyCount, readExponent, random);
+  }
+
+  public IntSupplier createWriteRankSampler(int keyCount, SplittableRandom random) {
+    return createRankSampler(keyCount, writeExponent, random);
+  }
+
+  /** Returns a sampler with a new seed, whose popular keys are spread over all indexes. */
   public IntSupplier createReadSampler(int keyCount) {
-    return createSampler(keyCount, readExponent);
+    return permuteRanks(createReadRankSampler(keyCount, new SplittableRandom()), keyCount);
   }
 
   public IntSupplier createWriteSampler(int keyCount) {
-    return createSampler(keyCount, writeExponent);
+    return permuteRanks(createWriteRankSampler(keyCount, new SplittableRandom()), keyCount);
   }
 
-  private static IntSupplier createSampler(int keyCount, double exponent) {
-    SplittableRandom random = new SplittableRandom();
+  private static IntSupplier permuteRanks(IntSupplier ranks, int keyCount) {
+    return () -> (int) ((ranks.getAsInt() + 1) * RANK_MULTIPLIER % keyCount);
+  }
+
+  private static IntSupplier createRankSampler(
+      int keyCount, double exponent, SplittableRandom random) {
     if (exponent == 0) {
       return () -> random.nextInt(keyCount);
     }
     DiscreteSampler ranks = RejectionInversionZipfSampler.of(random::nextLong, keyCount, exponent);
-    return () -> (int) (ranks.sample() * RANK_MULTIPLIER % keyCount);
+    return () -> ranks.sample() - 1;
   }
 }

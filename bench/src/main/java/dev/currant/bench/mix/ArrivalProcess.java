@@ -1,4 +1,4 @@
-package dev.currant.bench.load;
+package dev.currant.bench.mix;
 
 import dev.currant.bench.runtime.Timeline;
 import dev.currant.bench.scenario.Traffic;

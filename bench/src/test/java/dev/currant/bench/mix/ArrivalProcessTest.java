@@ -1,4 +1,4 @@
-package dev.currant.bench.load;
+package dev.currant.bench.mix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
