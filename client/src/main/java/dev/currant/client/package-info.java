@@ -44,7 +44,10 @@
  *   <li>An idle connection is probed every second; in other regions, once per 20 ms times the shard
  *       count, and at least every 10 s.
  *   <li>While a node is not serving, the client fetches the topology every 0.5 to 2.5 seconds, and
- *       so finds a replaced node. A changed slot map needs a new client.
+ *       so finds a replaced node.
+ *   <li>Probe replies carry the topology's version, so the client follows a slot move within about
+ *       a second; the former owner forwards until then. A slot's writes then wait for those that
+ *       the former owner still has, and each session carries the tokens of all its shards.
  * </ul>
  *
  * <h2>With read replicas</h2>
@@ -56,7 +59,7 @@
  *
  * <p>A read is hedged to the other copy after a learned delay of 1 to 5 ms. Such hedges add at most
  * a fifth to the packets, in bursts of 32. Sessions are checked by key. Writes, scans and the
- * changes feed go to voters. The client finds an added read replica within 13 s.
+ * changes feed go to voters. The client finds an added read replica within 2 s.
  *
  * <h2>Batching</h2>
  *

@@ -148,8 +148,8 @@ class BulkWriterTest {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       CurrantClient client = cluster.connectClient();
       BlockingQueue<BulkRequest> completions = new LinkedBlockingQueue<>();
-      BulkBatcher batcher =
-          ((ClientSession) client.createSession()).createBatchers(completions::add).get(0);
+      ClientSession session = (ClientSession) client.createSession();
+      BulkBatcher batcher = session.createBatchers(session.getRoutes(), completions::add).get(0);
       BulkRow row = new BulkRow(BulkRow.Kind.WRITE, 0, 0, new byte[1], new byte[1]);
       cluster.getNode(0).handler = BulkWriterTest::replyAfterBacklogLatency;
       batcher.addRow(row);

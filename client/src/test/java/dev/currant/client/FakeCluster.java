@@ -29,7 +29,8 @@ public final class FakeCluster implements AutoCloseable {
   public final List<FakeNode> readReplicas = new CopyOnWriteArrayList<>();
   volatile String password;
 
-  private final int shardCount;
+  private volatile int shardCount;
+  volatile int topologyVersion = 1;
   private final List<CurrantClient> clients = new ArrayList<>();
 
   public FakeCluster(int regionCount, int shardCount) throws IOException {
@@ -86,7 +87,14 @@ public final class FakeCluster implements AutoCloseable {
     return client;
   }
 
-  public String encodeTopology(String viewerRegion) {
+  /** Splits the slots evenly among {@code count} shards. */
+  synchronized void changeShardCount(int count) {
+    shardCount = count;
+    int nextVersion = topologyVersion + 1;
+    topologyVersion = nextVersion;
+  }
+
+  public synchronized String encodeTopology(String viewerRegion) {
     String[] regions = new String[regionCount];
     for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
       regions[regionIndex] = encodeBulk("r" + regionIndex);
@@ -112,7 +120,7 @@ public final class FakeCluster implements AutoCloseable {
     }
     return encodeArray(
         encodeBulk(CLUSTER_ID),
-        ":1\r\n",
+        ":" + topologyVersion + "\r\n",
         encodeBulk(viewerRegion),
         encodeArray(regions),
         encodeArray(shards));

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A scripted RESP server. It answers HEALTH, AUTH and TOPOLOGY, and hands other commands over. */
@@ -28,6 +29,7 @@ public final class FakeNode implements AutoCloseable {
   public volatile Consumer<Command> handler = commands::add;
   public volatile String probeReply = "+READY\r\n";
   public volatile long probeDelayMillis;
+  final AtomicLong highestClientVersion = new AtomicLong();
   volatile String clusterId = FakeCluster.CLUSTER_ID;
 
   private final FakeCluster cluster;
@@ -40,7 +42,7 @@ public final class FakeNode implements AutoCloseable {
   /** A tagged command that the test has yet to answer. */
   public final class Command {
     public final List<String> arguments;
-    private final Socket socket;
+    final Socket socket;
     private final String tag;
 
     Command(Socket socket, List<String> taggedArguments) {
@@ -188,10 +190,13 @@ public final class FakeNode implements AutoCloseable {
           if (probeDelayMillis > 0) {
             Thread.sleep(probeDelayMillis);
           }
+          highestClientVersion.accumulateAndGet(Long.parseLong(arguments.get(4)), Math::max);
           boolean isForeign = arguments.size() > 3 && !arguments.get(3).equals(clusterId);
           String reply = isForeign ? "-UNAVAILABLE another cluster_id\r\n" : probeReply;
           probe.replyRaw(
-              reply.startsWith("+") ? reply.strip() + " " + getShardClock() + "\r\n" : reply);
+              reply.startsWith("+")
+                  ? reply.strip() + " " + getShardClock() + " " + cluster.topologyVersion + "\r\n"
+                  : reply);
         } else {
           handler.accept(new Command(socket, arguments));
         }

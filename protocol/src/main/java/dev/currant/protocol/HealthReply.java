@@ -6,26 +6,32 @@ import java.util.OptionalLong;
  * A serving node's reply to {@code HEALTH}.
  *
  * @param shardClock present if the command named the cluster
+ * @param topologyVersion present if it also gave its own
  */
-public record HealthReply(boolean degraded, OptionalLong shardClock) {
+public record HealthReply(boolean degraded, OptionalLong shardClock, OptionalLong topologyVersion) {
   private static final String DEGRADED = "DEGRADED";
 
   /**
    * Parses the result of {@link #formatText}.
    *
-   * @throws NumberFormatException if the clock is malformed
+   * @throws NumberFormatException if a number is malformed
    */
   public static HealthReply parseText(String text) {
-    int clockIndex = text.indexOf(' ') + 1;
-    return new HealthReply(
-        text.startsWith(DEGRADED),
-        clockIndex == 0
-            ? OptionalLong.empty()
-            : OptionalLong.of(Long.parseLong(text, clockIndex, text.length(), 10)));
+    String[] words = text.split(" ", -1);
+    return new HealthReply(text.startsWith(DEGRADED), parseWord(words, 1), parseWord(words, 2));
   }
 
   public String formatText() {
-    String state = degraded ? DEGRADED : "READY";
-    return shardClock.isEmpty() ? state : state + " " + shardClock.getAsLong();
+    return (degraded ? DEGRADED : "READY") + formatWord(shardClock) + formatWord(topologyVersion);
+  }
+
+  private static OptionalLong parseWord(String[] words, int index) {
+    return index < words.length
+        ? OptionalLong.of(Long.parseLong(words[index]))
+        : OptionalLong.empty();
+  }
+
+  private static String formatWord(OptionalLong number) {
+    return number.isEmpty() ? "" : " " + number.getAsLong();
   }
 }

@@ -23,6 +23,13 @@ public record LeaseGrant(
     long coveredClock,
     long[] changedHashes,
     long[] excludedHashes) {
+  /**
+   * Follows {@code UNAVAILABLE} for a {@code LOCAL} read of a slot that has moved, on a connection
+   * that asks for leases. They do not apply to a forwarded row, so the client must know of one.
+   */
+  public static final String FORWARDING_REQUIRED =
+      "the slot has moved; repeat the read without LOCAL";
+
   private static final long HASH_SEED = 0x6c65_6173_6573_2e31L;
 
   public static long hashKey(byte[] key) {

@@ -7,8 +7,6 @@ import dev.currant.client.internal.routing.ReadDuplicator;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.TopologyFetcher;
 import dev.currant.client.internal.topology.TopologyRefresher;
-import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,7 @@ public final class ClientContext {
   public final ClientSettings settings;
   public final MonotonicClock clock = new MonotonicClock();
 
-  /** The topology at connection time. Only {@link #refresher} has current addresses. */
+  /** The topology at connection time. Only {@link #refresher} has the current one. */
   public final Topology topology;
 
   public final TopologyRefresher refresher;
@@ -27,9 +25,6 @@ public final class ClientContext {
 
   /** One permit for each {@link ReadDuplicator} that may still open connections. */
   public final Semaphore duplicatorPermits;
-
-  /** Counts the nodes whose first connection attempt has neither succeeded nor failed. */
-  public final CountDownLatch firstAttemptLatch;
 
   public final LongAdder hedgedReadCount = new LongAdder();
   public final LongAdder failoverCount = new LongAdder();
@@ -46,9 +41,5 @@ public final class ClientContext {
     connectPacer = new ConnectPacer(topology.regions.size());
     duplicatorPermits =
         new Semaphore(settings.duplicatesFailoverReads() ? ReadDuplicator.MAX_SHARD_COUNT : 0);
-    firstAttemptLatch =
-        new CountDownLatch(
-            topology.shards.size() * topology.regions.size()
-                + topology.readReplicas.stream().mapToInt(List::size).sum());
   }
 }

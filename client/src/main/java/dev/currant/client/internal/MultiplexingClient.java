@@ -12,68 +12,44 @@ import dev.currant.client.Session;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.bulk.WindowedBulkWriter;
 import dev.currant.client.internal.cache.NearCache;
-import dev.currant.client.internal.connection.ConnectPacer;
 import dev.currant.client.internal.loop.EventLoop;
-import dev.currant.client.internal.loop.MonotonicClock;
-import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.routing.RouterTable;
 import dev.currant.client.internal.session.ClientSession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The implementation of {@link CurrantClient}: starts and stops its threads. */
 public final class MultiplexingClient implements CurrantClient {
-  /** How long {@code connect} waits for nodes that neither answer nor refuse. */
-  private static final long FIRST_ATTEMPT_TIMEOUT_NANOS = 1000 * MonotonicClock.NANOS_PER_MILLI;
-
   private final ClientContext context;
-  private final List<EventLoop> loops = new ArrayList<>();
-  private final List<ShardRouter> routers = new ArrayList<>();
+  private final RouterTable routerTable;
   private final Thread refresherThread;
   private final ClientSession defaultSession;
   private volatile boolean closed;
 
-  private MultiplexingClient(ClientContext context) {
+  private MultiplexingClient(ClientContext context) throws IOException {
     this.context = context;
-    refresherThread = new Thread(context.refresher, "currant-client-topology");
+    routerTable = new RouterTable(context);
+    refresherThread =
+        new Thread(() -> context.refresher.runRefreshes(routerTable), "currant-client-topology");
     refresherThread.setDaemon(true);
-    defaultSession = new ClientSession(context.topology, routers);
+    defaultSession = new ClientSession(context.topology, routerTable);
   }
 
   public static CurrantClient connect(ClientSettings settings) {
-    MultiplexingClient client = new MultiplexingClient(new ClientContext(settings));
+    MultiplexingClient client;
     try {
-      client.startThreads();
-      long pacingNanos = client.routers.size() * ConnectPacer.FIRST_ATTEMPT_INTERVAL_NANOS;
-      client.context.firstAttemptLatch.await(
-          pacingNanos + FIRST_ATTEMPT_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+      client = new MultiplexingClient(new ClientContext(settings));
     } catch (IOException exception) {
-      client.close();
       throw new UncheckedIOException("cannot open a selector", exception);
+    }
+    try {
+      client.routerTable.awaitFirstAttempts();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
+    client.refresherThread.start();
     return client;
-  }
-
-  private void startThreads() throws IOException {
-    int shardCount = context.topology.shards.size();
-    int loopCount = Math.min(context.settings.ioThreadCount(), shardCount);
-    try {
-      while (loops.size() < loopCount) {
-        loops.add(new EventLoop(context, loops.size()));
-      }
-      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-        routers.add(loops.get(shardIndex % loopCount).addShard(shardIndex));
-      }
-    } finally {
-      // A loop closes its selector when it stops, so it must run even after a failure.
-      loops.forEach(Thread::start);
-    }
-    refresherThread.start();
   }
 
   @Override
@@ -98,7 +74,7 @@ public final class MultiplexingClient implements CurrantClient {
 
   @Override
   public Session createSession() {
-    return new ClientSession(context.topology, routers);
+    return new ClientSession(context.topology, routerTable);
   }
 
   @Override
@@ -115,12 +91,7 @@ public final class MultiplexingClient implements CurrantClient {
       BulkWriter.FailureListener failureListener, long retryTimeoutNanos) {
     int maxRequestCount = Math.max(1, context.settings.maxInFlightRequests() / 2);
     return new WindowedBulkWriter(
-        context.topology,
-        defaultSession,
-        () -> closed,
-        maxRequestCount,
-        retryTimeoutNanos,
-        failureListener);
+        defaultSession, () -> closed, maxRequestCount, retryTimeoutNanos, failureListener);
   }
 
   @Override
@@ -136,7 +107,7 @@ public final class MultiplexingClient implements CurrantClient {
 
   @Override
   public long fetchVersionBound(RequestOptions options) {
-    return new ClientSession(context.topology, routers).fetchVersionBound(options);
+    return new ClientSession(context.topology, routerTable).fetchVersionBound(options);
   }
 
   @Override
@@ -166,14 +137,12 @@ public final class MultiplexingClient implements CurrantClient {
   public void close() {
     closed = true;
     refresherThread.interrupt();
-    loops.forEach(EventLoop::requestStop);
+    routerTable.requestStop();
     if (Thread.currentThread() instanceof EventLoop) {
       return;
     }
     try {
-      for (EventLoop loop : loops) {
-        loop.join();
-      }
+      routerTable.joinThreads();
       refresherThread.join();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();

@@ -13,8 +13,11 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ public final class Resharder {
 
   /** Exceeds the Java client's longest probe interval. */
   private static final Duration CLIENT_UPDATE_TIMEOUT = Duration.ofSeconds(25);
+
+  private static final String FIXED_VERSION = "fixed";
+  private static final Pattern CLIENT_VERSION = Pattern.compile(" topology=(fixed|\\d{1,18}) ");
 
   private final ShardHosts hosts;
   private final TopologyPublisher publisher;
@@ -174,8 +180,14 @@ public final class Resharder {
     List<Topology.Node> nodes =
         topology.listAllNodes().stream().filter(node -> node.shard() >= firstShard).toList();
     Polling.waitUntil(
-        () -> !anyNodeCounts(nodes, "clients_with_outdated_slot_map"), CLIENT_UPDATE_TIMEOUT);
-    if (!anyNodeCounts(nodes, "clients_with_fixed_slot_map")) {
+        () ->
+            listClientVersions(nodes).stream()
+                .allMatch(
+                    version ->
+                        version.equals(FIXED_VERSION)
+                            || Long.parseLong(version) >= topology.topologyVersion()),
+        CLIENT_UPDATE_TIMEOUT);
+    if (!listClientVersions(nodes).contains(FIXED_VERSION)) {
       return true;
     }
     reporter.accept(
@@ -184,9 +196,22 @@ public final class Resharder {
     return false;
   }
 
-  private boolean anyNodeCounts(List<Topology.Node> nodes, String fieldName) {
-    return probeNodes(nodes).stream()
-        .anyMatch(status -> !status.info().getOrDefault(fieldName, "0").equals("0"));
+  /** Returns the topology versions by which the Java clients of {@code nodes} route. */
+  private Set<String> listClientVersions(List<Topology.Node> nodes) {
+    Set<String> versions = new HashSet<>();
+    for (Topology.Node node : nodes) {
+      try {
+        CLIENT_VERSION
+            .matcher(
+                NodeProbe.requestClientList(
+                    node.getAddress(node.region()), publisher.credentials()))
+            .results()
+            .forEach(match -> versions.add(match.group(1)));
+      } catch (IOException nodeIsAbsent) {
+        // Every client also connects to the other voters of the shard.
+      }
+    }
+    return versions;
   }
 
   /** Ends a wait, within a few seconds, if the cluster stops or another command takes over. */

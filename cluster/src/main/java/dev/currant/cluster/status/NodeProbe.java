@@ -75,15 +75,27 @@ public final class NodeProbe {
   /** Returns the reply to {@code DIGEST}, for which the node reads all of its rows. */
   public static String requestDigest(Address address, ClientCredentials credentials)
       throws IOException {
+    return requestText(address, credentials, "DIGEST", DIGEST_TIMEOUT_MILLIS);
+  }
+
+  /** Returns the reply to {@code CLIENT LIST}. */
+  public static String requestClientList(Address address, ClientCredentials credentials)
+      throws IOException {
+    return requestText(address, credentials, "CLIENT LIST", TIMEOUT_MILLIS);
+  }
+
+  private static String requestText(
+      Address address, ClientCredentials credentials, String command, int timeoutMillis)
+      throws IOException {
     String password = credentials.password();
     try (Socket socket = credentials.openSocket(address, TIMEOUT_MILLIS)) {
-      socket.setSoTimeout(DIGEST_TIMEOUT_MILLIS);
-      socket.getOutputStream().write(encodeRequests(password, "*1\r\n$6\r\nDIGEST\r\n"));
+      socket.setSoTimeout(timeoutMillis);
+      socket.getOutputStream().write(encodeRequests(password, command + "\r\n"));
       InputStream input = new BufferedInputStream(socket.getInputStream());
       if (password != null && readLine(input).startsWith("-WRONGPASS ")) {
         throw new IOException("the password is wrong");
       }
-      return readBulkString(input, "DIGEST");
+      return readBulkString(input, command);
     }
   }
 
@@ -101,7 +113,7 @@ public final class NodeProbe {
 
   private static String readBulkString(InputStream input, String command) throws IOException {
     String header = readLine(input);
-    if (!header.matches("\\$\\d{1,6}")) {
+    if (!header.matches("\\$\\d{1,8}")) {
       throw new IOException("the reply to %s is '%.200s'".formatted(command, header));
     }
     return new String(input.readNBytes(Integer.parseInt(header.substring(1))), UTF_8);

@@ -21,6 +21,12 @@ final class ClientActivity {
   String libraryVersion = "";
   long lastInputNanos = System.nanoTime();
 
+  /** The version by which a Java client routes, or -1. */
+  long topologyVersion = -1;
+
+  /** Whether it probes like the Java client of the first release, which follows no slot move. */
+  boolean hasFixedSlotMap;
+
   private final long openedNanos = lastInputNanos;
   private final SlowLog slowLog;
   private long commandCount;
@@ -85,6 +91,9 @@ final class ClientActivity {
     fields.put("user", "default");
     fields.put("lib-name", libraryName);
     fields.put("lib-ver", libraryVersion);
+    fields.put(
+        "topology",
+        hasFixedSlotMap ? "fixed" : topologyVersion < 0 ? "" : Long.toString(topologyVersion));
     connection.describeStatus(fields);
     fields.put("tot-cmds", commandCount);
     fields.put("large-replies", largeReplyCount);

@@ -89,6 +89,8 @@ final class ClusterCommands {
     topology.regions().forEach(writer::writeBulk);
     Map<Integer, List<Node>> membersByShard =
         topology.listAllNodes().stream()
+            // A client that cannot follow moves must not attach to a shard that may be removed.
+            .filter(node -> listsReadReplicas || topology.hasSlots(node.shard()))
             .sorted(Comparator.comparingInt(topology::getMemberId))
             .collect(Collectors.groupingBy(Node::shard, TreeMap::new, Collectors.toList()));
     writer.writeArrayHeader(membersByShard.size());

@@ -230,7 +230,7 @@ public final class CommandExecutor {
     switch (type) {
       case TAG -> throw new CommandException("TAG cannot be nested");
       case PING -> nodeCommands.executePing();
-      case HEALTH -> nodeCommands.executeHealth(session);
+      case HEALTH -> nodeCommands.executeHealth(session, settings.tagged);
       case CONFIG -> nodeCommands.executeConfig();
       case CLUSTER -> {
         return clusterCommands.executeCluster(session);

@@ -61,18 +61,25 @@ final class NodeCommands {
     }
   }
 
-  void executeHealth(ClientSession session) {
+  void executeHealth(ClientSession session, boolean tagged) {
     session.clockBaseline.recordProbe(System.nanoTime());
-    if (arguments.getCount() > 2) {
+    if (arguments.getCount() > 3) {
       throw CommandType.HEALTH.createArityError();
     }
-    boolean namesCluster = arguments.getCount() == 2;
+    boolean namesCluster = arguments.getCount() >= 2;
     String clusterId = services.config().getTopology().clusterId();
     if (namesCluster && !arguments.getText(1).equals(clusterId)) {
       throw new CommandException(
           ErrorCode.UNAVAILABLE,
           "this node's cluster_id is '%s', not %s".formatted(clusterId, arguments.quoteText(1)));
     }
+    OptionalLong topologyVersion = OptionalLong.empty();
+    if (arguments.getCount() == 3) {
+      session.activity.topologyVersion =
+          arguments.parseInteger(2, "topology version", 0, Long.MAX_VALUE);
+      topologyVersion = OptionalLong.of(services.config().getTopology().topologyVersion());
+    }
+    session.activity.hasFixedSlotMap = tagged && !namesCluster;
     ReplicaInstance instance = services.supervisor().getInstance();
     if (instance == null || !instance.isServing()) {
       writer.writeError(ErrorCode.LOADING, services.supervisor().describeOutage());
@@ -81,7 +88,8 @@ final class NodeCommands {
     OptionalLong shardClock =
         namesCluster ? OptionalLong.of(instance.replica().getShardClock()) : OptionalLong.empty();
     writer.writeStatus(
-        new HealthReply(services.reportHealth() != NodeHealth.HEALTHY, shardClock).formatText());
+        new HealthReply(services.reportHealth() != NodeHealth.HEALTHY, shardClock, topologyVersion)
+            .formatText());
   }
 
   void executeConfig() {

@@ -43,6 +43,7 @@ final class SlotDiscovery {
         List.copyOf(
             topology.listAllNodes().stream()
                 .filter(node -> node.region().equals(localNode.region()))
+                .filter(node -> topology.hasSlots(node.shard()) || node.equals(localNode))
                 .sorted(Comparator.comparing(this::getHealth))
                 .collect(Collectors.groupingBy(Node::shard, TreeMap::new, Collectors.toList()))
                 .values());

@@ -342,6 +342,10 @@ public record Topology(
         && shards.get(shardIndex).addedStep() == other.shards.get(shardIndex).addedStep();
   }
 
+  public boolean hasSlots(int shardIndex) {
+    return !shards.get(shardIndex).slots().isEmpty();
+  }
+
   /** Returns the moves that have been chosen, and whose slots have not been handed off yet. */
   public List<SlotMove> listActiveMoves() {
     return resharding.activeMoves();

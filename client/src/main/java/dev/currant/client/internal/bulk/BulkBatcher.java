@@ -4,6 +4,7 @@ import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.request.BulkRequest;
 import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.session.SessionTokens;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class BulkBatcher {
   private static final int MAX_BATCH_ROWS = 256;
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
+  private final SlotRoutes routes;
   private final ShardRouter router;
   private final SessionTokens session;
   private final Consumer<BulkRequest> completionListener;
@@ -38,7 +40,11 @@ public final class BulkBatcher {
   private boolean backlogged;
 
   public BulkBatcher(
-      ShardRouter router, SessionTokens session, Consumer<BulkRequest> completionListener) {
+      SlotRoutes routes,
+      ShardRouter router,
+      SessionTokens session,
+      Consumer<BulkRequest> completionListener) {
+    this.routes = routes;
     this.router = router;
     this.session = session;
     this.completionListener = completionListener;
@@ -84,6 +90,7 @@ public final class BulkBatcher {
   private void submitRequest(@Nullable BulkRequest request) {
     if (request != null) {
       request.getFuture().thenAccept(this::handleCompletion);
+      request.routes = routes;
       router.loop.submitRequest(request);
     }
   }

@@ -4,8 +4,8 @@ import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.loop.Blocking;
 import dev.currant.client.internal.request.BulkRequest;
+import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.session.ClientSession;
-import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -36,8 +36,7 @@ public final class WindowedBulkWriter implements BulkWriter {
   /** The growth per saved row after the first refusal; before it, the growth is one row. */
   private static final double SLOW_GROWTH_ROWS = 1.0 / 16;
 
-  private final Topology topology;
-  private final List<BulkBatcher> batchers;
+  private final ClientSession session;
   private final BooleanSupplier clientClosed;
   private final int maxWindowRows;
   private final long retryTimeoutNanos;
@@ -52,6 +51,8 @@ public final class WindowedBulkWriter implements BulkWriter {
   /** The rows from the first unfinished one on, at most {@code maxWindowRows}. */
   private final ArrayDeque<BulkRow> recentRows = new ArrayDeque<>();
 
+  private SlotRoutes routes;
+  private List<BulkBatcher> batchers;
   private long highestSavedVersion;
   private double windowRows;
   private int unfinishedRowCount;
@@ -70,14 +71,14 @@ public final class WindowedBulkWriter implements BulkWriter {
   private boolean retriesExhausted;
 
   public WindowedBulkWriter(
-      Topology topology,
       ClientSession session,
       BooleanSupplier clientClosed,
       int maxRequestCount,
       long retryTimeoutNanos,
       FailureListener failureListener) {
-    this.topology = topology;
-    this.batchers = session.createBatchers(completedRequests::add);
+    this.session = session;
+    this.routes = session.getRoutes();
+    this.batchers = session.createBatchers(routes, completedRequests::add);
     this.clientClosed = clientClosed;
     this.maxWindowRows = computeMaxWindowRows(maxRequestCount, batchers.size());
     this.retryTimeoutNanos = retryTimeoutNanos;
@@ -207,7 +208,12 @@ public final class WindowedBulkWriter implements BulkWriter {
 
   private void sendRow(BulkRow row) {
     row.generation = generation;
-    batchers.get(topology.findShardIndex(row.key)).addRow(row);
+    if (!routes.equals(session.getRoutes())) {
+      // The former batchers send their waiting rows as their requests complete.
+      routes = session.getRoutes();
+      batchers = session.createBatchers(routes, completedRequests::add);
+    }
+    batchers.get(routes.findRouter(row.key).shardIndex).addRow(row);
   }
 
   /** Settles every row of the request, even if the listener throws for one. */

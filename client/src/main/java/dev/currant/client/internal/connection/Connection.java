@@ -14,6 +14,8 @@ import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.routing.Node;
 import dev.currant.client.internal.tls.TlsChannel;
+import dev.currant.client.internal.topology.Topology;
+import dev.currant.client.internal.topology.TopologyRefresher;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.HealthReply;
 import java.io.IOException;
@@ -39,7 +41,7 @@ public final class Connection {
 
   private final Node node;
   private final @Nullable LeaseChannel leases;
-  private final byte[] probeCommand;
+  private final TopologyRefresher refresher;
   private final MonotonicClock clock;
   private final SocketChannel channel;
   private final @Nullable TlsChannel tlsChannel;
@@ -61,10 +63,8 @@ public final class Connection {
     this.node = node;
     NearCache cache = loop.context.nearCache;
     this.leases = cache != null && node.isInClientRegion() ? new LeaseChannel(cache) : null;
-    this.probeCommand =
-        RespWriter.encodeCommand(
-            "TAG", Long.toString(PROBE_TAG), "HEALTH", loop.context.topology.clusterId);
-    this.batcher = new SendBatcher(loop.context.topology.shards.size());
+    this.refresher = loop.context.refresher;
+    this.batcher = new SendBatcher(refresher.getTopology().shards.size());
     this.address = address;
     this.clock = loop.context.clock;
     this.openedNanos = clock.getNanos();
@@ -88,6 +88,15 @@ public final class Connection {
       sender.enqueueControlCommand(RespWriter.encodeCommand("AUTH", settings.password()));
       awaitingAuthReply = true;
     }
+  }
+
+  public static byte[] encodeProbe(Topology topology) {
+    return RespWriter.encodeCommand(
+        "TAG",
+        Long.toString(PROBE_TAG),
+        "HEALTH",
+        topology.clusterId,
+        Long.toString(topology.version));
   }
 
   /** Returns whether the TCP and TLS handshakes are over, so that commands can be sent. */
@@ -124,7 +133,7 @@ public final class Connection {
   public void sendProbe() throws IOException {
     sender.window.recordProbeQueued();
     probeQueuedNanos = clock.getNanos();
-    sender.enqueueControlCommand(probeCommand);
+    sender.enqueueControlCommand(refresher.getProbeCommand());
     flushCommands();
     // The clock is read after the system call, so a pause of this process is not charged to it.
     detector.recordProbeSent(clock.getNanos());
@@ -257,6 +266,7 @@ public final class Connection {
     if (reply.shardClock().isPresent() && node.readReplicaAddress == null) {
       node.getWriteFence().recordProbe(probeQueuedNanos, nowNanos, reply.shardClock().getAsLong());
     }
+    reply.topologyVersion().ifPresent(node::reportTopologyVersion);
     return reply.degraded() ? NodeState.DEGRADED : NodeState.READY;
   }
 

@@ -6,6 +6,7 @@ import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.RequestEncoder;
 import dev.currant.client.internal.routing.Node;
 import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +15,8 @@ import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An I/O thread, which owns some shards with their connections and timers. Each iteration reads
  * replies, takes all submitted requests, and makes one write system call per connection. Other
- * threads may call only {@link #submitRequest}, {@link #isStopping} and {@link #requestStop}.
+ * threads may call only {@link #addShard}, {@link #submitRequest}, {@link #isStopping} and {@link
+ * #requestStop}.
  */
 public final class EventLoop extends Thread {
   public final ClientContext context;
@@ -33,6 +37,7 @@ public final class EventLoop extends Thread {
   public final RequestEncoder encoder = new RequestEncoder();
 
   private final List<ShardRouter> routers = new ArrayList<>();
+  private final Queue<ShardRouter> addedRouters = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Node> nodesToFlush = new ArrayDeque<>();
   private final AtomicReference<@Nullable Request> newestSubmission = new AtomicReference<>();
   private final UsageCounter usage;
@@ -58,10 +63,11 @@ public final class EventLoop extends Thread {
         mayAppear ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, "the client is closed");
   }
 
-  /** Assigns a shard to this loop, before it starts. */
-  public ShardRouter addShard(int shardIndex) {
-    ShardRouter router = new ShardRouter(shardIndex, this);
-    routers.add(router);
+  /** Returns the router of a shard, which this loop connects before it starts any request. */
+  public ShardRouter addShard(int shardIndex, Topology topology) {
+    ShardRouter router = new ShardRouter(shardIndex, this, topology);
+    addedRouters.add(router);
+    selector.wakeup();
     return router;
   }
 
@@ -178,6 +184,10 @@ public final class EventLoop extends Thread {
 
   private void startSubmissions(long nowNanos) {
     Request request = takeSubmissions();
+    for (ShardRouter router = addedRouters.poll(); router != null; router = addedRouters.poll()) {
+      routers.add(router);
+      router.startConnections();
+    }
     while (request != null) {
       Request next = request.nextRequest;
       request.router.startRequest(request, nowNanos);

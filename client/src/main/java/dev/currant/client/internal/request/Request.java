@@ -11,6 +11,7 @@ import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.routing.Node;
 import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.session.ShardToken;
 import dev.currant.protocol.WriteFence;
@@ -29,6 +30,12 @@ public abstract class Request extends TimerWheel.Timer {
 
   /** The size of the keys and the value. */
   public final int payloadBytes;
+
+  /** The routes by which the request got its router; null if no caller gets its result. */
+  public @Nullable SlotRoutes routes;
+
+  /** Whether later attempts omit {@code LOCAL}, and their rows are not cached. */
+  public boolean allowsForwarding;
 
   /** Links the submission queue first, and then the router's list of active requests. */
   public @Nullable Request nextRequest;
@@ -156,7 +163,7 @@ public abstract class Request extends TimerWheel.Timer {
   public final void recordSend(int attemptBit, @Nullable LeaseRequest precedingRequest) {
     sentMask |= attemptBit;
     currentTokenMask |= sendsCurrentToken ? attemptBit : 0;
-    if (precedingRequest != null && isRead()) {
+    if (precedingRequest != null && isRead() && !allowsForwarding) {
       leaseRequest = precedingRequest;
       leaseAttemptBit = attemptBit;
     } else if (leaseAttemptBit == attemptBit) {

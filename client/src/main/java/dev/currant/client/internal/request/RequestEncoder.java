@@ -10,17 +10,18 @@ public final class RequestEncoder {
   public static final long LEASE_TAG = 1L << Integer.SIZE;
 
   private static final byte[] LEASE =
-      RespWriter.encodeArguments("TAG", Long.toString(LEASE_TAG), "LEASE");
+      RespWriter.encodeArguments("TAG", Long.toString(LEASE_TAG), "LEASE", "LOCAL");
   private static final byte[] TAG = RespWriter.encodeArguments("TAG");
-  private static final byte[] CLOCK = RespWriter.encodeArguments("LOCAL", "CLOCK");
+  private static final byte[] LOCAL = RespWriter.encodeArguments("LOCAL");
+  private static final byte[] CLOCK = RespWriter.encodeArguments("CLOCK");
   private static final byte[] BULK = RespWriter.encodeArguments("BULK");
   private static final byte[] AFTER = RespWriter.encodeArguments("AFTER");
   private static final byte[] BEFORE = RespWriter.encodeArguments("BEFORE");
   private static final byte[] DEADLINE = RespWriter.encodeArguments("DEADLINE");
   private static final byte[] SESSION = RespWriter.encodeArguments("SESSION");
 
-  /** TAG, DEADLINE, CLOCK and SESSION with one operand each, and LOCAL. */
-  private static final int COMMON_ARGUMENT_COUNT = 9;
+  /** TAG, DEADLINE, CLOCK and SESSION with one operand each. */
+  private static final int COMMON_ARGUMENT_COUNT = 8;
 
   public final RespWriter writer = new RespWriter();
   private final RespWriter clockWriter = new RespWriter();
@@ -55,6 +56,7 @@ public final class RequestEncoder {
         request.isRead()
             ? ReadOptionEncoder.countArguments(request.options)
             : countWriteArguments(request);
+    optionCount += request.allowsForwarding ? 0 : 1;
     writer.writeArrayHeader(COMMON_ARGUMENT_COUNT + request.getArgumentCount() + optionCount);
     writer.writeEncoded(TAG);
     writer.writeArgument(tag);
@@ -66,6 +68,9 @@ public final class RequestEncoder {
     }
     writer.writeEncoded(DEADLINE);
     writer.writeArgument(timeoutMillis);
+    if (!request.allowsForwarding) {
+      writer.writeEncoded(LOCAL);
+    }
     writer.writeEncoded(encodedClock);
     writer.writeEncoded(SESSION);
     writer.writeArgument(request.session.encodeShardToken(request));

@@ -5,16 +5,19 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.routing.WriteOrder;
 import dev.currant.client.internal.session.SessionTokens;
 import java.net.ProtocolException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A CSET, or a CDEL if the value is null. */
 public final class WriteRequest extends SingleKeyRequest<WriteResult> {
   private static final byte[] CSET = RespWriter.encodeArguments("CSET");
   private static final byte[] CDEL = RespWriter.encodeArguments("CDEL");
+
+  public final int slot;
 
   /** Set by {@link WriteOrder#addWrite}. */
   public WriteOrder.@Nullable Lane lane;
@@ -23,14 +26,18 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
 
   private byte @Nullable [] value;
 
+  /** {@code routes} has counted the write. */
   public WriteRequest(
-      ShardRouter router,
+      SlotRoutes routes,
+      int slot,
       SessionTokens session,
       RequestOptions options,
       byte[] key,
       byte @Nullable [] value) {
-    super(router, session, options, key, value == null ? 0 : value.length);
+    super(routes.getRouter(slot), session, options, key, value == null ? 0 : value.length);
     this.value = value;
+    this.routes = routes;
+    this.slot = slot;
   }
 
   @Override
@@ -66,6 +73,7 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
     if (value != null) {
       value = new byte[0];
     }
+    Objects.requireNonNull(routes).finishWrite(slot);
     super.completeCall(error);
   }
 }

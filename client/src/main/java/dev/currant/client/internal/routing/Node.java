@@ -57,7 +57,7 @@ public final class Node extends TimerWheel.Timer {
   private boolean lastAttemptFailed;
   private boolean attemptReserved;
 
-  private Node(
+  Node(
       ShardRouter router,
       int regionIndex,
       int attemptBit,
@@ -71,18 +71,23 @@ public final class Node extends TimerWheel.Timer {
   }
 
   /** Returns a node that connects in the next iteration of the router's loop. */
-  static Node startNode(ShardRouter router, int regionIndex, int attemptBit) {
-    return startNode(router, regionIndex, attemptBit, null);
-  }
-
   static Node startNode(
       ShardRouter router,
       int regionIndex,
       int attemptBit,
       @Nullable NodeAddress readReplicaAddress) {
     Node node = new Node(router, regionIndex, attemptBit, readReplicaAddress);
-    router.loop.timers.scheduleTimer(node, 0);
+    node.scheduleConnection();
     return node;
+  }
+
+  void scheduleConnection() {
+    loop.timers.scheduleTimer(this, 0);
+  }
+
+  /** Tells the client's refresher the version that this node has reported. */
+  public void reportTopologyVersion(long version) {
+    context.refresher.reportVersion(version, getAddress().socketAddress());
   }
 
   public boolean isInClientRegion() {
@@ -182,6 +187,10 @@ public final class Node extends TimerWheel.Timer {
       runOperation(current -> checkConnection(current, nowNanos));
       return;
     }
+    if (router.isShardRemoved()) {
+      loop.timers.scheduleTimer(this, nowNanos + MAX_BACKOFF_NANOS);
+      return;
+    }
     if (!attemptReserved) {
       attemptReserved = true;
       long startNanos =
@@ -224,7 +233,7 @@ public final class Node extends TimerWheel.Timer {
 
   /** Other regions' nodes are rarely used, so their probes need not grow with their number. */
   private long computeIdleProbeIntervalNanos() {
-    Topology topology = context.topology;
+    Topology topology = router.getTopology();
 
     long spreadNanos = isInClientRegion() ? 0 : topology.shards.size() * REMOTE_PROBE_SPACING_NANOS;
     return Math.max(
@@ -335,13 +344,13 @@ public final class Node extends TimerWheel.Timer {
   private void endFirstAttempt() {
     if (!firstAttemptEnded) {
       firstAttemptEnded = true;
-      context.firstAttemptLatch.countDown();
+      router.firstAttemptLatch.countDown();
     }
   }
 
   private NodeAddress getAddress() {
     return readReplicaAddress != null
         ? readReplicaAddress
-        : context.refresher.getNodeAddress(router.shardIndex, regionIndex);
+        : router.getTopology().shards.get(router.shardIndex).get(regionIndex);
   }
 }

@@ -99,7 +99,7 @@ public final class ReadDuplicator extends TimerWheel.Timer {
       return;
     }
     while (nodes.size() < CONNECTION_COUNT) {
-      nodes.add(Node.startNode(router, regionIndex, ATTEMPT_BIT));
+      nodes.add(Node.startNode(router, regionIndex, ATTEMPT_BIT, null));
     }
     router.loop.timers.scheduleTimer(this, nowNanos + IDLE_TIMEOUT_NANOS);
   }

@@ -16,11 +16,13 @@ import dev.currant.client.internal.session.CacheReader;
 import dev.currant.client.internal.session.SharedMisses;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,9 @@ public final class ShardRouter {
   /** Holds the token of the reply that is being decoded. */
   public final SessionToken replyToken;
 
+  /** Counts the nodes whose first connection attempt has neither succeeded nor failed. */
+  final CountDownLatch firstAttemptLatch;
+
   private final @Nullable CacheReader cacheReader;
   private final @Nullable SharedMisses sharedMisses;
   private final Node[] nodes;
@@ -88,7 +93,11 @@ public final class ShardRouter {
   /** The backlog at the node that new requests go to, or null. */
   private volatile @Nullable Backlog backlog;
 
-  public ShardRouter(int shardIndex, EventLoop loop) {
+  /** May run on any thread. */
+  public ShardRouter(int shardIndex, EventLoop loop, Topology topology) {
+    this.appliedTopology = topology;
+    this.firstAttemptLatch =
+        new CountDownLatch(topology.regions.size() + topology.readReplicas.get(shardIndex).size());
     this.shardIndex = shardIndex;
     this.loop = loop;
     this.context = loop.context;
@@ -101,11 +110,25 @@ public final class ShardRouter {
     this.sharedMisses = cacheReader == null ? null : new SharedMisses(this, cacheReader);
     this.nodes = new Node[context.topology.regions.size()];
     for (int regionIndex = 0; regionIndex < nodes.length; regionIndex++) {
-      nodes[regionIndex] = Node.startNode(this, regionIndex, 1 << regionIndex);
+      nodes[regionIndex] = new Node(this, regionIndex, 1 << regionIndex, null);
     }
     this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
     this.localCopies = new LocalCopies(this, localNode);
-    applyTopology(context.topology);
+  }
+
+  public void startConnections() {
+    Arrays.stream(nodes).forEach(Node::scheduleConnection);
+    applyTopology(appliedTopology);
+  }
+
+  boolean isShardRemoved() {
+    return shardIndex >= context.refresher.getTopology().shards.size();
+  }
+
+  /** Returns the latest topology, or an earlier one if that lacks this shard. */
+  Topology getTopology() {
+    Topology latest = context.refresher.getTopology();
+    return shardIndex < latest.shards.size() ? latest : appliedTopology;
   }
 
   private void applyTopology(Topology topology) {
@@ -138,7 +161,7 @@ public final class ShardRouter {
   }
 
   public void startRequest(Request request, long nowNanos) {
-    Topology topology = context.refresher.getTopology();
+    Topology topology = getTopology();
     if (!topology.equals(appliedTopology)) {
       applyTopology(topology);
     }
@@ -211,6 +234,11 @@ public final class ShardRouter {
     }
     if (error.equals(OLDER_VERSION_ERROR)) {
       repeatOutdatedRead(request, node, nowNanos);
+      return;
+    }
+    if (String.valueOf(error.getMessage()).endsWith(LeaseGrant.FORWARDING_REQUIRED)) {
+      request.allowsForwarding = true;
+      routeRequest(request, nowNanos);
       return;
     }
     error = request.interpretError(error, node);
@@ -478,6 +506,9 @@ public final class ShardRouter {
     request.previousRequest = null;
     request.nextRequest = null;
     loop.timers.cancelTimer(request);
+    if (request.routes != null && request.routes.isReplaced()) {
+      request.session.mergeShardTokens();
+    }
     loop.completeRequest(request, error);
     if (sharedMisses != null && request instanceof ReadRequest read) {
       sharedMisses.releaseWaitingReads(read);

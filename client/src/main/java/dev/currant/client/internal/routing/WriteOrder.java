@@ -1,5 +1,6 @@
 package dev.currant.client.internal.routing;
 
+import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
 
 import dev.currant.client.CurrantException;
@@ -67,6 +68,10 @@ public final class WriteOrder {
     }
     long startNanos =
         isOvertaken(write, lane) ? NEVER : findStartNanos(write, lane, node, nowNanos);
+    if (startNanos <= nowNanos
+        && !Objects.requireNonNull(write.routes).tryOrderAfterFormerOwners(write.slot)) {
+      startNanos = nowNanos + NANOS_PER_MILLI;
+    }
     if (startNanos > nowNanos) {
       lane.hasBlockedWrite = true;
     } else {

@@ -22,7 +22,7 @@ public final class CacheReader {
     this.router = router;
     this.cache = cache;
     this.tracker = tracker;
-    SessionTokens noSession = new SessionTokens(router.context.topology);
+    SessionTokens noSession = new SessionTokens(router.context.topology, 0);
     this.refresher =
         key ->
             router.loop.submitRequest(

@@ -17,7 +17,9 @@ import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.ScanRequest;
 import dev.currant.client.internal.request.SingleKeyRequest;
 import dev.currant.client.internal.request.WriteRequest;
+import dev.currant.client.internal.routing.RouterTable;
 import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
@@ -37,13 +39,13 @@ import org.jspecify.annotations.Nullable;
 /** Validates calls and submits their requests to the shards' I/O threads. Thread-safe. */
 public final class ClientSession implements Session {
   private final Topology topology;
-  private final List<ShardRouter> routers;
+  private final RouterTable routerTable;
   private final SessionTokens tokens;
 
-  public ClientSession(Topology topology, List<ShardRouter> routers) {
+  public ClientSession(Topology topology, RouterTable routerTable) {
     this.topology = topology;
-    this.routers = routers;
-    this.tokens = new SessionTokens(topology);
+    this.routerTable = routerTable;
+    this.tokens = new SessionTokens(topology, routerTable.getRoutes().generation);
   }
 
   @Override
@@ -51,12 +53,13 @@ public final class ClientSession implements Session {
     if (key.length > Limits.MAX_KEY_BYTES) {
       return CompletableFuture.failedFuture(createKeySizeError(key));
     }
-    ShardRouter router = findRouter(key);
+    SlotRoutes routes = getRoutes();
+    ShardRouter router = routes.findRouter(key);
     CacheReader cache = router.getCacheReader(options);
     ReadResult hit = cache == null ? null : cache.findResult(key, tokens);
     return hit != null
         ? CompletableFuture.completedFuture(hit)
-        : submitRequest(new ReadRequest(router, tokens, options, key, cache != null));
+        : submitRequest(routes, new ReadRequest(router, tokens, options, key, cache != null));
   }
 
   @Override
@@ -72,7 +75,8 @@ public final class ClientSession implements Session {
     // Sorting (shard index, key index) pairs groups the keys at a cost independent of shard count.
     long[] pairs = new long[keys.length];
     int pairCount = 0;
-    long nowNanos = routers.get(0).context.clock.getNanos();
+    SlotRoutes routes = getRoutes();
+    long nowNanos = routes.routers.get(0).context.clock.getNanos();
     long wallMillis = System.currentTimeMillis();
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
       byte[] key = keys[keyIndex];
@@ -80,7 +84,7 @@ public final class ClientSession implements Session {
         batch.setOutcome(keyIndex, createKeySizeError(key));
         continue;
       }
-      ShardRouter router = findRouter(key);
+      ShardRouter router = routes.findRouter(key);
       CacheReader cache = router.getCacheReader(options);
       ReadResult hit = cache == null ? null : cache.findResult(key, tokens, nowNanos, wallMillis);
       if (hit != null) {
@@ -103,8 +107,10 @@ public final class ClientSession implements Session {
       }
       int[] keyIndexes = new int[end - start];
       Arrays.setAll(keyIndexes, index -> (int) pairs[start + index]);
-      ShardRouter router = routers.get(shardIndex);
-      router.loop.submitRequest(new BatchRequest(router, tokens, options, batch, keyIndexes));
+      ShardRouter router = routes.routers.get(shardIndex);
+      BatchRequest request = new BatchRequest(router, tokens, options, batch, keyIndexes);
+      request.routes = routes;
+      router.loop.submitRequest(request);
     }
     return batch.future;
   }
@@ -135,12 +141,14 @@ public final class ClientSession implements Session {
           CurrantException.createForCode(
               ErrorCode.ERR, "invalid cursor " + cursor + " or rowLimit " + rowLimit));
     }
-    ShardRouter router = routers.get(topology.getShardIndex((int) (cursor >>> Integer.SIZE)));
-    return submitRequest(new ScanRequest(router, tokens, options, cursor, rowLimit));
+    SlotRoutes routes = getRoutes();
+    ShardRouter router = routes.getRouter((int) (cursor >>> Integer.SIZE));
+    return submitRequest(routes, new ScanRequest(router, tokens, options, cursor, rowLimit));
   }
 
   public CompletableFuture<ChangePage> readChangesAsync(
       String cursor, int rowLimit, RequestOptions options) {
+    SlotRoutes routes = getRoutes();
     ChangeCursor.Range range;
     try {
       range =
@@ -150,15 +158,16 @@ public final class ClientSession implements Session {
       return CompletableFuture.failedFuture(
           CurrantException.createForCode(ErrorCode.ERR, String.valueOf(exception.getMessage())));
     }
-    ShardRouter router = routers.get(topology.getShardIndex(range.firstSlot()));
-    return submitRequest(new ChangesRequest(router, tokens, options, cursor, rowLimit));
+    ShardRouter router = routes.getRouter(range.firstSlot());
+    return submitRequest(routes, new ChangesRequest(router, tokens, options, cursor, rowLimit));
   }
 
   /** A scan waits until its replica is current, so its token covers the whole shard. */
   public long fetchVersionBound(RequestOptions options) {
+    SlotRoutes routes = getRoutes();
     List<CompletableFuture<ScanPage>> pages = new ArrayList<>();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-      if (slot == 0 || topology.getShardIndex(slot) != topology.getShardIndex(slot - 1)) {
+      if (slot == 0 || !routes.getRouter(slot).equals(routes.getRouter(slot - 1))) {
         pages.add(scanAsync((long) slot << Integer.SIZE, 1, options));
       }
     }
@@ -170,9 +179,10 @@ public final class ClientSession implements Session {
   }
 
   /** Returns one batcher per shard. */
-  public List<BulkBatcher> createBatchers(Consumer<BulkRequest> completionListener) {
-    return routers.stream()
-        .map(router -> new BulkBatcher(router, tokens, completionListener))
+  public List<BulkBatcher> createBatchers(
+      SlotRoutes routes, Consumer<BulkRequest> completionListener) {
+    return routes.routers.stream()
+        .map(router -> new BulkBatcher(routes, router, tokens, completionListener))
         .toList();
   }
 
@@ -192,14 +202,24 @@ public final class ClientSession implements Session {
     if (sizeError != null) {
       return CompletableFuture.failedFuture(sizeError);
     }
-    return submitRequest(new WriteRequest(findRouter(key), tokens, options, key, value));
+    int slot = Slots.computeSlot(key);
+    SlotRoutes routes = getRoutes();
+    while (!routes.tryStartWrite(slot)) {
+      routes = getRoutes();
+    }
+    return submitRequest(routes, new WriteRequest(routes, slot, tokens, options, key, value));
   }
 
-  private ShardRouter findRouter(byte[] key) {
-    return routers.get(topology.findShardIndex(key));
+  /** Returns the routes for a call of this session that starts now. */
+  public SlotRoutes getRoutes() {
+    SlotRoutes routes = routerTable.getRoutes();
+    tokens.followRoutes(routes);
+    return routes;
   }
 
-  private static <T> CompletableFuture<T> submitRequest(SingleKeyRequest<T> request) {
+  private static <T> CompletableFuture<T> submitRequest(
+      SlotRoutes routes, SingleKeyRequest<T> request) {
+    request.routes = routes;
     request.router.loop.submitRequest(request);
     return request.getFuture();
   }

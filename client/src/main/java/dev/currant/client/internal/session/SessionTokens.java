@@ -2,6 +2,7 @@ package dev.currant.client.internal.session;
 
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.SessionToken;
 import java.nio.charset.StandardCharsets;
@@ -19,24 +20,60 @@ public final class SessionTokens {
   private static final int MAX_IMPORT_CHARACTERS = 256;
 
   private final Topology topology;
-  private final AtomicReferenceArray<@Nullable ShardToken> shardTokens;
+
+  /** Replaced by a longer copy when shards are added. Changed only under the lock. */
+  private volatile AtomicReferenceArray<@Nullable ShardToken> shardTokens;
+
+  private volatile int routesGeneration;
   private volatile byte @Nullable [] importText;
   private volatile long importClock;
 
-  SessionTokens(Topology topology) {
+  SessionTokens(Topology topology, int routesGeneration) {
+    this.routesGeneration = routesGeneration;
     this.topology = topology;
     this.shardTokens = new AtomicReferenceArray<>(topology.shards.size());
   }
 
   /** From this call on, an export covers the shard. */
   public ShardToken getShardToken(ShardRouter router) {
-    ShardToken token = shardTokens.get(router.shardIndex);
+    ShardToken token = findShardToken(router);
+    return token != null ? token : addShardToken(router);
+  }
+
+  private @Nullable ShardToken findShardToken(ShardRouter router) {
+    AtomicReferenceArray<@Nullable ShardToken> tokens = shardTokens;
+    return router.shardIndex < tokens.length() ? tokens.get(router.shardIndex) : null;
+  }
+
+  private synchronized ShardToken addShardToken(ShardRouter router) {
+    ShardToken token = findShardToken(router);
     if (token != null) {
       return token;
     }
-    ShardToken created = new ShardToken(topology.createEmptyToken(), router);
-    ShardToken concurrent = shardTokens.compareAndExchange(router.shardIndex, null, created);
-    return concurrent == null ? created : concurrent;
+    if (router.shardIndex >= shardTokens.length()) {
+      AtomicReferenceArray<@Nullable ShardToken> longer =
+          new AtomicReferenceArray<>(router.shardIndex + 1);
+      for (int shardIndex = 0; shardIndex < shardTokens.length(); shardIndex++) {
+        longer.set(shardIndex, shardTokens.get(shardIndex));
+      }
+      shardTokens = longer;
+    }
+    token = new ShardToken(topology.createEmptyToken(), router);
+    shardTokens.set(router.shardIndex, token);
+    return token;
+  }
+
+  /** Must precede each call that uses {@code routes}. */
+  void followRoutes(SlotRoutes routes) {
+    if (routes.generation != routesGeneration) {
+      mergeShardTokens();
+      routesGeneration = routes.generation;
+    }
+  }
+
+  /** Makes every shard cover what the session has seen of any, since a key may have moved. */
+  public synchronized void mergeShardTokens() {
+    importToken(exportToken());
   }
 
   /** Returns the highest clock of the session's floor in the shard. */

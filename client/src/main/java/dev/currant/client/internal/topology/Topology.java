@@ -18,7 +18,7 @@ public final class Topology {
   public record NodeAddress(String nodeId, String region, InetSocketAddress socketAddress) {}
 
   public final String clusterId;
-  final long version;
+  public final long version;
   public final String localRegion;
   public final List<String> regions = new ArrayList<>();
 
@@ -67,20 +67,22 @@ public final class Topology {
     return new SessionToken(clusterId, regions.size());
   }
 
-  /** Returns whether {@code other} differs at most in its version and its nodes. */
-  boolean hasSameLayout(Topology other) {
-    return clusterId.equals(other.clusterId)
-        && regions.equals(other.regions)
-        && shards.size() == other.shards.size()
-        && Arrays.equals(shardIndexBySlot, other.shardIndexBySlot);
+  boolean isSameCluster(Topology other) {
+    return clusterId.equals(other.clusterId) && regions.equals(other.regions);
+  }
+
+  public boolean hasSameSlotMap(Topology other) {
+    return Arrays.equals(shardIndexBySlot, other.shardIndexBySlot);
   }
 
   /**
-   * Gives each host name whose lookup failed its address in {@code previous}, which has the same
-   * layout. Call it before another thread can see this topology.
+   * Gives each host name whose lookup failed its address in {@code previous}. Call it before
+   * another thread can see this topology.
    */
   void keepResolvedAddresses(Topology previous) {
-    for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+    for (int shardIndex = 0;
+        shardIndex < Math.min(shards.size(), previous.shards.size());
+        shardIndex++) {
       keepResolvedAddresses(shards.get(shardIndex), previous.shards.get(shardIndex));
       keepResolvedAddresses(readReplicas.get(shardIndex), previous.readReplicas.get(shardIndex));
     }

@@ -1,8 +1,10 @@
 package dev.currant.client.internal.topology;
 
 import dev.currant.client.CurrantException;
+import dev.currant.client.internal.connection.Connection;
 import dev.currant.client.internal.routing.Node;
-import dev.currant.client.internal.topology.Topology.NodeAddress;
+import dev.currant.client.internal.routing.RouterTable;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -17,14 +19,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Fetches the topology again while some node is unreachable or not serving, since it may have been
- * replaced, and otherwise every 10 seconds, which finds a new read replica. It has its own thread,
- * so that name resolution never blocks an I/O thread.
+ * Fetches the topology again when a node reports a later version, while some node is unreachable or
+ * not serving, since it may have been replaced, and otherwise every 10 seconds. It has its own
+ * thread, so that name resolution never blocks an I/O thread.
  */
-public final class TopologyRefresher implements Runnable {
+public final class TopologyRefresher {
   private static final System.Logger LOGGER = System.getLogger(TopologyRefresher.class.getName());
   private static final int MIN_DELAY_MILLIS = 500;
   private static final int MAX_DELAY_MILLIS = 2500;
+  private static final int MIN_INTERVAL_MILLIS = 100;
   private static final int PERIOD_MILLIS = 10_000;
   private static final int CANDIDATE_COUNT = 3;
 
@@ -32,7 +35,12 @@ public final class TopologyRefresher implements Runnable {
   private final List<InetSocketAddress> seeds;
   private final BlockingQueue<Boolean> refreshSignal = new ArrayBlockingQueue<>(1);
   private final Set<Node> requesters = ConcurrentHashMap.newKeySet();
+
+  /** A node that has reported a later version. */
+  private final BlockingQueue<InetSocketAddress> laterVersionSource = new ArrayBlockingQueue<>(1);
+
   private volatile Topology topology;
+  private volatile byte[] probeCommand;
   private long rejectedVersion = -1;
   private long dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS);
 
@@ -41,11 +49,20 @@ public final class TopologyRefresher implements Runnable {
     this.fetcher = fetcher;
     this.seeds = seeds;
     this.topology = topology;
+    this.probeCommand = Connection.encodeProbe(topology);
+  }
+
+  /** Returns a {@code HEALTH} with the version by which the client routes. Thread-safe. */
+  public byte[] getProbeCommand() {
+    return probeCommand;
   }
 
   /** Thread-safe. */
-  public NodeAddress getNodeAddress(int shardIndex, int regionIndex) {
-    return topology.shards.get(shardIndex).get(regionIndex);
+  public void reportVersion(long version, InetSocketAddress source) {
+    if (version > topology.version) {
+      laterVersionSource.offer(source);
+      refreshSignal.offer(true);
+    }
   }
 
   /** Thread-safe. */
@@ -65,8 +82,7 @@ public final class TopologyRefresher implements Runnable {
   }
 
   /** Runs until interrupted. */
-  @Override
-  public void run() {
+  public void runRefreshes(RouterTable routerTable) {
     try {
       while (true) {
         boolean periodic =
@@ -74,11 +90,15 @@ public final class TopologyRefresher implements Runnable {
                 || System.nanoTime() - dueNanos >= 0;
         Set<Node> earlierRequesters = new HashSet<>(requesters);
         // The random delay limits the rate, and spreads out clients that saw the same failure.
-        Thread.sleep(ThreadLocalRandom.current().nextInt(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS));
-        if (periodic || !Collections.disjoint(earlierRequesters, requesters)) {
+        int delayMillis = ThreadLocalRandom.current().nextInt(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
+        InetSocketAddress source = laterVersionSource.poll(delayMillis, TimeUnit.MILLISECONDS);
+        if (source != null) {
+          refreshTopology(List.of(source), routerTable);
+          Thread.sleep(MIN_INTERVAL_MILLIS);
+        } else if (periodic || !Collections.disjoint(earlierRequesters, requesters)) {
           refreshSignal.clear();
           requesters.clear();
-          refreshTopology();
+          refreshTopology(selectCandidates(), routerTable);
         }
       }
     } catch (InterruptedException exception) {
@@ -86,14 +106,19 @@ public final class TopologyRefresher implements Runnable {
     }
   }
 
-  private void refreshTopology() {
-    dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS);
-    Topology current = topology;
+  private List<InetSocketAddress> selectCandidates() {
     List<InetSocketAddress> candidates = new ArrayList<>();
-    current.shards.forEach(shard -> shard.forEach(node -> candidates.add(node.socketAddress())));
+    topology.shards.forEach(shard -> shard.forEach(node -> candidates.add(node.socketAddress())));
     Collections.shuffle(candidates);
     candidates.subList(Math.min(CANDIDATE_COUNT, candidates.size()), candidates.size()).clear();
     candidates.add(seeds.get(ThreadLocalRandom.current().nextInt(seeds.size())));
+    return candidates;
+  }
+
+  private void refreshTopology(List<InetSocketAddress> candidates, RouterTable routerTable)
+      throws InterruptedException {
+    dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS);
+    Topology current = topology;
     Topology fetched;
     try {
       fetched = fetcher.fetchTopology(candidates, current.localRegion);
@@ -101,14 +126,20 @@ public final class TopologyRefresher implements Runnable {
       LOGGER.log(Level.DEBUG, "topology refresh failed", error);
       return;
     }
-    if (fetched.hasSameLayout(current)) {
+    if (fetched.isSameCluster(current)) {
       fetched.keepResolvedAddresses(current);
       topology = fetched.version >= current.version ? fetched : current;
+      try {
+        routerTable.applyTopology(topology);
+        probeCommand = Connection.encodeProbe(topology);
+      } catch (IOException exception) {
+        LOGGER.log(Level.WARNING, "cannot open a selector for an added shard", exception);
+      }
     } else if (fetched.version != rejectedVersion) {
       rejectedVersion = fetched.version;
       LOGGER.log(
           Level.WARNING,
-          "ignoring topology version {0}: its cluster id, regions or slot map differ from those"
+          "ignoring topology version {0}: its cluster id or regions differ from those"
               + " of version {1}; create a new client to use it",
           fetched.version,
           current.version);

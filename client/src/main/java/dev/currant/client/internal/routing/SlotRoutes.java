@@ -1,0 +1,105 @@
+package dev.currant.client.internal.routing;
+
+import dev.currant.client.internal.topology.Topology;
+import dev.currant.protocol.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * The router of each slot under one slot map. A request keeps its router when the map changes,
+ * since the former owner forwards it. Thread-safe.
+ */
+public final class SlotRoutes {
+  /** By shard index. */
+  public final List<ShardRouter> routers;
+
+  /** Counts the changes of the slot map. */
+  public final int generation;
+
+  private final Topology topology;
+  private final AtomicIntegerArray activeWriteCounts = new AtomicIntegerArray(Slots.SLOT_COUNT);
+
+  /** The earlier routes that may still have active writes. */
+  private volatile List<SlotRoutes> predecessors = List.of();
+
+  private volatile boolean replaced;
+
+  SlotRoutes(Topology topology, List<ShardRouter> routers, int generation) {
+    this.topology = topology;
+    this.routers = List.copyOf(routers);
+    this.generation = generation;
+  }
+
+  public ShardRouter findRouter(byte[] key) {
+    return routers.get(topology.findShardIndex(key));
+  }
+
+  public ShardRouter getRouter(int slot) {
+    return routers.get(topology.getShardIndex(slot));
+  }
+
+  /** Counts a write until {@link #finishWrite}, or returns false if it must use later routes. */
+  public boolean tryStartWrite(int slot) {
+    activeWriteCounts.incrementAndGet(slot);
+    if (replaced) {
+      finishWrite(slot);
+      return false;
+    }
+    return true;
+  }
+
+  public void finishWrite(int slot) {
+    activeWriteCounts.decrementAndGet(slot);
+  }
+
+  boolean isReplaced() {
+    return replaced;
+  }
+
+  boolean hasSlotMapOf(Topology other) {
+    return topology.hasSameSlotMap(other);
+  }
+
+  /**
+   * Returns false while a write of {@code slot} could overtake one that went to a former owner.
+   * Otherwise orders it after the abandoned writes of those owners.
+   */
+  boolean tryOrderAfterFormerOwners(int slot) {
+    ShardRouter router = getRouter(slot);
+    boolean isOrdered = true;
+    for (SlotRoutes earlier : predecessors) {
+      ShardRouter former = earlier.getRouter(slot);
+      if (!former.equals(router)) {
+        isOrdered &= earlier.activeWriteCounts.get(slot) == 0;
+        router.writeFence.recordAbandonedWrite(former.writeFence.getAfterClock());
+      }
+    }
+    return isOrdered;
+  }
+
+  /** Returns the routes that replace these, which the caller must publish at once. */
+  SlotRoutes createSuccessor(Topology changed, List<ShardRouter> allRouters) {
+    // An earlier map takes no new write, so a count of zero is final.
+    List<SlotRoutes> active = new ArrayList<>(predecessors);
+    active.removeIf(earlier -> !earlier.hasActiveWrites());
+    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
+      tryOrderAfterFormerOwners(slot);
+    }
+    predecessors = List.copyOf(active);
+    active.add(this);
+    SlotRoutes successor = new SlotRoutes(changed, allRouters, generation + 1);
+    successor.predecessors = active;
+    replaced = true;
+    return successor;
+  }
+
+  private boolean hasActiveWrites() {
+    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
+      if (activeWriteCounts.get(slot) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.currant.client;
+
+import static dev.currant.client.FakeCluster.LONG_DEADLINE;
+import static dev.currant.client.FakeCluster.formatToken;
+import static dev.currant.client.FakeCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.client.FakeNode.Command;
+import dev.currant.protocol.LeaseGrant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class SlotMoveTest {
+  /** In slot 12,182, which the second of two shards has. */
+  private static final byte[] KEY = "foo".getBytes(UTF_8);
+
+  @AutoClose private final FakeCluster cluster = new FakeCluster(1, 1);
+  private final FakeNode node = cluster.getNode(0);
+  private final CurrantClient client = cluster.connectClient();
+
+  SlotMoveTest() throws Exception {}
+
+  @Test
+  void newOwnerGetsTheTokensOfTheFormerOneInBothDirections() throws Exception {
+    Command first = readKey(100);
+    changeShardCount(2);
+    Command second = readKey(200);
+    changeShardCount(1);
+    Command third = readKey(300);
+
+    assertThat(second.socket).isNotEqualTo(first.socket);
+    assertThat(second.getOption("SESSION")).isEqualTo(formatToken(100));
+    assertThat(third.socket).isEqualTo(first.socket);
+    assertThat(third.getOption("SESSION")).isEqualTo(formatToken(200));
+  }
+
+  @Test
+  void writeWaitsForTheWriteThatTheFormerOwnerStillHas() throws Exception {
+    CompletableFuture<WriteResult> firstWrite = client.setAsync(KEY, KEY, LONG_DEADLINE);
+    Command first = node.takeCommand();
+    changeShardCount(2);
+    CompletableFuture<WriteResult> secondWrite = client.deleteAsync(KEY, LONG_DEADLINE);
+
+    assertThat(readKey(50).arguments).as("a later read passes the write").startsWith("CGET");
+    first.replySaved(100);
+    Command second = node.takeCommand();
+    second.replySaved(200);
+
+    assertThat(second.socket).isNotEqualTo(first.socket);
+    assertThat(second.getOption("SESSION")).isEqualTo(formatToken(100));
+    assertThat(secondWrite.get().version()).isGreaterThan(firstWrite.get().version());
+  }
+
+  @Test
+  void readThatMustBeForwardedIsRepeatedWithoutLocal() throws Exception {
+    CompletableFuture<ReadResult> read = client.getAsync(KEY, LONG_DEADLINE);
+    Command first = node.takeCommand();
+    first.replyError("UNAVAILABLE " + LeaseGrant.FORWARDING_REQUIRED);
+    Command second = node.takeCommand();
+    second.replyValue("value", 100);
+
+    assertThat(first.arguments).contains("LOCAL");
+    assertThat(second.arguments).doesNotContain("LOCAL");
+    assertThat(read.get().getVersion()).isEqualTo(100);
+  }
+
+  private Command readKey(long version) throws Exception {
+    CompletableFuture<ReadResult> read = client.getAsync(KEY, LONG_DEADLINE);
+    Command command = node.takeCommand();
+    command.replyValue("value", version);
+    assertThat(read.get().getVersion()).isEqualTo(version);
+    return command;
+  }
+
+  private void changeShardCount(int shardCount) throws InterruptedException {
+    cluster.changeShardCount(shardCount);
+    waitUntil(() -> node.highestClientVersion.get() == cluster.topologyVersion);
+  }
+}
