@@ -3,7 +3,6 @@ package dev.currant.core;
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.gate.ReaderFactory;
-import dev.currant.core.gate.WaitingReads;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -44,7 +43,6 @@ final class HeartbeatPolicy {
   private final LocalReplica local;
   private final PeerSet peers;
   private final ReaderFactory readers;
-  private final WaitingReads waitingReads;
   private final BulkPacer bulkPacer;
   private final long delayNanos;
   private long readCount;
@@ -59,16 +57,11 @@ final class HeartbeatPolicy {
   private HeartbeatMode localMode = HeartbeatMode.URGENT;
   private HeartbeatMode shardMode = HeartbeatMode.URGENT;
 
-  HeartbeatPolicy(
-      LocalReplica local,
-      PeerSet peers,
-      ReaderFactory readers,
-      WaitingReads waitingReads,
-      BulkPacer bulkPacer) {
+  HeartbeatPolicy(LocalReplica local, PeerSet peers, ReaderFactory readers, BulkPacer bulkPacer) {
+
     this.local = local;
     this.peers = peers;
     this.readers = readers;
-    this.waitingReads = waitingReads;
     this.bulkPacer = bulkPacer;
     this.delayNanos = local.config.idlePolicy().delayNanos();
     this.lastActivityNanos = local.getNowNanos();
@@ -118,7 +111,7 @@ final class HeartbeatPolicy {
 
   private HeartbeatMode chooseLocalMode(long nowNanos) {
     long newReadCount = readers.getTotalAnswerCount() + readers.getFailureCount() - readCount;
-    long newWaitCount = waitingReads.getTotalCount() - waitedReadCount;
+    long newWaitCount = readers.getTotalWaitCount() - waitedReadCount;
     readCount += newReadCount;
     waitedReadCount += newWaitCount;
     excessWaitCount +=
@@ -127,7 +120,7 @@ final class HeartbeatPolicy {
             - excessWaitCount / CHECKS_PER_DELAY;
     if (hasStreamActivity()
         || newReadCount > 0
-        || waitingReads.getWaitingCount() > 0
+        || readers.getWaitingCount() > 0
         || local.leases.getLeaseNanos(nowNanos) > 0) {
       lastActivityNanos = nowNanos;
     }

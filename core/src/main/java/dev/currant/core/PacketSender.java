@@ -84,7 +84,7 @@ final class PacketSender {
       intervalNanos +=
           Math.min(promisedExtensionNanos[peer.index], local.config.holdMarginNanos()) / 2;
     } else if (local.config.isReadReplica()
-        && parts.waitingReads.getWaitingCount() == 0
+        && parts.readers.getWaitingCount() == 0
         && peer.clock.getOffsetAgeNanos(nowNanos) < MAX_SPARSE_OFFSET_AGE_NANOS) {
       intervalNanos = Math.max(intervalNanos, READ_REPLICA_INTERVAL_NANOS);
     }

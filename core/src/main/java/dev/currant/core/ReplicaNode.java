@@ -77,9 +77,7 @@ public final class ReplicaNode implements Replica {
     stepListener.run();
     parts.pauseRecovery.recordPoll(nowNanos);
     isolated = parts.peers.isIsolated(nowNanos);
-    parts.waitingReads.releaseCoveredReads();
-    stepListener.run();
-    boolean moreReadsWait = parts.waitingReads.admitNewReads();
+    long nextReadNanos = parts.reads.pollReads(nowNanos);
     stepListener.run();
     parts.recovery.advanceState(nowNanos);
     parts.catchUp.startFetchIfNeeded(nowNanos);
@@ -101,7 +99,7 @@ public final class ReplicaNode implements Replica {
         Math.min(
             Math.min(nextRequestNanos, nextPacketNanos),
             Math.min(nextWriteNanos, parts.commit.getNextDueNanos()));
-    return moreReadsWait ? nowNanos : Math.min(nextNanos, local.timers.getNextDueNanos());
+    return Math.min(nextNanos, Math.min(nextReadNanos, local.timers.getNextDueNanos()));
   }
 
   @Override
@@ -115,7 +113,7 @@ public final class ReplicaNode implements Replica {
     parts.catchUp.cancelFetch();
     parts.writes.refuseUnstampedWrites(STOPPED_MESSAGE);
     parts.replicator.abandonWrites(STOPPED_MESSAGE);
-    parts.waitingReads.failAllReads(STOPPED_MESSAGE);
+    parts.reads.failAllReads();
   }
 
   @Override

@@ -6,8 +6,8 @@ import dev.currant.core.gate.Gate;
 import dev.currant.core.gate.PauseRecovery;
 import dev.currant.core.gate.QuorumReads;
 import dev.currant.core.gate.QuorumResponder;
+import dev.currant.core.gate.ReadCoordinator;
 import dev.currant.core.gate.ReaderFactory;
-import dev.currant.core.gate.WaitingReads;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
@@ -46,7 +46,7 @@ final class ReplicaParts {
   final QuorumResponder quorumResponder;
   final BulkPacer bulkPacer;
   final WriteCoordinator writes;
-  final WaitingReads waitingReads;
+  final ReadCoordinator reads;
   final ReaderFactory readers;
   final HeartbeatPolicy heartbeats;
 
@@ -70,10 +70,10 @@ final class ReplicaParts {
     recovery = new Recovery(local, peers, commit, replicator);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
-    waitingReads = new WaitingReads(local, peers, table, gate, quorumReads);
-    readers = new ReaderFactory(local, table, gate, waitingReads, estimator);
+    reads = new ReadCoordinator(local, peers, table, gate, quorumReads);
+    readers = new ReaderFactory(local, table, gate, reads, estimator);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer);
-    heartbeats = new HeartbeatPolicy(local, peers, readers, waitingReads, bulkPacer);
+    heartbeats = new HeartbeatPolicy(local, peers, readers, bulkPacer);
   }
 }

@@ -25,7 +25,7 @@ final class StatusReport {
       status.put("reads_" + path.getWireName(), Long.toString(parts.readers.getAnswerCount(path)));
     }
     status.put("reads_failed", Long.toString(parts.readers.getFailureCount()));
-    status.put("reads_waiting", Integer.toString(parts.waitingReads.getWaitingCount()));
+    status.put("reads_waiting", Long.toString(parts.readers.getWaitingCount()));
     status.put(
         "reads_audited_stale",
         Long.toString(parts.estimator.getErrorBudget().getTotalStaleCount()));

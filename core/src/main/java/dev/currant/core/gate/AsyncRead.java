@@ -2,7 +2,6 @@ package dev.currant.core.gate;
 
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReadResult;
-import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Row;
@@ -19,10 +18,6 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   private final long arrivalNanos;
   private final RequestCallback<ReadResult> callback;
   private final ReadResult result = new ReadResult();
-  private long toleratedGapNanos;
-
-  /** A read whose estimate was refused after a permit is rare, and is not deferred again. */
-  private boolean wasPermitted;
 
   AsyncRead(
       ReaderContext context,
@@ -73,70 +68,13 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     }
   }
 
-  /** Hands the read to the replica thread. {@code onReturn} runs when it is back, in any state. */
-  void submitToReplica(Runnable onReturn) {
-    context.awaitPermit(
-        key,
-        options,
-        arrivalNanos,
-        toleratedGapNanos,
-        permit -> {
-          usePermit(permit);
-          onReturn.run();
-        },
-        (code, message) -> {
-          onFailure(code, message);
-          onReturn.run();
-        });
-  }
-
-  /** Continues a deferred read, or fails it. Returns false if it must go on waiting. */
-  boolean tryResume(long nowNanos) {
-    GateSnapshot snapshot = context.shared.gate.getSnapshot();
-    if (context.shared.local.getState() != ReplicaState.SERVING) {
-      onFailure(ErrorCode.UNAVAILABLE, WaitingReads.NOT_SERVING_MESSAGE);
-    } else if (nowNanos >= arrivalNanos + options.timeoutNanos) {
-      onFailure(ErrorCode.DEADLINE, WaitingReads.DEADLINE_MESSAGE);
-    } else if (isCovered(snapshot)) {
-      check.measureGap(key, 0, key.length, check.slot, options, arrivalNanos, snapshot);
-      if (check.gapNanos == GateCheck.BLOCKED) {
-        submitToReplica(() -> {});
-      } else {
-        usePermit(new WaitingRead.Permit(false, Math.max(0, check.gapNanos)));
-      }
-    } else if (arrivalNanos < snapshot.causalHorizonNanos()
-        && (check.isSessionCovered(options, snapshot)
-            || !context.shared.table.isSlotPending(check.slot))
-        && !context.shared.table.isSlotGated(check.slot)) {
-      usePermit(new WaitingRead.Permit(true, 0));
-    } else {
-      return false;
-    }
-    return true;
-  }
-
-  /** Returns whether the read can wait for nothing but a pending entry. */
-  private boolean isCovered(GateSnapshot snapshot) {
-    return check.isSessionCovered(options, snapshot)
-        && (toleratedGapNanos == Times.DISTANT_FUTURE
-            || arrivalNanos + options.lostNanos - toleratedGapNanos <= snapshot.horizonNanos());
-  }
-
-  private void awaitPermit(long newToleratedGapNanos) {
-    toleratedGapNanos = newToleratedGapNanos;
+  private void awaitPermit(long toleratedGapNanos) {
     result.refused = !options.quorum;
-    if (options.quorum
-        || context.shared.local.config.readFanOut() == ReadFanOut.EAGER
-        || wasPermitted
-        || isCovered(check.snapshot)) {
-      submitToReplica(() -> {});
-    } else {
-      context.deferredReads.addRead(this);
-    }
+    context.awaitPermit(
+        key, options, arrivalNanos, toleratedGapNanos, this::usePermit, this::onFailure);
   }
 
   private void usePermit(WaitingRead.Permit permit) {
-    wasPermitted = true;
     context.readRow(key, result.row, row -> scoreAgain(row, permit), this);
   }
 

@@ -8,6 +8,8 @@ final class ReadCounters {
   private static final int FAILED_INDEX = ReadPath.values().length;
   private static final int REFUSED_INDEX = FAILED_INDEX + 1;
   private static final int UNGATED_INDEX = REFUSED_INDEX + 1;
+  private static final int WAIT_START_INDEX = UNGATED_INDEX + 1;
+  private static final int WAIT_END_INDEX = WAIT_START_INDEX + 1;
 
   /** Longer than needed, so that two readers' counters never share a cache line. */
   private final AtomicLongArray counts = new AtomicLongArray(16);
@@ -50,6 +52,22 @@ final class ReadCounters {
 
   long getFailureCount() {
     return counts.getOpaque(FAILED_INDEX);
+  }
+
+  void countWaitStart() {
+    incrementCount(WAIT_START_INDEX);
+  }
+
+  void countWaitEnd() {
+    incrementCount(WAIT_END_INDEX);
+  }
+
+  long getTotalWaitCount() {
+    return counts.getOpaque(WAIT_START_INDEX);
+  }
+
+  long getWaitingCount() {
+    return Math.max(0, getTotalWaitCount() - counts.getOpaque(WAIT_END_INDEX));
   }
 
   private void incrementCount(int index) {

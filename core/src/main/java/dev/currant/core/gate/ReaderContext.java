@@ -18,7 +18,7 @@ final class ReaderContext {
   final ReadCounters counters;
   final Executor executor;
 
-  final DeferredReads deferredReads;
+  private final WaitingReads waitingReads;
   int asyncReadCount;
 
   ReaderContext(ReaderFactory shared, ReadCounters counters, Executor executor) {
@@ -27,7 +27,7 @@ final class ReaderContext {
     this.counters = counters;
     this.executor = executor;
     this.scorer = new ReadScorer(this, shared.estimator);
-    this.deferredReads = new DeferredReads(this);
+    this.waitingReads = new WaitingReads(this);
   }
 
   GateCheck createCheck() {
@@ -58,7 +58,7 @@ final class ReaderContext {
                     : () -> onRead.accept(row)));
   }
 
-  /** Hands a read to the replica thread, and its outcome back to this one. */
+  /** Lets a read wait for more replicas. Its outcome arrives in a later task of this thread. */
   void awaitPermit(
       byte @Nullable [] key,
       RequestOptions options,
@@ -70,15 +70,23 @@ final class ReaderContext {
         new RequestCallback<>() {
           @Override
           public void onSuccess(WaitingRead.Permit permit) {
-            executor.execute(() -> onPermit.accept(permit));
+            executor.execute(
+                () -> {
+                  counters.countWaitEnd();
+                  onPermit.accept(permit);
+                });
           }
 
           @Override
           public void onFailure(ErrorCode code, String message) {
-            executor.execute(() -> onFailure.accept(code, message));
+            executor.execute(
+                () -> {
+                  counters.countWaitEnd();
+                  onFailure.accept(code, message);
+                });
           }
         };
-    WaitingRead read = new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, callback);
-    shared.waitingReads.inbox.submitRead(read);
+    counters.countWaitStart();
+    waitingReads.addRead(new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, callback));
   }
 }

@@ -15,7 +15,7 @@ public final class ReaderFactory {
   final LocalReplica local;
   final EntryTable table;
   final Gate gate;
-  final WaitingReads waitingReads;
+  final ReadCoordinator coordinator;
   final Estimator estimator;
 
   private final List<ReadCounters> readerCounters = new CopyOnWriteArrayList<>();
@@ -24,12 +24,12 @@ public final class ReaderFactory {
       LocalReplica local,
       EntryTable table,
       Gate gate,
-      WaitingReads waitingReads,
+      ReadCoordinator coordinator,
       Estimator estimator) {
     this.local = local;
     this.table = table;
     this.gate = gate;
-    this.waitingReads = waitingReads;
+    this.coordinator = coordinator;
     this.estimator = estimator;
   }
 
@@ -50,6 +50,15 @@ public final class ReaderFactory {
   /** Returns how many reads of keys without a hold of their own the estimator would refuse. */
   public long getRefusalCount() {
     return readerCounters.stream().mapToLong(ReadCounters::getRefusalCount).sum();
+  }
+
+  /** Returns how many reads have had to wait for more replicas since the start. */
+  public long getTotalWaitCount() {
+    return readerCounters.stream().mapToLong(ReadCounters::getTotalWaitCount).sum();
+  }
+
+  public long getWaitingCount() {
+    return readerCounters.stream().mapToLong(ReadCounters::getWaitingCount).sum();
   }
 
   public long getFailureCount() {

@@ -4,20 +4,31 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** A read that the gate did not pass at once. Handed from its reader to the replica thread. */
+/**
+ * A read that the gate did not pass at once. Its reader and the replica thread race to prove it,
+ * and the one that claims it reports the outcome.
+ */
 final class WaitingRead {
+
   /**
    * Allows a read of the local row.
    *
    * @param gapNanos the part of the time before the read's start that remains unproven
+   * @param cutoffNanos pending entries that can have been acknowledged before this must be visible
    */
-  record Permit(boolean quorum, long gapNanos) {}
+  record Permit(boolean quorum, long gapNanos, long cutoffNanos) {
+    /** A quorum read rests on no clock, so it ignores the gate times. */
+    static final Permit QUORUM = new Permit(true, 0, Times.DISTANT_FUTURE);
+  }
 
   /** Null when the read waits for the whole shard. */
   final byte @Nullable [] key;
 
+  final int slot;
   final long arrivalNanos;
   final long startNanos;
   final long deadlineNanos;
@@ -25,8 +36,13 @@ final class WaitingRead {
   final long sessionClock;
   final boolean quorumRequired;
 
-  /** Whether the read has its proof, and waits at most for pending entries. */
-  boolean released;
+  /** Whether the read no longer relies on the next watermark. Owned by the reader. */
+  boolean escalated;
+
+  /** When the read escalates, and after that when it asks the peers. Owned by the reader. */
+  long overdueNanos = Times.DISTANT_PAST;
+
+  private final AtomicBoolean claimed = new AtomicBoolean();
 
   private @Nullable RequestCallback<Permit> callback;
 
@@ -37,6 +53,7 @@ final class WaitingRead {
       long toleratedGapNanos,
       RequestCallback<Permit> callback) {
     this.key = key;
+    this.slot = key == null ? 0 : Slots.computeSlot(key);
 
     this.arrivalNanos = arrivalNanos;
     this.startNanos = arrivalNanos + options.lostNanos;
@@ -52,12 +69,28 @@ final class WaitingRead {
   }
 
   /** Returns true at confidence 0, where only the session can make a read wait. */
-  boolean acceptsAnyGap() {
+  private boolean acceptsAnyGap() {
     return toleratedGapNanos == Times.DISTANT_FUTURE;
   }
 
+  boolean isCovered(long horizonNanos, long streamClock) {
+    return !quorumRequired
+        && getRequiredHorizonNanos() <= horizonNanos
+        && sessionClock <= streamClock;
+  }
+
+  Permit createPermit(long horizonNanos) {
+    return acceptsAnyGap()
+        ? new Permit(false, Times.DISTANT_FUTURE, Times.DISTANT_PAST)
+        : new Permit(false, Math.max(0, startNanos - horizonNanos), startNanos);
+  }
+
   boolean needsProof() {
-    return !released && !isDone();
+    return !claimed.get();
+  }
+
+  boolean tryClaim() {
+    return claimed.compareAndSet(false, true);
   }
 
   boolean isDone() {
@@ -71,9 +104,12 @@ final class WaitingRead {
     }
   }
 
-  void reportFailure(ErrorCode code, String message) {
+  /** On a replica that is {@code serving}, only its deadline fails a read. */
+  void reportFailure(boolean serving) {
     if (callback != null) {
-      callback.onFailure(code, message);
+      callback.onFailure(
+          serving ? ErrorCode.DEADLINE : ErrorCode.UNAVAILABLE,
+          serving ? "the confidence was not reached in time" : WaitingReads.NOT_SERVING_MESSAGE);
       callback = null;
     }
   }

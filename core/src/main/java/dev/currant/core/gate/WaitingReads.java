@@ -1,273 +1,146 @@
 package dev.currant.core.gate;
 
 import static dev.currant.core.time.Times.DISTANT_FUTURE;
+import static dev.currant.core.time.Times.DISTANT_PAST;
 
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.LocalReplica;
-import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.EntryTable;
-import dev.currant.core.replication.InFlightEntry;
-import dev.currant.core.time.Times;
 import dev.currant.core.wire.HoldRecord;
-import dev.currant.protocol.ErrorCode;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Set;
+import java.util.ArrayDeque;
 
 /**
- * Reads that wait for more replicas. The next watermark and a quorum read race, and the quorum read
- * is skipped while the watermark is due first. Owned by the replica thread.
+ * The reads of one reader that wait for more replicas. The next watermark and a quorum read race,
+ * and the quorum read is skipped while the watermark is due first. An open gap makes every read
+ * wait, and their cost on the replica thread would keep that thread from closing it. Owned by the
+ * reader's thread. See journal/flow-control.md.
  */
-public final class WaitingReads {
+final class WaitingReads {
   static final String NOT_SERVING_MESSAGE = "the replica is not serving";
-  static final String DEADLINE_MESSAGE = "the confidence was not reached in time";
-  private static final int MIN_PURGE_SIZE = 4_096;
 
-  final ReadInbox inbox;
+  /** Keeps the scans of a long queue to a small share of the thread's time. */
+  private static final long SCAN_INTERVAL_NANOS_PER_READ = 1_000;
 
+  private final ReaderContext context;
   private final LocalReplica local;
-  private final PeerSet peers;
-  private final EntryTable table;
   private final Gate gate;
-  private final QuorumReads quorumReads;
-  private final Set<WaitingRead> activeReads = new LinkedHashSet<>();
-  private final PriorityQueue<WaitingRead> awaitingHorizon =
-      new PriorityQueue<>(Comparator.comparingLong(WaitingRead::getRequiredHorizonNanos));
-  private final PriorityQueue<WaitingRead> awaitingHeldHorizon =
-      new PriorityQueue<>(awaitingHorizon.comparator());
-  private final PriorityQueue<WaitingRead> awaitingSession =
-      new PriorityQueue<>(Comparator.comparingLong(read -> read.sessionClock));
+  private final EntryTable table;
+  private final ReadCoordinator coordinator;
+  private final ArrayDeque<WaitingRead> reads = new ArrayDeque<>();
+  private boolean subscribed;
+  private long nextScanNanos = DISTANT_PAST;
 
-  private final PriorityQueue<WaitingRead> awaitingEcho =
-      new PriorityQueue<>(Comparator.comparingLong(read -> read.arrivalNanos));
-  private final List<PriorityQueue<WaitingRead>> queues =
-      List.of(awaitingHorizon, awaitingHeldHorizon, awaitingSession, awaitingEcho);
-
-  private long totalCount;
-
-  public WaitingReads(
-      LocalReplica local, PeerSet peers, EntryTable table, Gate gate, QuorumReads quorumReads) {
-    this.local = local;
-    this.peers = peers;
-    this.table = table;
-    this.gate = gate;
-    this.quorumReads = quorumReads;
-    this.inbox = new ReadInbox(local, this::addRead);
+  WaitingReads(ReaderContext context) {
+    this.context = context;
+    this.local = context.shared.local;
+    this.gate = context.shared.gate;
+    this.table = context.shared.table;
+    this.coordinator = context.shared.coordinator;
   }
 
-  /** Returns how many reads have waited here since the start. */
-  public long getTotalCount() {
-    return totalCount;
-  }
-
-  public int getWaitingCount() {
-    return activeReads.size();
-  }
-
-  /** Releases the reads that the newest watermarks cover. */
-  public void releaseCoveredReads() {
-    evaluateCoveredReads(awaitingHorizon, gate.getHorizonNanos());
-    evaluateCoveredReads(awaitingHeldHorizon, gate.getSnapshot().heldHorizonNanos());
-    while (!awaitingSession.isEmpty()
-        && awaitingSession.element().sessionClock <= gate.getStreamClock()) {
-      evaluateRead(awaitingSession.remove());
-    }
-    long causalHorizonNanos = gate.getCausalHorizonNanos();
-    while (!awaitingEcho.isEmpty() && awaitingEcho.element().arrivalNanos < causalHorizonNanos) {
-      WaitingRead read = awaitingEcho.remove();
-      if (read.needsProof()) {
-        releaseRead(read, true, DISTANT_FUTURE);
-      }
-    }
-    for (PriorityQueue<WaitingRead> queue : queues) {
-      if (queue.size() > MIN_PURGE_SIZE + 2 * activeReads.size()) {
-        queue.removeIf(WaitingRead::isDone);
-      }
-    }
-  }
-
-  /** Takes in some of the reads that were submitted, and returns whether more wait. */
-  public boolean admitNewReads() {
-    return inbox.deliverReads();
-  }
-
-  public void failAllReads(String reason) {
-    inbox.deliverReads();
-    List.copyOf(activeReads).forEach(read -> failRead(read, ErrorCode.UNAVAILABLE, reason));
-  }
-
-  private void addRead(WaitingRead read) {
-    if (local.getState() != ReplicaState.SERVING) {
-      read.reportFailure(ErrorCode.UNAVAILABLE, NOT_SERVING_MESSAGE);
-      return;
-    }
-    activeReads.add(read);
-    totalCount++;
-    boolean asksAtOnce = read.quorumRequired || local.config.readFanOut() == ReadFanOut.EAGER;
-    if (asksAtOnce) {
-      escalateRead(read);
-    }
-    if (!read.quorumRequired) {
-      evaluateRead(read);
-    }
-    if (asksAtOnce || read.isDone()) {
-      return;
-    }
+  void addRead(WaitingRead read) {
     long nowNanos = local.getNowNanos();
-    long expectedWaitNanos =
-        Math.max(
-            read.getRequiredHorizonNanos() - gate.getSnapshot().getHorizonNanos(isHeld(read)),
-            Math.min(DISTANT_FUTURE, read.sessionClock - gate.getStreamClock()));
-    if (expectedWaitNanos >= peers.getLiveRoundTripNanos(nowNanos)) {
-      escalateRead(read);
+    GateSnapshot snapshot = gate.getSnapshot();
+    read.escalated = local.config.readFanOut() == ReadFanOut.EAGER;
+    if (!read.escalated && !read.quorumRequired) {
+      long expectedWaitNanos =
+          Math.max(
+              read.getRequiredHorizonNanos() - findHorizonNanos(read),
+              Math.min(DISTANT_FUTURE, read.sessionClock - snapshot.streamClock()));
+      if (expectedWaitNanos < coordinator.getRoundTripNanos()) {
+        read.overdueNanos =
+            nowNanos + Math.max(0, expectedWaitNanos) + coordinator.getReplyDelayNanos();
+      }
+    }
+    if (!tryEndWait(read, nowNanos)) {
+      reads.add(read);
+      subscribeToProgress(snapshot, nowNanos);
+    }
+  }
+
+  private void subscribeToProgress(GateSnapshot checkedSnapshot, long nowNanos) {
+    if (!subscribed && !reads.isEmpty()) {
+      subscribed = true;
+      coordinator.awaitProgress(
+          checkedSnapshot,
+          Math.min(nowNanos + local.config.heartbeatNanos(), reads.element().deadlineNanos),
+          () -> context.executor.execute(this::checkReads));
+    }
+  }
+
+  /** A scan finds the reads behind the head that need less than it does, or are overdue. */
+  private void checkReads() {
+    subscribed = false;
+    long nowNanos = local.getNowNanos();
+    GateSnapshot snapshot = gate.getSnapshot();
+    while (!reads.isEmpty() && tryEndWait(reads.element(), nowNanos)) {
+      reads.remove();
+    }
+    if (nowNanos >= nextScanNanos) {
+      reads.removeIf(read -> tryEndWait(read, nowNanos));
+      nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS_PER_READ * reads.size();
+    }
+    subscribeToProgress(snapshot, nowNanos);
+  }
+
+  /** Releases, fails or escalates {@code read}. Returns false if it must go on waiting. */
+  private boolean tryEndWait(WaitingRead read, long nowNanos) {
+    long horizonNanos = findHorizonNanos(read);
+    GateSnapshot snapshot = gate.getSnapshot();
+    boolean serving = local.getState() == ReplicaState.SERVING;
+    if (serving && read.isCovered(horizonNanos, snapshot.streamClock())) {
+      releaseRead(read, read.createPermit(horizonNanos), snapshot);
+    } else if (serving && read.arrivalNanos < snapshot.causalHorizonNanos()) {
+      releaseRead(read, WaitingRead.Permit.QUORUM, snapshot);
+    } else if (!serving || nowNanos >= read.deadlineNanos) {
+      if (read.tryClaim()) {
+        read.reportFailure(serving);
+      }
     } else {
-      long overdueNanos = nowNanos + Math.max(0, expectedWaitNanos) + local.getMaxReplyDelayNanos();
-      local.timers.scheduleAction(
-          Math.min(overdueNanos, read.deadlineNanos), () -> escalateRead(read));
+      escalateIfOverdue(read, snapshot, nowNanos);
     }
+    return !read.needsProof();
   }
 
-  private void evaluateCoveredReads(PriorityQueue<WaitingRead> queue, long horizonNanos) {
-    while (!queue.isEmpty() && queue.element().getRequiredHorizonNanos() <= horizonNanos) {
-      evaluateRead(queue.remove());
-    }
-  }
-
-  private boolean isHeld(WaitingRead read) {
-    return gate.getSnapshot().wholeShardHeld()
-        || (gate.heldKeys.isEnabled()
+  private long findHorizonNanos(WaitingRead read) {
+    boolean held =
+        gate.heldKeys.isEnabled()
+            && !read.quorumRequired
             && read.key != null
-            && gate.heldKeys.renewIfHeld(HoldRecord.findBucket(read.key, 0, read.key.length)));
+            && gate.heldKeys.renewIfHeld(HoldRecord.findBucket(read.key, 0, read.key.length));
+    return gate.getSnapshot().getHorizonNanos(held);
   }
 
-  private void evaluateRead(WaitingRead read) {
-    if (!read.needsProof()) {
+  private void releaseRead(WaitingRead read, WaitingRead.Permit permit, GateSnapshot snapshot) {
+    if (!read.tryClaim()) {
       return;
     }
-    boolean held = isHeld(read);
-    long horizonNanos = gate.getSnapshot().getHorizonNanos(held);
-    if (read.getRequiredHorizonNanos() > horizonNanos) {
-      (held ? awaitingHeldHorizon : awaitingHorizon).add(read);
-    } else if (read.sessionClock > gate.getStreamClock()) {
-      awaitingSession.add(read);
+    if (read.key == null
+        || (read.sessionClock > snapshot.visibleThrough() && table.isSlotPending(read.slot))
+        || GateCheck.awaitsPendingEntry(table, snapshot, permit.cutoffNanos(), read.slot)) {
+      coordinator.submitReleasedRead(read, permit);
     } else {
-      releaseRead(read, false, horizonNanos);
+      read.grantPermit(permit);
     }
   }
 
-  private void escalateRead(WaitingRead read) {
-    if (read.isDone()) {
-      return;
+  private void escalateIfOverdue(WaitingRead read, GateSnapshot snapshot, long nowNanos) {
+    if (nowNanos >= read.overdueNanos && !read.escalated) {
+      read.escalated = true;
+      // A stream whose echo is later than this is stalled.
+      long echoDelayNanos =
+          coordinator.getRoundTripNanos()
+              + 2 * coordinator.getReplyDelayNanos()
+              + local.config.heartbeatNanos();
+      // While the streams flow they answer for every key, at no cost per read.
+      if (snapshot.causalHorizonNanos() + echoDelayNanos > nowNanos) {
+        read.overdueNanos = read.arrivalNanos + echoDelayNanos;
+      }
     }
-    local.timers.scheduleTimeout(
-        read.deadlineNanos,
-        local.getNowNanos(),
-        read::isDone,
-        () -> failRead(read, ErrorCode.DEADLINE, DEADLINE_MESSAGE));
-    awaitingEcho.add(read);
-    long nowNanos = local.getNowNanos();
-    // A stream whose echo is later than this is stalled.
-    long echoDelayNanos =
-        peers.getLiveRoundTripNanos(nowNanos)
-            + 2 * local.getMaxReplyDelayNanos()
-            + local.config.heartbeatNanos();
-    // While the streams flow they answer for every key, at no cost per read.
-    if (gate.getCausalHorizonNanos() + echoDelayNanos > nowNanos
-        && local.config.readFanOut() == ReadFanOut.LAZY) {
-      local.timers.scheduleAction(
-          Math.min(read.deadlineNanos, read.arrivalNanos + echoDelayNanos), () -> askPeers(read));
-    } else {
-      askPeers(read);
+    if (nowNanos >= read.overdueNanos && read.key != null) {
+      read.overdueNanos = DISTANT_FUTURE;
+      coordinator.submitQuorumRead(read, read.key);
     }
-  }
-
-  private void askPeers(WaitingRead read) {
-    if (read.key != null && read.needsProof()) {
-      quorumReads.joinQuorumRead(
-          read, read.key, answeredPeerMask -> rescoreRead(read, answeredPeerMask));
-    }
-  }
-
-  /** For this key, a peer's answer is a watermark that never expires. */
-  private void rescoreRead(WaitingRead read, int answeredPeerMask) {
-    if (!read.needsProof()) {
-      return;
-    }
-    if (Integer.bitCount(answeredPeerMask) >= local.config.getRequiredPeerCount()) {
-      releaseRead(read, true, DISTANT_FUTURE);
-      return;
-    }
-    long nowNanos = local.getNowNanos();
-    long horizonNanos =
-        peers.getQuorumValue(
-            peer ->
-                (answeredPeerMask & (1 << peer.index)) != 0
-                    ? DISTANT_FUTURE
-                    : peer.getSafeUntilNanos(nowNanos),
-            DISTANT_FUTURE);
-    if (!read.quorumRequired
-        && read.getRequiredHorizonNanos() <= horizonNanos
-        && read.sessionClock <= gate.getStreamClock()) {
-      releaseRead(read, false, horizonNanos);
-    }
-  }
-
-  /**
-   * Waits only for the entries that are pending now and that could have been acknowledged, or seen
-   * by the session, before the read began. Later ones would starve a hot key.
-   */
-  private void releaseRead(WaitingRead read, boolean quorum, long horizonNanos) {
-    read.released = true;
-    long gapNanos = read.acceptsAnyGap() ? DISTANT_FUTURE : read.startNanos - horizonNanos;
-    WaitingRead.Permit permit = new WaitingRead.Permit(quorum, quorum ? 0 : Math.max(0, gapNanos));
-    // A quorum read rests on no clock, so it ignores the gate times.
-    long cutoffNanos =
-        quorum ? DISTANT_FUTURE : read.acceptsAnyGap() ? Times.DISTANT_PAST : read.startNanos;
-    if (read.key == null) {
-      awaitEntries(read, permit, table.listRequiredPending(cutoffNanos, read.sessionClock));
-    } else {
-      InFlightEntry highest = table.findHighestPending(read.key, cutoffNanos, read.sessionClock);
-      awaitEntries(read, permit, highest == null ? List.of() : List.of(highest));
-      recheckGateLater(read, read.key, permit, cutoffNanos, local.config.heartbeatNanos());
-    }
-  }
-
-  /** Later watermarks can show that an entry which waits for the disk was not yet acknowledged. */
-  private void recheckGateLater(
-      WaitingRead read, byte[] key, WaitingRead.Permit permit, long cutoffNanos, long delayNanos) {
-    if (read.isDone()) {
-      return;
-    }
-    local.timers.scheduleAction(
-        local.getNowNanos() + delayNanos,
-        () -> {
-          if (!read.isDone()
-              && table.findHighestPending(key, cutoffNanos, read.sessionClock) == null) {
-            awaitEntries(read, permit, List.of());
-          }
-          recheckGateLater(read, key, permit, cutoffNanos, 2 * delayNanos);
-        });
-  }
-
-  private void awaitEntries(
-      WaitingRead read, WaitingRead.Permit permit, List<InFlightEntry> entries) {
-    int[] remainingCount = {entries.size() + 1};
-    Runnable countDown =
-        () -> {
-          if (--remainingCount[0] == 0) {
-            activeReads.remove(read);
-            read.grantPermit(permit);
-          }
-        };
-    entries.forEach(inFlight -> inFlight.awaitVisibility(countDown));
-    countDown.run();
-  }
-
-  private void failRead(WaitingRead read, ErrorCode code, String message) {
-    activeReads.remove(read);
-    read.reportFailure(code, message);
   }
 }

@@ -10,6 +10,7 @@ import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.peer.RequestInbox;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
@@ -52,7 +53,7 @@ public final class WriteCoordinator {
 
   private final AtomicLong admittedBytes = new AtomicLong();
   private final AtomicLong admittedBulkBytes = new AtomicLong();
-  private final WriteInbox inbox;
+  private final RequestInbox<WriteRequest> inbox;
   private final WriteAdmission admission;
 
   /** Writes that wait for a round trip, and later writes of the same key, in order. */
@@ -74,7 +75,7 @@ public final class WriteCoordinator {
     this.peers = peers;
     this.commit = commit;
     this.replicator = replicator;
-    this.inbox = new WriteInbox(local, this::receiveWrite);
+    this.inbox = new RequestInbox<>(local, this::receiveWrite, () -> local.batchIntervalNanos);
     this.admission =
         new WriteAdmission(
             local,
@@ -118,12 +119,12 @@ public final class WriteCoordinator {
       request.reportFailure(ErrorCode.BUSY, "too many writes are in progress");
       return;
     }
-    inbox.submitWrite(request);
+    inbox.submitRequest(request);
   }
 
   /** Admits and stamps the writes that are ready, and returns when to call it again. */
   public long pollWrites(long nowNanos) {
-    long nextNanos = inbox.deliverWrites(nowNanos);
+    long nextNanos = inbox.deliverRequests(nowNanos);
     boolean writesWait = admission.admitWrites(nowNanos);
     stampReadyWrites(local.getNowNanos());
     return writesWait ? Math.min(nextNanos, nowNanos + local.config.heartbeatNanos()) : nextNanos;
@@ -145,7 +146,7 @@ public final class WriteCoordinator {
 
   /** Call once the replica has stopped. */
   public void refuseUnstampedWrites(String reason) {
-    inbox.deliverWrites(local.getNowNanos());
+    inbox.deliverRequests(local.getNowNanos());
     refuseQueuedWrites(reason);
   }
 

@@ -1,0 +1,62 @@
+package dev.currant.core.peer;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.time.Times;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Passes requests to the replica thread, in order and a bounded number per poll. In the executor's
+ * queue they would delay the flushes and watermarks that complete them. The submitters bound its
+ * size.
+ */
+public final class RequestInbox<T> {
+  private static final int MAX_REQUESTS_PER_POLL = 256;
+
+  private final LocalReplica local;
+  private final Consumer<T> consumer;
+  private final LongSupplier lingerNanosSupplier;
+  private final Queue<T> requests = new ConcurrentLinkedQueue<>();
+
+  /** Whether {@link #deliverRequests} will run without another wake-up. */
+  private final AtomicBoolean collecting = new AtomicBoolean();
+
+  private long collectUntilNanos = Times.DISTANT_PAST;
+
+  /** While requests keep arriving, they wait up to the linger time for a poll, and wake nothing. */
+  public RequestInbox(LocalReplica local, Consumer<T> consumer, LongSupplier lingerNanosSupplier) {
+    this.local = local;
+    this.consumer = consumer;
+    this.lingerNanosSupplier = lingerNanosSupplier;
+  }
+
+  /** Thread-safe. */
+  public void submitRequest(T request) {
+    requests.add(request);
+    if (!collecting.get() && collecting.compareAndSet(false, true)) {
+      local.environment.executor().execute(() -> deliverRequests(local.getNowNanos()));
+    }
+  }
+
+  /** Delivers some requests, or all once the replica has stopped. Returns when to call it again. */
+  public long deliverRequests(long nowNanos) {
+    boolean stopped = local.getState() == ReplicaState.STOPPED;
+    if (stopped || (requests.isEmpty() && nowNanos >= collectUntilNanos)) {
+      collecting.set(false);
+    }
+    long lingerEndNanos = nowNanos + lingerNanosSupplier.getAsLong();
+    for (int count = 0;
+        (stopped || count < MAX_REQUESTS_PER_POLL) && !requests.isEmpty();
+        count++) {
+      consumer.accept(requests.remove());
+      collectUntilNanos = lingerEndNanos;
+    }
+    if (!requests.isEmpty()) {
+      return nowNanos;
+    }
+    return collecting.get() ? lingerEndNanos : Times.DISTANT_FUTURE;
+  }
+}
