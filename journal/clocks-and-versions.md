@@ -84,19 +84,33 @@ The peer's report had fallen by the whole 61 ms, but that counted only against c
 The price is a shorter horizon from a peer while the link to it has a standing queue, until the next measurement. A report is a maximum over one or two periods, so a slew that is still
 going on behind a backlog is seen that much later.
 
-## Open: a voter and a read replica whose clocks stop together
+## No peer confirms the clock for another
 
-Seed 30203085, one of 100,000 at ea3b363, gives stale reads at confidence 1. A voter and its read replica stop with their clocks, while links
-become slower by the length of the stop. The two confirm each other's clock, and a third peer's delayed watermarks seem timely.
+Seed 30203085, one of 100,000 at ea3b363, gave stale reads at confidence 1. A voter and its read replica stopped with their clocks, while links
+became slower by the length of the stop. The two confirmed each other, the connections adopted the new client offset, and a third peer's delayed watermarks seemed timely.
 
-The attempted fix made `WatermarkExpiry` extend the expiry by each later watermark of a peer whose `echoNanos` is below the candidate. It is not on main:
+A first fix (628f23e, not on main) let each such watermark delay the confirmation. It could wait forever, and halved the watermark reads on lossy links. Its script
+also passed without it: with two of three voters stopped, nothing is acknowledged, so nothing can be stale. With five voters the script fails every time.
 
-- It fails two cases of `ScriptedFaultTest.flashSaleOnLossyLinksKeepsTheStaleBound`.
-- The seed passed with it, but the scripted test of this fault also passed without it, so neither the diagnosis nor the fix is proven.
-- The same 100,000 seeds then had another failure, 30203761, with five voters on links of about 1 ms or less. A voter and two read replicas stopped for 245 ms,
-  just after heavy loss. One read replica answered by watermark 0.1 ms after it resumed. The cause was not found.
+| option | verdict |
+| --- | --- |
+| A watermark reaches at most K past its echo, and a client's sample counts after K | Needs no state, but K must exceed every round trip, so each new connection would read by quorum for up to a second. Not built. |
+| One horizon for confirmed peers and one for all | Pending gates and leases would need two values as well. Not built. |
+| **A promise is converted only if its sender has heard this replica since the confirmed time** | Chosen. The confirmed time follows the slowest live peer, so a live peer loses nothing; a silent one is excluded until it answers. |
 
-Next: a scripted test that fails, starting from `./currant simulate --seed 30203085 --trace`.
+The rule made the tracking of discontinuities between offsets unnecessary, with its timeout and its reset of the horizon, so two classes became one. But a new connection then
+read locally only after the farthest round trip, and the script with lossy links, whose connections live for 75 ms, fell to 64,000-80,000 watermark reads; that was the first fix's failure too.
+So until its sample is confirmed, a connection may use the horizon of just those peers that have heard the replica since, with every pending entry gating and no lease. That needs no state.
+
+## A slew that hides a later stop
+
+Seed 30203761 looked like the same fault and was another. Its stale reads were sent 0.2 ms after an acknowledgement, which pointed to an error of limited size.
+NTP had made that node's clock gain 64 ms a second earlier. The peers' offsets were measured again, but a connection's baseline was a maximum that only
+decayed by 100 ppm, so the stop seemed 64 ms shorter. The first script passed, because the simulated clients reconnect every thousand requests; long-lived connections are the usual case, and with them it fails.
+By the same reasoning, a client whose own clock had once stood still for 10 s hid every shorter stop for a day. 72d2396 has both holes.
+
+The baseline now falls by whatever the adopted offsets fall, and covers only the last one or two seconds of requests. A link that becomes slower, or a peer's stop, looks like a gain,
+and costs that node's reads one confirmation. What remains cannot be seen by any clock: a client and a node that stop together.
 
 ## Skew on real nodes, up to release 72d2396
 

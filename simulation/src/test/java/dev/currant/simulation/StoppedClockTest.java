@@ -145,6 +145,46 @@ class StoppedClockTest {
     runAndCheck();
   }
 
+  /**
+   * Nodes 3 and 4 stop together and confirm each other. The others keep acknowledging writes, and
+   * their watermarks are delayed by the length of the stop, so each new one seems to be on time.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {200, 300})
+  void peerThatStoppedTooDoesNotValidateDelayedWatermarks(long stopMillis) {
+    configureScenario(5, 3);
+    scenario.setRoundTripsMillis(2, 2, 2, 2, 2, 2, 2, 2, 2, 2);
+    long stopNanos = stopMillis * MILLISECOND;
+    for (int nodeIndex = 3; nodeIndex < 5; nodeIndex++) {
+      scenario.faults.add(
+          new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, STOP_START_NANOS, stopNanos, nodeIndex));
+      for (int peerIndex = 0; peerIndex < 3; peerIndex++) {
+        scenario.faults.add(
+            new Fault(
+                FaultKind.SLOW_LINK, STOP_START_NANOS, SECOND, peerIndex, nodeIndex, stopNanos));
+      }
+    }
+
+    runAndCheck();
+  }
+
+  /** The clock first gains on the clients' clocks, which makes a later stop seem shorter. */
+  @ParameterizedTest
+  @ValueSource(longs = {4_000, 80_000})
+  void earlierSlewDoesNotHideAStop(long partsPerMillion) {
+    scenario.reconnectProbability = 0;
+    scenario.faults.add(
+        new Fault(FaultKind.CLOCK_SLEW, SECOND, 5 * SECOND, STOPPED_NODE, 0, partsPerMillion));
+    long startNanos = 6_400 * MILLISECOND;
+    scenario.faults.add(
+        new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, startNanos, SECOND / 4, STOPPED_NODE));
+    scenario.faults.add(
+        new Fault(
+            FaultKind.PARTITION, startNanos - 3 * MILLISECOND, SECOND, 0, 0, 1 << STOPPED_NODE));
+
+    runAndCheck();
+  }
+
   private void stopClockFor(long durationNanos) {
     scenario.faults.add(
         new Fault(

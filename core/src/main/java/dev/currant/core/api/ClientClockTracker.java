@@ -6,10 +6,10 @@ package dev.currant.core.api;
  */
 public interface ClientClockTracker {
   /**
-   * Returns how much time the node's clock may have lost. Call it after {@link
-   * ReplicaReader#beginBatch}.
+   * Sets {@link RequestOptions#lostNanos} and {@link RequestOptions#provenByEcho}. Call it after
+   * {@link ReplicaReader#beginBatch}.
    *
    * @param clientClockNanos the client's monotonic clock at sending, anchored to the Unix epoch
    */
-  long measureLostNanos(long clientClockNanos);
+  void applyClientClock(long clientClockNanos, RequestOptions options);
 }

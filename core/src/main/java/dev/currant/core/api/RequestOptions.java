@@ -25,8 +25,14 @@ public final class RequestOptions {
   /** The highest clock in the session token among the regions other than this replica's, or 0. */
   public long sessionClock;
 
-  /** The result of {@link ClientClockTracker#measureLostNanos}, or 0 without a client clock. */
+  /** How much time the local clock may have lost, or 0 without a client clock. */
   public long lostNanos;
+
+  /**
+   * Whether every write that was acknowledged before the request was sent is visible or pending
+   * here, whatever {@link #lostNanos} is.
+   */
+  public boolean provenByEcho;
 
   /** A write is refused unless its version is at least this clock. See {@link WriteFence}. */
   public long afterClock = WriteFence.NO_AFTER_CLOCK;
@@ -49,6 +55,7 @@ public final class RequestOptions {
     copy.timeoutNanos = timeoutNanos;
     copy.sessionClock = sessionClock;
     copy.lostNanos = lostNanos;
+    copy.provenByEcho = provenByEcho;
     copy.afterClock = afterClock;
     copy.beforeClock = beforeClock;
     copy.maxValueBytes = maxValueBytes;

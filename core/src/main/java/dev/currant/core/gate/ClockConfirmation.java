@@ -1,58 +1,102 @@
 package dev.currant.core.gate;
 
-import dev.currant.core.time.PeerClock;
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.ReadReplicaGates;
 import dev.currant.core.time.Times;
-import java.util.List;
+import java.util.Arrays;
 
 /**
- * Finds the local time before which no stop of the local clock affects any peer's offset.
+ * Finds the local time before which no stop of the local clock affects the gate.
  *
- * <p>One peer's confirmation holds for all, as long as their offsets were measured with no stop
- * between them. A new measurement may follow a stop, so every other offset must then be confirmed
- * by its own peer, or discarded. Owned by the replica thread.
+ * <p>No peer confirms the clock for another, since it may have stopped too. Once a time is a
+ * candidate, only promises whose sender has heard this replica since are converted. It is confirmed
+ * when the promises that were converted without that proof have expired. Owned by the replica
+ * thread.
  */
 final class ClockConfirmation {
-  private static final long CONFIRMATION_TIMEOUT_NANOS = Times.SECOND;
+  private final PeerSet peers;
+  private final ReadReplicaGates readReplicaGates;
+  private final long toleranceNanos;
 
-  private final List<PeerClock> clocks;
-  private long discontinuityNanos = Times.DISTANT_PAST;
-  private long confirmedNanos = Times.DISTANT_PAST;
+  /** By replica index. The horizon keeps a watermark's effect after its peer is reset. */
+  private final long[] latestSafeUntilNanos;
 
-  /** {@code clocks} is a live view, with one element per peer. */
-  ClockConfirmation(List<PeerClock> clocks) {
-    this.clocks = clocks;
+  private long candidateNanos;
+  private long expiryNanos = Times.DISTANT_PAST;
+  private long confirmedNanos;
+  private long gainedNanos;
+
+  ClockConfirmation(PeerSet peers, ReadReplicaGates readReplicaGates, ReplicaConfig config) {
+    this.peers = peers;
+    this.readReplicaGates = readReplicaGates;
+    this.toleranceNanos = config.clockErrorNanos() / 2;
+    this.latestSafeUntilNanos = new long[config.replicaCount()];
+    Arrays.fill(latestSafeUntilNanos, Times.DISTANT_PAST);
+    // A replica that needs no peer's promise does not depend on its clock.
+    this.confirmedNanos =
+        config.getRequiredPeerCount() == 0 ? Times.DISTANT_FUTURE : Times.DISTANT_PAST;
+    this.candidateNanos = confirmedNanos;
   }
 
-  long getConfirmedNanos() {
-    return confirmedNanos;
+  ClockSnapshot createSnapshot(long nowNanos) {
+    long echoNanos = peers.getQuorumValue(Peer::getCoveredNanos, Times.DISTANT_FUTURE);
+    long echoHorizonNanos =
+        peers.getQuorumValue(
+            peer ->
+                peer.getCoveredNanos() >= echoNanos
+                    ? peer.getSafeUntilNanos(nowNanos)
+                    : Times.DISTANT_PAST,
+            Times.DISTANT_FUTURE);
+    return new ClockSnapshot(confirmedNanos, gainedNanos, echoNanos, echoHorizonNanos);
   }
 
-  /** Returns whether times that were converted with the earlier offsets must be withdrawn. */
-  boolean updateConfirmation(long nowNanos) {
-    long previousDiscontinuityNanos = discontinuityNanos;
-    for (PeerClock clock : clocks) {
-      discontinuityNanos = Math.max(discontinuityNanos, clock.getDiscontinuityNanos());
+  void updateConfirmation(long horizonNanos, long holdSequence, long nowNanos) {
+    for (Peer peer : peers) {
+      gainedNanos += peer.clock.takeGainedNanos();
+      latestSafeUntilNanos[peer.index] =
+          Math.max(
+              latestSafeUntilNanos[peer.index], peer.getHeldSafeUntilNanos(holdSequence, nowNanos));
     }
-    boolean offsetsChanged = discontinuityNanos != previousDiscontinuityNanos;
-    boolean consistent = true;
-    long latestNanos = confirmedNanos;
-    for (PeerClock clock : clocks) {
-      if (!clock.hasOffset(nowNanos)) {
-        continue;
-      }
-      long validNanos = Math.max(clock.getConfirmedNanos(), clock.getDiscontinuityNanos());
-      if (validNanos >= discontinuityNanos) {
-        latestNanos = Math.max(latestNanos, clock.getConfirmedNanos());
-      } else if (nowNanos - validNanos > CONFIRMATION_TIMEOUT_NANOS) {
-        clock.discardOffset();
-        offsetsChanged = true;
-      } else {
-        consistent = false;
+    if (candidateNanos == confirmedNanos) {
+      long nextNanos = findCandidateNanos(nowNanos);
+      if (nextNanos > candidateNanos) {
+        adoptCandidate(nextNanos, holdSequence, nowNanos);
       }
     }
-    if (consistent) {
-      confirmedNanos = latestNanos;
+    if (Math.min(nowNanos, horizonNanos) > expiryNanos) {
+      confirmedNanos = candidateNanos;
     }
-    return offsetsChanged;
+  }
+
+  /** Returns the latest time that keeps the promises of every live peer convertible. */
+  private long findCandidateNanos(long nowNanos) {
+    long earliestNanos = Times.DISTANT_FUTURE;
+    for (Peer peer : peers) {
+      if (peer.hasRecentEcho(nowNanos)) {
+        earliestNanos = Math.min(earliestNanos, peer.getCoveredNanos());
+      }
+    }
+    return earliestNanos == Times.DISTANT_FUTURE ? Times.DISTANT_PAST : earliestNanos;
+  }
+
+  private void adoptCandidate(long nextNanos, long holdSequence, long nowNanos) {
+    candidateNanos = nextNanos;
+    expiryNanos = Times.DISTANT_PAST;
+    for (Peer peer : peers) {
+      peer.setRequiredEchoNanos(nextNanos);
+      boolean areEarlierPromisesProven =
+          peer.hasConfirmedWatermark()
+              && peer.getHeldSafeUntilNanos(holdSequence, nowNanos) + toleranceNanos
+                  >= latestSafeUntilNanos[peer.index];
+      if (!areEarlierPromisesProven) {
+        expiryNanos = Math.max(expiryNanos, readReplicaGates.getLatestFirmNanos(peer.index));
+        // Its vote may have joined one that any other peer cast before stopping too.
+        for (long safeUntilNanos : latestSafeUntilNanos) {
+          expiryNanos = Math.max(expiryNanos, safeUntilNanos);
+        }
+      }
+    }
   }
 }

@@ -29,7 +29,6 @@ public final class Gate {
   private final Estimator estimator;
   private final LongUnaryOperator roundTripSource;
   private final ClockConfirmation clockConfirmation;
-  private final WatermarkExpiry watermarkExpiry;
   final HeldKeys heldKeys;
   private long horizonNanos = DISTANT_PAST;
   private long streamClock;
@@ -43,9 +42,7 @@ public final class Gate {
     this.table = table;
     this.estimator = estimator;
     this.roundTripSource = peers::getLiveRoundTripNanos;
-    this.clockConfirmation = new ClockConfirmation(peers.getClocks());
-    this.watermarkExpiry =
-        new WatermarkExpiry(peers, table.readReplicaGates, local.config.replicaCount());
+    this.clockConfirmation = new ClockConfirmation(peers, table.readReplicaGates, local.config);
     this.heldKeys = heldKeys;
     this.snapshot = createSnapshot(local.getNowNanos());
   }
@@ -76,11 +73,7 @@ public final class Gate {
   /** Withdraws every claim in local time, after the local clock may have stopped. */
   public void discardHorizon() {
     peers.forEach(peer -> peer.clock.discardOffset());
-    resetHorizon();
-    snapshot = createSnapshot(local.getNowNanos());
-  }
 
-  private void resetHorizon() {
     horizonNanos = DISTANT_PAST;
     table.setUnvotedGateNanos(DISTANT_PAST);
     if (local.config.isReadReplica()) {
@@ -88,13 +81,12 @@ public final class Gate {
     } else {
       table.advanceAllGates();
     }
+    snapshot = createSnapshot(local.getNowNanos());
   }
 
   /** An earlier snapshot stays right, so the time of this call affects only how many reads wait. */
   public void publishSnapshot(long nowNanos) {
-    if (clockConfirmation.updateConfirmation(nowNanos)) {
-      resetHorizon();
-    }
+
     if (local.config.isReadReplica()) {
       table.readReplicaGates.updateGates(peers, nowNanos);
     }
@@ -107,8 +99,7 @@ public final class Gate {
       local.raiseVisibleThrough(Math.min(streamClock, table.getLowestPendingStamp() - 1));
       table.setUnvotedGateNanos(findEarliestSafeUntil(nowNanos));
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
-      watermarkExpiry.updateExpiry(
-          clockConfirmation.getConfirmedNanos(), horizonNanos, holdSequence, nowNanos);
+      clockConfirmation.updateConfirmation(horizonNanos, holdSequence, nowNanos);
     } else if (peers.isFirstBoot()) {
       estimator.getErrorBudget().markFirstBoot();
     }
@@ -158,10 +149,7 @@ public final class Gate {
       expectedHorizonNanos = Math.min(expectedHorizonNanos, sendNanos + ackDelayNanos);
     }
     long shardOffsetNanos = local.clock.getShardOffsetNanos();
-    long clockConfirmedNanos =
-        local.config.getRequiredPeerCount() == 0
-            ? DISTANT_FUTURE
-            : watermarkExpiry.getConfirmedNanos();
+
     return new GateSnapshot(
         horizonNanos,
         computeHeldHorizon(nowNanos),
@@ -171,7 +159,7 @@ public final class Gate {
         getCausalHorizonNanos(),
         local.getVisibleThrough(),
         getStreamClock(),
-        clockConfirmedNanos,
+        clockConfirmation.createSnapshot(nowNanos),
         shardOffsetNanos,
         estimator.refreshModel(nowNanos, nowNanos + shardOffsetNanos, roundTripSource),
         createLease(nowNanos));

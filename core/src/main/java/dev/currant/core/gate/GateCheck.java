@@ -68,7 +68,9 @@ final class GateCheck {
     this.refusedForRisk = false;
     this.startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();
-    if (gapNanos > 0) {
+    if (gapNanos > 0 && options.provenByEcho) {
+      gapNanos = 0;
+    } else if (gapNanos > 0) {
       // Only the audit of an estimate needs the key, and storing a reference costs a GC barrier.
       this.keyBuffer = keyBuffer;
       this.keyOffset = keyOffset;

@@ -15,7 +15,6 @@ import dev.currant.core.lease.LeaseSnapshot;
  * @param causalHorizonNanos see {@link Gate#getCausalHorizonNanos}
  * @param visibleThrough every entry saved by this hybrid clock is visible here
  * @param streamClock every entry saved by this hybrid clock is visible or pending here
- * @param clockConfirmedNanos no stop of the local clock before this time affects the horizons
  * @param shardOffsetNanos shard time minus monotonic time
  */
 record GateSnapshot(
@@ -27,7 +26,7 @@ record GateSnapshot(
     long causalHorizonNanos,
     long visibleThrough,
     long streamClock,
-    long clockConfirmedNanos,
+    ClockSnapshot clock,
     long shardOffsetNanos,
     RiskModel model,
     LeaseSnapshot lease) {

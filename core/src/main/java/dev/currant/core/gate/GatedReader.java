@@ -127,8 +127,8 @@ final class GatedReader implements ReplicaReader {
   @Override
   public ClientClockTracker createClientClockTracker() {
     ConnectionClock clock = new ConnectionClock();
-    return clientClockNanos ->
-        clock.measureLostNanos(clientClockNanos, batchNanos, snapshot.clockConfirmedNanos());
+    return (clientClockNanos, options) ->
+        clock.applyClientClock(clientClockNanos, batchNanos, snapshot.clock(), options);
   }
 
   private GateCheck checkGate(byte[] key, int slot, RequestOptions options) {

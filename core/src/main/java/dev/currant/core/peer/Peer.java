@@ -68,6 +68,7 @@ public final class Peer {
   private long newestSendNanos = DISTANT_PAST;
   private long newestSample = WindowedMaximum.EMPTY;
   private long lastHeardNanos = DISTANT_PAST;
+  private long requiredEchoNanos = DISTANT_PAST;
   private boolean hearsLocalReplica;
   private long highestPacketNumber;
   private long highestPacketClock;
@@ -139,7 +140,7 @@ public final class Peer {
         header.clockReport,
         local.clock.getWallOffsetNanos() - newStatus.wallOffsetNanos(),
         nowNanos);
-    clock.recordEcho(newStatus.echoNanos(), newStatus.echoSample(), nowNanos);
+    clock.recordEcho(newStatus.echoNanos(), newStatus.echoSample(), header.clockReport, nowNanos);
     boolean hasOffset = clock.hasOffset(nowNanos);
     roundTripNanos =
         Math.clamp(
@@ -227,9 +228,46 @@ public final class Peer {
                 + local.config.heartbeatNanos();
   }
 
+  /** Returns the latest local send time that the peer had received at its newest promise. */
+  private long getEchoNanos() {
+    Watermark watermark = getTrustedWatermark();
+    if (watermark != null) {
+      return watermark.echoNanos();
+    }
+    return status == null ? DISTANT_PAST : status.echoNanos();
+  }
+
+  /** Returns a local time before which no stop of the local clock affects the newest promise. */
+  public long getCoveredNanos() {
+    return Math.min(getEchoNanos(), clock.getCoveredNanos());
+  }
+
+  /** Returns whether packets flow in both directions, so that the peer's promises can be useful. */
+  public boolean hasRecentEcho(long nowNanos) {
+    return !isSuspectedVoter(nowNanos)
+        && nowNanos - getEchoNanos() < roundTripNanos + SILENCE_TIMEOUT_NANOS;
+  }
+
+  /** Stops converting the promises that can hide a stop of the local clock before the time. */
+  public void setRequiredEchoNanos(long requiredEchoNanos) {
+    this.requiredEchoNanos = requiredEchoNanos;
+  }
+
+  /**
+   * Returns whether a watermark is in use, and its offset was the same before and after the
+   * required echo.
+   */
+  public boolean hasConfirmedWatermark() {
+    return getConvertibleWatermark() != null && clock.getConfirmedNanos() >= requiredEchoNanos;
+  }
+
+  private boolean canConvertPromises(long nowNanos) {
+    return clock.hasOffset(nowNanos) && clock.getCoveredNanos() >= requiredEchoNanos;
+  }
+
   /** Returns the earliest local time that {@code peerNanos} can be, or the distant past. */
   public long convertToEarliest(long peerNanos, long nowNanos) {
-    return clock.hasOffset(nowNanos)
+    return canConvertPromises(nowNanos)
         ? peerNanos - clock.getHighestPromiseOffset(nowNanos)
         : DISTANT_PAST;
   }
@@ -263,7 +301,7 @@ public final class Peer {
       return;
     }
     Watermark previous = incoming.getWatermark();
-    if (previous != null && clock.hasOffset(nowNanos)) {
+    if (previous != null && canConvertPromises(nowNanos)) {
       long ageNanos = nowNanos - convertToEarliest(previous.sendNanos(), nowNanos);
       // The peer has extended its hold by the extra interval already.
       long lateNanos = reached.sendNanos() - previous.sendNanos() - local.config.heartbeatNanos();
@@ -285,10 +323,12 @@ public final class Peer {
     return trusted ? watermark : null;
   }
 
-  /** A stalled stream's watermark may be from before a stop of the peer's clock. */
+  /** A stalled stream's watermark may be from before a stop of either clock. */
   private @Nullable Watermark getConvertibleWatermark() {
     Watermark watermark = getTrustedWatermark();
-    return watermark != null && watermark.sendNanos() >= clock.getValidSincePeerNanos()
+    return watermark != null
+            && watermark.sendNanos() >= clock.getValidSincePeerNanos()
+            && watermark.echoNanos() >= requiredEchoNanos
         ? watermark
         : null;
   }

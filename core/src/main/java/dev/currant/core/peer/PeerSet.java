@@ -1,12 +1,10 @@
 package dev.currant.core.peer;
 
-import dev.currant.core.time.PeerClock;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
 import dev.currant.protocol.Limits;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -116,21 +114,6 @@ public final class PeerSet implements Iterable<Peer> {
     allPeers.clear();
     allPeers.addAll(peers);
     allPeers.addAll(readReplicas);
-  }
-
-  /** Returns a live view of the clocks of the peers' current incarnations. */
-  public List<PeerClock> getClocks() {
-    return new AbstractList<>() {
-      @Override
-      public PeerClock get(int index) {
-        return peers.get(index).clock;
-      }
-
-      @Override
-      public int size() {
-        return peers.size();
-      }
-    };
   }
 
   /** Forgets everything about a voter's previous incarnation. */

@@ -41,7 +41,12 @@ public final class PeerClock {
   private long adoptedWallClockOffset;
   private long wallClockOffset;
   private long validSincePeerNanos;
-  private long discontinuityNanos = Times.DISTANT_PAST;
+  private long reportedNanos = Times.DISTANT_PAST;
+
+  /** The highest adopted sample since the last fall that counted toward {@link #gainedNanos}. */
+  private long peakSample = WindowedMaximum.EMPTY;
+
+  private long gainedNanos;
   private long confirmedNanos = Times.DISTANT_PAST;
 
   public PeerClock(long clockErrorNanos, long heartbeatNanos) {
@@ -100,9 +105,9 @@ public final class PeerClock {
       }
       if (!matchesAdoptedReport(report, nowNanos)
           || sample < adoptedSample - getMaxShiftNanos(nowNanos)) {
-        discontinuityNanos = nowNanos;
         validSincePeerNanos = anchorNanos + anchorSample;
       }
+      recordGain(sample);
       adoptedWallClockOffset = wallClockOffset;
       adoptedSample = sample;
       highestSampleSinceAdoption = sample;
@@ -119,7 +124,10 @@ public final class PeerClock {
    * the local clock lowers that sample, and a slower link lowers it further, so one cannot hide the
    * other as it can in the packets that arrive here.
    */
-  public void recordEcho(long echoNanos, long echoSample, long nowNanos) {
+  public void recordEcho(long echoNanos, long echoSample, long report, long nowNanos) {
+    if (report != WindowedMaximum.EMPTY) {
+      reportedNanos = Math.max(reportedNanos, echoNanos - 2 * periodNanos);
+    }
     if (matchesAdoptedReport(echoSample, nowNanos)) {
       confirmedNanos = echoNanos;
     }
@@ -130,9 +138,19 @@ public final class PeerClock {
     return confirmedNanos;
   }
 
-  /** Returns when an offset was last adopted that may follow a stop of either clock. */
-  public long getDiscontinuityNanos() {
-    return discontinuityNanos;
+  /**
+   * Returns a local time before which {@link #getHighestPromiseOffset} includes every stop of the
+   * local clock: there was none, or the peer's report is from packets that were sent after it.
+   */
+  public long getCoveredNanos() {
+    return Math.max(confirmedNanos, reportedNanos);
+  }
+
+  /** Returns how far the local clock may have run ahead in the measurements since the last call. */
+  public long takeGainedNanos() {
+    long takenNanos = gainedNanos;
+    gainedNanos = 0;
+    return takenNanos;
   }
 
   /** Returns the peer's time before which its clock may have had another offset. */
@@ -212,6 +230,14 @@ public final class PeerClock {
     long unseenRiseNanos =
         adoptedReport - latestReport - (highestSampleSinceAdoption - adoptedSample);
     return getHighestOffset(nowNanos) + Math.max(0, unseenRiseNanos - getMaxShiftNanos(nowNanos));
+  }
+
+  private void recordGain(long sample) {
+    peakSample = Math.max(peakSample, sample);
+    if (peakSample - sample > toleranceNanos) {
+      gainedNanos += peakSample - sample;
+      peakSample = sample;
+    }
   }
 
   private boolean matchesAdoptedReport(long report, long nowNanos) {

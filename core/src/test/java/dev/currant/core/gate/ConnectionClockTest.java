@@ -3,6 +3,7 @@ package dev.currant.core.gate;
 import static dev.currant.core.time.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.RequestOptions;
 import org.junit.jupiter.api.Test;
 
 class ConnectionClockTest {
@@ -12,8 +13,27 @@ class ConnectionClockTest {
   private final ConnectionClock clock = new ConnectionClock();
 
   private long measureLost(long stoppedNanos, long nowNanos, long confirmedNanos) {
-    return clock.measureLostNanos(
-        nowNanos + CLIENT_OFFSET + stoppedNanos, nowNanos, confirmedNanos);
+    return applyClock(
+            nowNanos + CLIENT_OFFSET + stoppedNanos,
+            nowNanos,
+            new ClockSnapshot(confirmedNanos, 0, 0, 0))
+        .lostNanos;
+  }
+
+  private RequestOptions applyClock(long clientClockNanos, long nowNanos, ClockSnapshot snapshot) {
+    RequestOptions options = new RequestOptions();
+    clock.applyClientClock(clientClockNanos, nowNanos, snapshot, options);
+    return options;
+  }
+
+  @Test
+  void nearestPeersProveOnlyTheReadsThatWereSentBeforeTheirHorizon() {
+    ClockSnapshot snapshot = new ClockSnapshot(0, 0, SECOND + 1, SECOND + 30);
+    assertThat(
+            applyClock(SECOND, SECOND, new ClockSnapshot(0, 0, SECOND, SECOND + 30)).provenByEcho)
+        .isFalse();
+    assertThat(applyClock(SECOND + 30, SECOND + 10, snapshot).provenByEcho).isTrue();
+    assertThat(applyClock(SECOND + 31, SECOND + 10, snapshot).provenByEcho).isFalse();
   }
 
   @Test
@@ -34,8 +54,18 @@ class ConnectionClockTest {
   @Test
   void boundsExtremeClientClocks() {
     measureLost(0, SECOND, 0);
-    assertThat(clock.measureLostNanos(Long.MAX_VALUE, 2 * SECOND, SECOND + 1))
-        .isEqualTo(UNKNOWN_LOSS);
-    assertThat(clock.measureLostNanos(Long.MIN_VALUE, 2 * SECOND, SECOND + 1)).isZero();
+    ClockSnapshot snapshot = new ClockSnapshot(SECOND + 1, 0, 0, 0);
+    assertThat(applyClock(Long.MAX_VALUE, 2 * SECOND, snapshot).lostNanos).isEqualTo(UNKNOWN_LOSS);
+    assertThat(applyClock(Long.MIN_VALUE, 2 * SECOND, snapshot).lostNanos).isZero();
+  }
+
+  @Test
+  void earlierStopOfTheClientsClockDoesNotHideALocalStop() {
+    measureLost(0, SECOND, 0);
+    for (long nowNanos = 2 * SECOND; nowNanos <= 5 * SECOND; nowNanos += SECOND / 10) {
+      measureLost(-20 * SECOND, nowNanos, nowNanos - 1);
+    }
+
+    assertThat(measureLost(-12 * SECOND, 5 * SECOND + 10, 5 * SECOND)).isEqualTo(8 * SECOND);
   }
 }

@@ -43,7 +43,7 @@ class GateCheckTest {
             0,
             VISIBLE_THROUGH,
             STREAM_CLOCK,
-            0,
+            gate.getSnapshot().clock(),
             0,
             gate.getSnapshot().model(),
             gate.getSnapshot().lease());

@@ -88,10 +88,11 @@ class PeerClockTest {
     exchangeHeartbeats(SECOND, 39 * MILLISECOND, 39 * MILLISECOND, 0);
     trueOffset += 4 * MILLISECOND;
     long echoSample = -trueOffset - 39 * MILLISECOND;
-    clock.recordEcho(nowNanos, echoSample, nowNanos);
+    clock.recordEcho(nowNanos, echoSample, echoSample, nowNanos);
     assertThat(clock.getConfirmedNanos()).isLessThan(nowNanos);
     exchangeHeartbeats(SECOND, 39 * MILLISECOND, 39 * MILLISECOND, 0);
-    assertThat(clock.getDiscontinuityNanos()).isGreaterThan(nowNanos - SECOND);
+    clock.recordEcho(nowNanos, echoSample, echoSample, nowNanos);
+    assertThat(clock.getConfirmedNanos()).isEqualTo(nowNanos);
     assertBoundsContainTrueOffset(5 * MILLISECOND);
   }
 

@@ -3,6 +3,7 @@ package dev.currant.server.command;
 import dev.currant.core.api.ClientClockTracker;
 import dev.currant.core.api.LeaseCursor;
 import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.Connection;
@@ -88,11 +89,11 @@ final class ClientSession implements CommandHandler {
     return queuedNanos;
   }
 
-  long measureLostNanos(ReplicaReader reader, long clientClockNanos) {
+  void applyClientClock(ReplicaReader reader, long clientClockNanos, RequestOptions options) {
     if (clockTracker == null || !reader.equals(trackedReader)) {
       trackedReader = reader;
       clockTracker = reader.createClientClockTracker();
     }
-    return clockTracker.measureLostNanos(clientClockNanos);
+    clockTracker.applyClientClock(clientClockNanos, options);
   }
 }

@@ -214,7 +214,7 @@ final class OptionParser {
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     LocalReplicaView replica = dispatcher.getServingView();
     if (replica != null) {
-      settings.options.lostNanos = session.measureLostNanos(replica.reader(), clientClockNanos);
+      session.applyClientClock(replica.reader(), clientClockNanos, settings.options);
     }
   }
 }

@@ -62,6 +62,7 @@ public final class RequestSettings {
     options.backfill = false;
     options.timeoutNanos = DEFAULT_TIMEOUT_NANOS;
     options.lostNanos = 0;
+    options.provenByEcho = false;
     options.afterClock = WriteFence.NO_AFTER_CLOCK;
     options.beforeClock = WriteFence.NO_BEFORE_CLOCK;
   }
@@ -79,6 +80,7 @@ public final class RequestSettings {
     options.backfill = source.options.backfill;
     options.timeoutNanos = source.options.timeoutNanos;
     options.lostNanos = source.options.lostNanos;
+    options.provenByEcho = source.options.provenByEcho;
     options.afterClock = source.options.afterClock;
     options.beforeClock = source.options.beforeClock;
     token.mergeToken(source.token);

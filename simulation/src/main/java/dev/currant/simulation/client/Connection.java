@@ -40,7 +40,9 @@ public final class Connection {
         delayNanos,
         () ->
             handler.receiveLeaseRequest(
-                leaseCursor, () -> clockTracker.measureLostNanos(clientClockNanos), onGrant));
+                leaseCursor,
+                options -> clockTracker.applyClientClock(clientClockNanos, options),
+                onGrant));
   }
 
   private void scheduleArrival(EventQueue events, long delayNanos, Runnable arrival) {

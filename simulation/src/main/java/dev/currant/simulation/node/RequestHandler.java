@@ -22,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,10 +84,10 @@ public final class RequestHandler {
 
   /** As {@link #receiveRequest}. {@code lostNanos} measures the request's client clock. */
   public void receiveLeaseRequest(
-      LeaseCursor cursor, LongSupplier lostNanos, Consumer<LeaseGrant> onGrant) {
+      LeaseCursor cursor, Consumer<RequestOptions> clockApplier, Consumer<LeaseGrant> onGrant) {
     Runnable answer =
         () -> {
-          options.lostNanos = lostNanos.getAsLong();
+          clockApplier.accept(options);
           onGrant.accept(reader.grantLease(cursor, options));
         };
     thread.execute(() -> leaseRequests.add(answer));
@@ -98,7 +97,7 @@ public final class RequestHandler {
     thread.execute(
         () -> {
           reader.beginBatch();
-          clockTracker.measureLostNanos(clientClockNanos);
+          clockTracker.applyClientClock(clientClockNanos, options);
         });
   }
 
@@ -134,10 +133,11 @@ public final class RequestHandler {
     Request request = exchange.request;
     request.copyOptionsTo(options);
     long clientClockNanos = request.getClientClockNanos();
-    options.lostNanos =
-        clientClockNanos == Request.NO_CLIENT_CLOCK
-            ? 0
-            : exchange.clockTracker.measureLostNanos(clientClockNanos);
+    options.lostNanos = 0;
+    options.provenByEcho = false;
+    if (clientClockNanos != Request.NO_CLIENT_CLOCK) {
+      exchange.clockTracker.applyClientClock(clientClockNanos, options);
+    }
     byte[] key = keySpace.getKey(request.getKeyIndex());
     int slot = keySpace.getSlot(request.getKeyIndex());
     if (request.getBatchId() != Request.NO_BATCH) {

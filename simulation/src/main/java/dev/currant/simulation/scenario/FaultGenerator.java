@@ -17,7 +17,7 @@ final class FaultGenerator {
   private static final int MAX_FAULT_COUNT = 14;
 
   /** The default limit of chrony. */
-  private static final long MAX_SLEW_PPM = 83_333;
+  static final long MAX_SLEW_PPM = 83_333;
 
   private static final double PATTERN_PROBABILITY = 0.4;
 

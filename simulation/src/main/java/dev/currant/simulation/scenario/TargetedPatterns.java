@@ -81,24 +81,37 @@ final class TargetedPatterns {
     }
   }
 
-  /** A node's clock stops, and each peer is silent, restarted or slower when it runs again. */
+  /**
+   * A node's clock stops, perhaps after a slew. Each peer stops too, or is silent, restarted or
+   * slower when it runs again.
+   */
   private void addHiddenClockStop() {
     int stoppedIndex = drawUnusedNode();
     long stopNanos = choices.drawLogUniform(5 * MILLISECOND, SECOND);
     long wakeNanos = startNanos + stopNanos;
-    scenario.reconnectProbability = choices.drawOneOf(scenario.reconnectProbability, 0.05);
+    scenario.reconnectProbability = choices.drawOneOf(scenario.reconnectProbability, 0.05, 0);
+    if (scenario.timingModel.allowsWallClockSkew() && choices.drawBoolean(0.3)) {
+      long slewNanos = choices.drawLong(startNanos / 2, startNanos);
+      long partsPerMillion = choices.drawSigned(1_000, FaultGenerator.MAX_SLEW_PPM);
+      scenario.faults.add(
+          new Fault(FaultKind.CLOCK_SLEW, 0, slewNanos, stoppedIndex, 0, partsPerMillion));
+    }
     scenario.faults.add(
         new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, startNanos, stopNanos, stoppedIndex));
     for (int peerIndex : otherIndexes) {
       long endNanos = wakeNanos + choices.drawLogUniform(10 * MILLISECOND, SECOND);
-      switch (choices.drawInt(0, 2)) {
+      switch (choices.drawInt(0, 3)) {
         case 0 -> addCut(stoppedIndex, peerIndex, startNanos, endNanos);
         case 1 -> {
           addCut(stoppedIndex, peerIndex, startNanos, wakeNanos);
           addRestart(FaultKind.CRASH, peerIndex, startNanos + MILLISECOND);
         }
+        case 2 ->
+            scenario.faults.add(
+                new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, startNanos, stopNanos, peerIndex));
         default -> {
-          long delayNanos = Math.min(500 * MILLISECOND, choices.drawLong(stopNanos, 2 * stopNanos));
+          long excessNanos = choices.drawLogUniform(MILLISECOND / 10, stopNanos);
+          long delayNanos = Math.min(500 * MILLISECOND, stopNanos + excessNanos);
           addLinkFault(
               FaultKind.SLOW_LINK, stoppedIndex, peerIndex, startNanos, endNanos, delayNanos);
         }
