@@ -105,6 +105,7 @@ final class ClientDriver {
                     .whenComplete(this::recordResult);
             case "CMSET" -> CompletableFuture.runAsync(this::writeRows, BLOCKING_THREADS);
             case "POLL" -> CompletableFuture.runAsync(this::pollKeys, BLOCKING_THREADS);
+            case "ALTERNATE" -> CompletableFuture.runAsync(this::alternateReads, BLOCKING_THREADS);
             default -> throw new IllegalArgumentException("unknown call " + name);
           };
       future.whenComplete((result, error) -> printOutput());
@@ -144,6 +145,31 @@ final class ClientDriver {
         poller.nextReadNanos.join();
         poller.recordLastHit();
       }
+    }
+
+    /** Of consecutive pairs with equal outcomes, records the first. */
+    private void alternateReads() {
+      List<String> lastOutcomes = List.of();
+      while (System.nanoTime() - startNanos < POLLING_NANOS) {
+        List<Item> pair =
+            readFirstKey(options.withConfidence(1))
+                .thenCompose(miss -> readFirstKey(options).thenApply(next -> List.of(miss, next)))
+                .join();
+        List<String> outcomes = pair.stream().map(item -> formatOutcome(item.outcome())).toList();
+        if (!outcomes.equals(lastOutcomes)) {
+          pair.forEach(this::recordItem);
+        }
+        lastOutcomes = outcomes;
+      }
+    }
+
+    private CompletableFuture<Item> readFirstKey(RequestOptions readOptions) {
+      long sendNanos = System.nanoTime();
+      return commands
+          .getAsync(keys.get(0), readOptions)
+          .handle(
+              (result, error) ->
+                  new Item(0, sendNanos, System.nanoTime(), error == null ? result : error));
     }
 
     private void recordResult(Object result, Throwable error) {

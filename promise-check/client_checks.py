@@ -51,18 +51,18 @@ def check_backfills(index: WriteIndex) -> Iterator[str]:
 
 
 def check_feed(history: History, index: WriteIndex) -> Iterator[str]:
-    """A pass covers each write that was sent after the first pass, and acknowledged before it."""
-    if not history.feed_passes:
-        return
-    first_ns = history.feed_passes[0].end_ns
-    writes = [w for w in index.writes if w.request.outcome == OK and w.request.send_ns > first_ns]
+    """A pass covers each write sent after the initial pass, and acknowledged before it."""
+    first_ns = 0
+    writes = [write for write in index.writes if write.request.outcome == OK]
     writes.sort(key=lambda write: -write.request.receive_ns)
     latest_changes: dict[str, Read] = {}
     for feed_pass in history.feed_passes:
+        if feed_pass.is_initial:
+            first_ns = feed_pass.end_ns
         latest_changes.update((change.key, change) for change in feed_pass.changes)
         while writes and writes[-1].request.receive_ns < feed_pass.start_ns:
             write = writes.pop()
             change = latest_changes.get(write.key)
             bound = index.get_source_bound(change) if change else NEVER_WRITTEN
-            if get_lower_bound(write).is_above(bound):
+            if write.request.send_ns > first_ns and get_lower_bound(write).is_above(bound):
                 yield f"pass at {feed_pass.start_ns} omits {write}; latest change: {change}"

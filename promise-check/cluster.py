@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -116,7 +118,17 @@ class Cluster:
     def read_log(self, node_id: str) -> str:
         return Path(self._read_nodes()[node_id]["log_file"]).read_text()
 
+    def log_event(self, description: str) -> None:
+        """Relates the recording's clock to that of the node logs."""
+        with (self.directory / "events.txt").open("a") as file:
+            print(datetime.now(UTC).isoformat(), time.monotonic_ns(), description, file=file)
+
+    def count_repaired_rows(self) -> int:
+        logs = "".join(file.read_text() for file in self.directory.glob("*/*.log"))
+        return sum(map(int, re.findall(r"Repairing (\d+) rows", logs)))
+
     def record_start_of_outage(self, node_id: str) -> None:
+        self.log_event(f"  outage of {node_id}")
         self._down_since_ns.setdefault(node_id, time.monotonic_ns())
 
     async def recreate_read_replica(self, node_id: str) -> None:
@@ -144,6 +156,24 @@ class Cluster:
             self.record_start_of_outage(node_id)
             os.kill(pid, signal.SIGKILL)
         await wait_for_exit(pids)
+
+    async def copy_disks(self, *node_ids: str) -> None:
+        """Kills the nodes, copies their data for `restore_disks`, and restarts them."""
+        await self.kill_nodes(*node_ids)
+        for directory in map(self.get_data_directory, node_ids):
+            await asyncio.to_thread(shutil.copytree, directory, directory.with_name("backup"))
+        await self.restart_nodes(*node_ids)
+
+    async def restore_disks(self, *node_ids: str) -> None:
+        """Kills the nodes, and leaves them dead."""
+        await self.kill_nodes(*node_ids)
+        for directory in map(self.get_data_directory, node_ids):
+            shutil.rmtree(directory)
+            directory.with_name("backup").rename(directory)
+
+    def delete_markers(self) -> None:
+        for marker in self.marker_directory.iterdir():
+            marker.unlink()
 
     async def drain_node(self, node_id: str) -> None:
         pid = self._read_nodes()[node_id]["pid"]

@@ -54,16 +54,9 @@ class Faults:
     async def restore_old_disks(self) -> None:
         """Kills and restarts nodes, then restarts them again on a copy from the first kill."""
         victims = self._choose_minority()
-        directories = [self._cluster.get_data_directory(node_id) for node_id in victims]
-        await self._cluster.kill_nodes(*victims)
-        for directory in directories:
-            await asyncio.to_thread(shutil.copytree, directory, directory.with_name("backup"))
-        await self._cluster.restart_nodes(*victims)
+        await self._cluster.copy_disks(*victims)
         await asyncio.sleep(2)
-        await self._cluster.kill_nodes(*victims)
-        for directory in directories:
-            shutil.rmtree(directory)
-            directory.with_name("backup").rename(directory)
+        await self._cluster.restore_disks(*victims)
         await self._cluster.restart_nodes(*victims)
 
     async def damage_disks(self) -> None:
@@ -102,8 +95,7 @@ class Faults:
         node_ids = [node.node_id for node in self._cluster.nodes]
         await self._cluster.kill_nodes(*node_ids)
         if self._random.random() < 0.5:
-            for marker in self._cluster.marker_directory.iterdir():
-                marker.unlink()
+            self._cluster.delete_markers()
         await self._cluster.restart_nodes(*node_ids)
 
     async def restart_nodes_in_turn(self) -> None:

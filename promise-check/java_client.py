@@ -17,6 +17,8 @@ from replies import build_value, parse_value_id
 
 # Reads each key every 0.2 ms for 200 ms, so a read follows every acknowledgement at once.
 POLL = "POLL"
+# For 200 ms, follows each read at confidence 1, which never hits, at once by an ordinary one.
+ALTERNATE = "ALTERNATE"
 JVM_OPTIONS = ("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
 ABSENT = "-"
 DEFAULT_CACHE_BYTES = 16 << 20
@@ -94,7 +96,7 @@ class JavaClient:
         assert self._process.stdin is not None
         self._process.stdin.write(f"{' '.join(fields)}\n".encode())
         *items, token = await future
-        if command.name != POLL and len(items) != len(command.keys):
+        if command.name not in (POLL, ALTERNATE) and len(items) != len(command.keys):
             raise ClusterError(f"Java client {self.name} returned {items} for {command}")
         outcomes = [self._record_item(command, value_ids, item) for item in items]
         return Result(next((code for code in outcomes if code != OK), OK), token.encode())

@@ -5,7 +5,7 @@ import random
 import time
 
 from cluster import Cluster
-from java_client import POLL, JavaClient
+from java_client import ALTERNATE, POLL, JavaClient
 from recorder import Command, Recorder, Route
 from workload import BULK_DEADLINE_MS, ITEM_KEYS
 
@@ -14,6 +14,7 @@ OVERFLOW_ROW_COUNT = 70_000
 ROWS_PER_COMMAND = 250
 CONCURRENT_COMMAND_COUNT = 40
 KILLED_CLIENT_COUNT = 3
+ALTERNATION_WRITE_COUNT = 400
 
 
 class LeaseFaults:
@@ -78,6 +79,43 @@ class LeaseFaults:
                 else:
                     await self._time_write(keys, state)
                     client.set_paused(False)
+
+    async def alternate_misses_and_hits(self) -> None:
+        """A node shows a version before its acknowledgement, while the old row is still leased.
+
+        That answer usually replaces the row. It cannot if its entry came late, or if it is from
+        the region's other copy, so the links lose packets and the copies pause.
+        """
+        keys, links = ["alternating"], ["ab", "ac", "bc"]
+        nodes = [n for n in self._cluster.nodes if n.shard == self._recorder.get_shard(keys[0])]
+        clients = [JavaClient(f"{region}-alternating", self._recorder) for region in "bc"]
+
+        async def write_key() -> None:
+            for _ in range(ALTERNATION_WRITE_COUNT):
+                node = self._random.choice(nodes)
+                self._recorder.submit_command(Route(node.region, node), Command("CSET", keys))
+                await asyncio.sleep(0.025)
+
+        async def read_key(client: JavaClient) -> None:
+            while not writer.done():
+                await client.run_command(Command(ALTERNATE, keys))
+
+        async def pause_copies() -> None:
+            while not writer.done():
+                node_id = self._random.choice([n.node_id for n in nodes if n.region == "c"])
+                self._cluster.pause_node(node_id)
+                await asyncio.sleep(0.015)
+                await self._cluster.resume_node(node_id)
+                await asyncio.sleep(0.1)
+
+        await asyncio.gather(*(client.start_process() for client in clients))
+        try:
+            await self._cluster.change_links(links, "--loss-percent=2", "--jitter-ms=10")
+            writer = asyncio.create_task(write_key())
+            await asyncio.gather(writer, pause_copies(), *map(read_key, clients))
+            await self._cluster.change_links(links, "--restore")
+        finally:
+            await asyncio.gather(*(client.kill_process() for client in clients))
 
     async def _time_write(self, keys: list[str], holder_state: str) -> None:
         start_ns = time.monotonic_ns()

@@ -21,6 +21,7 @@ class MigrationLoad:
         self._signals = signals
         self._serial_numbers = itertools.count()
         self._cursor = b"NOW"
+        self._cursor_ns = time.monotonic_ns()
         self._session_option: list[Argument] = []
 
     async def run_clients(self) -> None:
@@ -46,6 +47,7 @@ class MigrationLoad:
         """Takes each page from a random node. All pages form one session."""
         history, start_ns = self.recorder.history, time.monotonic_ns()
         changes: list[Read] = []
+        is_initial = self._cursor == b"NOW"
         while not self._signals.stop.is_set():
             route = self._random.choice(self._routes)
             count = self._random.choice([200, 5000])
@@ -61,10 +63,13 @@ class MigrationLoad:
                 session="feed",
                 step=next(self._serial_numbers),
                 requested_confidence=0,
+                cursor_ns=self._cursor_ns,
             )
             if isinstance(reply, ErrorReply):
                 if reply.get_code() == "ERR":
-                    history.requests.append(apply_error(request, reply))
+                    history.rejected_cursors.append(apply_error(request, reply))
+                    self._cursor, self._cursor_ns = b"NOW", request.receive_ns
+                    return
                 await asyncio.sleep(0.05)
                 continue
             self._cursor, is_caught_up, rows, token = reply
@@ -74,5 +79,7 @@ class MigrationLoad:
                 changes.append(Read(request, key.decode(), value_id, parse_version(version)))
             if is_caught_up:
                 history.reads += changes
-                history.feed_passes.append(FeedPass(start_ns, request.receive_ns, changes))
+                feed_pass = FeedPass(start_ns, request.receive_ns, changes, is_initial)
+                history.feed_passes.append(feed_pass)
+                self._cursor_ns = start_ns
                 return

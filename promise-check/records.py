@@ -40,6 +40,8 @@ class Request(NamedTuple):
     is_backfill: bool = False
     # The Java client that made the call. Without a `session`, it used its default session.
     java_client: str = ""
+    # For CHANGES: the start of the last pass that caught up, which the cursor has passed.
+    cursor_ns: int = 0
 
 
 class Write(NamedTuple):
@@ -65,6 +67,11 @@ class Read(NamedTuple):
     path: str = ""
 
 
+def is_purge_bound(read: Read) -> bool:
+    """Whether the key had neither a row nor a tombstone. No write's version has these low bits."""
+    return read.value_id is None and read.version is not None and read.version % 8 == 7
+
+
 class Scan(NamedTuple):
     """A complete SCAN iteration over the keys that start with `prefix`."""
 
@@ -88,6 +95,8 @@ class FeedPass(NamedTuple):
     start_ns: int
     end_ns: int
     changes: list[Read]
+    # The pass began at the cursor NOW, so it covers no earlier write.
+    is_initial: bool = False
 
 
 class Interval(NamedTuple):
@@ -112,6 +121,7 @@ class History:
     scans: list[Scan] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
     feed_passes: list[FeedPass] = field(default_factory=list)
+    rejected_cursors: list[Request] = field(default_factory=list)
     # The state of a client that held a lease on a key, and the nanoseconds that its write took.
     leased_writes: list[tuple[str, int]] = field(default_factory=list)
     # Periods in which a workload process ran late: evidence of an overloaded machine.
@@ -122,6 +132,8 @@ class History:
         self.writes += other.writes
         self.reads += other.reads
         self.scans += other.scans
+        self.exports += other.exports
+        self.rejected_cursors += other.rejected_cursors
         self.feed_passes += other.feed_passes
         self.leased_writes += other.leased_writes
         self.client_stalls += other.client_stalls

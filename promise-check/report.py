@@ -17,10 +17,12 @@
 - Deadlines: A running node answers a tagged request within 2 s of its deadline.
 - Scans, replies: A scan lists exactly the live keys. Replies have the documented shapes and error
   codes.
-- Exports: An export or a restored backup has each key once, with a written value that is no older
-  than its start.
+- Exports: An export, a restored backup or a copy that follows the feed has each key once, with a
+  written value that is no older than its start.
 - Backfills, changes: A backfill loses to every live write. A caught-up pass of the feed covers
   every write acknowledged before it.
+- Purging: A key reads with a purge bound only if no saved value up to that bound outlived its
+  deletes. Neither a tombstone nor a cursor expires within the retention.
 - Leased keys: A paused or dead holder adds at most 16 ms to the median write.
 - Permissions: A request above its role gets `NOAUTH` or `NOPERM`, and has no effect.
 - Availability: In each phase, 99% each of the reads, the writes and the bulk writes succeed while
@@ -38,14 +40,17 @@ gives the lowest availability with and without that exception.
 """
 
 import dataclasses
+import multiprocessing
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 
 import availability
 import client_checks
+import purge_checks
 import safety_checks
 from bursts import FOLLOWER_DEADLINE_MS
-from records import DEFAULT_CONFIDENCE, OK, Read, Write
+from records import DEFAULT_CONFIDENCE, OK, Read, Write, is_purge_bound
 from scenario import Recording, Scenario
 from workload import CONTROL_SESSION_PREFIX
 from write_index import WriteIndex
@@ -54,6 +59,10 @@ PRINTED_VIOLATION_COUNT = 3
 MINIMUM_SORTED_FILE_COUNT = 20
 MINIMUM_HIT_COUNT = 10_000
 MINIMUM_FEED_PASS_COUNT = 50
+MINIMUM_PURGED_KEY_COUNT = 1000
+WORKER_COUNT = 4
+
+worker_checks: dict[str, Iterator[str]] = {}
 
 
 def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], bool]:
@@ -85,6 +94,10 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "exports and backups": safety_checks.check_exports(history, index),
         "backfills": client_checks.check_backfills(index),
         "changes feed": client_checks.check_feed(history, index),
+        "purged keys": purge_checks.check_purged_keys(history, index),
+        "retention and cursors": purge_checks.check_retention(
+            history, index, scenario.get_retention_s() * 10**9
+        ),
         "writes of leased keys": client_checks.check_leased_writes(history),
         "reply shapes and codes": safety_checks.check_replies(history, timeline.redirections),
         "permissions": safety_checks.check_permissions(history, index),
@@ -99,12 +112,20 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         f"negative controls: {control_counts}",
     ]
     has_passed = True
-    for name, check in checks.items():
-        violations = list(check)
-        has_passed &= not violations
-        lines.append(f"FAIL {name}: {len(violations)}" if violations else f"pass {name}")
-        lines += [f"    {violation}" for violation in violations[:PRINTED_VIOLATION_COUNT]]
+    # A forked process inherits the generators and the history, which are too large to pickle.
+    context = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(WORKER_COUNT, context, worker_checks.update, (checks,)) as executor:
+        for name, (count, violations) in zip(checks, executor.map(run_check, checks)):
+            has_passed &= not count
+            lines.append(f"FAIL {name}: {count}" if count else f"pass {name}")
+            lines += [f"    {violation}" for violation in violations]
     return lines, has_passed
+
+
+def run_check(name: str) -> tuple[int, list[str]]:
+    """Returns the number of violations, and the first ones."""
+    violations = list(worker_checks[name])
+    return len(violations), violations[:PRINTED_VIOLATION_COUNT]
 
 
 def is_follower(read: Read) -> bool:
@@ -169,6 +190,11 @@ def check_scenario_coverage(recording: Recording, scenario: Scenario) -> Iterato
     pass_count = len(recording.history.feed_passes)
     if scenario.has_migration_load and pass_count < MINIMUM_FEED_PASS_COUNT:
         yield f"the changes feed caught up only {pass_count} times"
+    if scenario.has_migration_load and not recording.history.exports:
+        yield "no copy that follows the feed was completed"
+    purged_count = len({read.key for read in recording.history.reads if is_purge_bound(read)})
+    if scenario.is_purging and purged_count < MINIMUM_PURGED_KEY_COUNT:
+        yield f"only {purged_count} keys were read with a purge bound"
     codes = {request.outcome for request in recording.history.requests}
     if scenario.is_secure and not {"NOAUTH", "NOPERM"} <= codes:
         yield "no request got NOAUTH, or none got NOPERM"
@@ -183,7 +209,12 @@ def describe_traffic(
     paths = Counter(read.path or "unreported" for read in history.reads)
     yield f"{len(history.reads)} reads: {dict(paths)}; {len(history.scans)} scans"
     if history.exports:
-        yield f"rows per export: {[len(export.value_ids) for export in history.exports]}"
+        row_count = sum(len(export.value_ids) for export in history.exports)
+        yield f"{len(history.exports)} exports and copies, with {row_count} rows"
+    if bounds := [read.version for read in history.reads if is_purge_bound(read)]:
+        yield f"{len(bounds)} reads returned one of {len(set(bounds))} purge bounds"
+        yield f"{len(history.rejected_cursors)} cursors were rejected"
+    yield f"drift repair pulled {recording.repaired_row_count} rows"
     if history.feed_passes:
         yield f"{len(history.feed_passes)} passes of the changes feed"
     for state in sorted({state for state, _ in history.leased_writes}):
@@ -205,6 +236,9 @@ def describe_traffic(
         f"lowest availability: {availability.describe_lowest_ratio(outcomes)}; "
         f"by send time only: {availability.describe_lowest_ratio(by_send_time)}"
     )
+    errors = sum(outcomes.values(), Counter[str]())
+    del errors[OK]
+    yield f"most frequent errors of requests that had to succeed: {errors.most_common(5)}"
     for (confidence, scope), flags in sorted(groups.items()):
         if scope == "all":
             worst_count = safety_checks.count_worst_window(flags)

@@ -1,6 +1,7 @@
 """Checks of the five promises. Each yields one message per violation."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -17,6 +18,7 @@ from records import (
     Request,
     Write,
     find_overlapping,
+    is_purge_bound,
 )
 from write_index import REFUSED_OUTCOMES, LowerBound, WriteIndex, get_lower_bound
 
@@ -28,8 +30,11 @@ WRITE_OUTCOMES = (OK, "UNKNOWN", "UNAVAILABLE", "BUSY", "LOST", "NOT_SENT")
 def check_durability(history: History, index: WriteIndex, final_reads: list[Read]) -> Iterator[str]:
     """Promise 1: each replica ends with every acknowledged write and every version ever read."""
     highest_versions: dict[str, int] = defaultdict(int)
+    final_ns = min((read.request.send_ns for read in final_reads), default=0)
     for read in history.reads:
-        highest_versions[read.key] = max(highest_versions[read.key], read.version or 0)
+        # The purge bound can rise between the final reads of two replicas.
+        if read.request.send_ns < final_ns or not is_purge_bound(read):
+            highest_versions[read.key] = max(highest_versions[read.key], read.version or 0)
     for read in final_reads:
         if index.is_stale(read) or (read.version or 0) < highest_versions[read.key]:
             yield f"lost write; highest version read is {highest_versions[read.key]}: {read}"
@@ -60,6 +65,7 @@ def check_abandoned_writes(
         if write.value_id is None and write.version is None:
             if write.request.outcome not in REFUSED_OUTCOMES:
                 unversioned_deletes[write.key].append(write)
+    deleted_keys = {w.key for w in index.writes if w.value_id is None and w.version is not None}
     final_requests = {read.request for read in final_reads}
 
     def is_replaced(successor: Write, read: Read) -> bool:
@@ -72,6 +78,8 @@ def check_abandoned_writes(
         source = index.find_source(read)
         if source is not None:
             candidates = [source]
+        elif is_purge_bound(read) and read.key in deleted_keys:
+            candidates = []
         else:
             candidates = unversioned_deletes[read.key] if read.version else []
         if candidates and all(
@@ -106,7 +114,7 @@ def check_values(history: History, index: WriteIndex) -> Iterator[str]:
         elif source is None:
             if read.value_id is not None:
                 yield f"value was never written: {read}"
-            elif read.version:
+            elif read.version and not is_purge_bound(read):
                 unreported_deletes[read.key].setdefault(read.version, read)
         elif (source.key, source.value_id) != (read.key, read.value_id):
             yield f"value differs from the write's: {read} {source}"
@@ -214,20 +222,33 @@ def is_session_violation(
 
 def check_scans(history: History, index: WriteIndex) -> Iterator[str]:
     """For keys that are set once and deleted at most once: a scan lists exactly the live ones."""
-    for scan in history.scans:
-        for key in scan.keys | {key for key in index.by_key if key.startswith(scan.prefix)}:
-            possible, certain = set(), set()
-            for write in index.by_key.get(key, []):
-                request, kind = write.request, "set" if write.value_id else "delete"
-                if request.send_ns < scan.end_ns and request.outcome not in REFUSED_OUTCOMES:
-                    possible.add(kind)
-                if request.receive_ns < scan.start_ns and request.outcome == OK:
-                    certain.add(kind)
-            if key in scan.keys:
-                if "set" not in possible or "delete" in certain or not key.startswith(scan.prefix):
-                    yield f"scan at {scan.start_ns} lists absent key {key}"
-            elif "set" in certain and "delete" not in possible:
-                yield f"scan at {scan.start_ns} omits key {key}"
+    times_by_prefix = {
+        prefix: {
+            key: (*find_first_times(writes, True), *find_first_times(writes, False))
+            for key, writes in index.by_key.items()
+            if key.startswith(prefix)
+        }
+        for prefix in {scan.prefix for scan in history.scans}
+    }
+    for start_ns, end_ns, prefix, keys in history.scans:
+        for key in keys - times_by_prefix[prefix].keys():
+            yield f"scan at {start_ns} lists absent key {key}"
+        for key, times in times_by_prefix[prefix].items():
+            set_send_ns, set_ack_ns, delete_send_ns, delete_ack_ns = times
+            if key in keys:
+                if set_send_ns >= end_ns or delete_ack_ns < start_ns:
+                    yield f"scan at {start_ns} lists absent key {key}"
+            elif set_ack_ns < start_ns and delete_send_ns >= end_ns:
+                yield f"scan at {start_ns} omits key {key}"
+
+
+def find_first_times(writes: list[Write], is_set: bool) -> tuple[float, float]:
+    """Returns when the first accepted set or delete was sent, and the first one acknowledged."""
+    requests = [write.request for write in writes if bool(write.value_id) == is_set]
+    return (
+        min((r.send_ns for r in requests if r.outcome not in REFUSED_OUTCOMES), default=math.inf),
+        min((r.receive_ns for r in requests if r.outcome == OK), default=math.inf),
+    )
 
 
 def check_exports(history: History, index: WriteIndex) -> Iterator[str]:

@@ -49,6 +49,7 @@ the last are recorded.
 - `load_behind_paused_client`: A client's cached rows change while it is paused, and 70,000 more
   rows follow.
 - `stop_lease_holders`: A key is written just after its lease holder is paused or killed.
+- `alternate_misses_and_hits`: Each read at confidence 1 is followed at once by one that can hit.
 - `overwrite_behind_paused_voter`: A caller gives up on a write, by its deadline or by `orTimeout`,
   and writes the key again.
 - `add_and_remove_read_replica`, `remove_and_add_read_replica`: Under load; the second reuses the
@@ -56,13 +57,18 @@ the last are recorded.
 - `pause_copies_in_turn`, `kill_voter_of_frozen_read_replica`: Reads move to a copy just as it
   wakes.
 - `erase_all_read_replicas`, `erase_one_region`: `kill -9`, and a restart on empty disks.
+
+purge_faults.py describes the phases of the `purge` scenarios.
 """
 
 import asyncio
+import faulthandler
 import gc
 import multiprocessing
+import os
 import pickle
 import random
+import signal
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -79,18 +85,23 @@ from java_load import JavaLoad
 from late_writes import LateWrites
 from lease_faults import LeaseFaults
 from migration_load import MigrationLoad
+from mirror_load import MirrorLoad
+from purge_faults import PurgeFaults
 from read_replica_faults import ReadReplicaFaults
 from recorder import Command, Node, Recorder, Route
 from records import OK, History, Interval, Read, Timeline
 from replacement import ConfiguredCluster
 from transfers import Transfers
+from turnover_load import TOMBSTONE_RETENTION_S, TurnoverLoad
 from upgrade import Upgrade
 from workload import ITEM_KEYS, Signals, Workload
 
 PHASE_TAIL_S = 2
+LOAD_EXIT_TIMEOUT_S = 180
+DEFAULT_RETENTION_S = 3600
 
 Phase = Callable[[], Awaitable[None]]
-LoadType = type[Workload] | type[BulkLoad] | type[JavaLoad] | type[MigrationLoad]
+LoadType = type[Workload | BulkLoad | JavaLoad | MigrationLoad | MirrorLoad | TurnoverLoad]
 
 
 @dataclass(frozen=True)
@@ -100,24 +111,34 @@ class Scenario:
     round_trips_ms: str = "12,70,62"
     shard_count: int = 1
     settings: tuple[str, ...] = ()
-    phase_set: Literal["faults", "operations", "replacement", "upgrade", "mixed"] = "faults"
+    phase_set: Literal["faults", "operations", "replacement", "upgrade", "mixed", "purge"] = (
+        "faults"
+    )
     has_bulk_load: bool = False
     is_secure: bool = False
     has_java_load: bool = False
     has_migration_load: bool = False
     has_read_replicas: bool = False
+    is_purging: bool = False
     # Empty for all phases.
     phase_names: tuple[str, ...] = ()
 
     def needs_previous_release(self) -> bool:
         return self.phase_set in ("upgrade", "mixed")
 
+    def get_retention_s(self) -> int:
+        return TOMBSTONE_RETENTION_S if self.is_purging else DEFAULT_RETENTION_S
+
 
 # Forces cache misses, stream overflows and snapshots.
 SMALL_BUFFERS = ("cache_size_mb=1", "stream_buffer_mb=4", "log_retention_mb=1")
+# Drift repair would hide a row that replication, a catch-up or a purge has lost at one node.
+NO_REPAIR = ("repair_rows_per_second=0",)
+FIVE_REGIONS = ("abcde", "12,70,62,30,62,55,25,20,45,40")
 SCENARIOS = {
     "always": Scenario("always", shard_count=2),
-    "five": Scenario("always", "abcde", "12,70,62,30,62,55,25,20,45,40"),
+    "five": Scenario("always", *FIVE_REGIONS),
+    "five-no-repair": Scenario("always", *FIVE_REGIONS, settings=NO_REPAIR),
     "off": Scenario("off", shard_count=2),
     "adaptive": Scenario("adaptive"),
     "small-buffers": Scenario("always", settings=SMALL_BUFFERS),
@@ -137,6 +158,18 @@ SCENARIOS = {
     ),
     # Without the hold, copies differ for longer, so only the session mechanisms keep the order.
     "read-replicas-off": Scenario("off", has_java_load=True, has_read_replicas=True),
+    "migration": Scenario("off", shard_count=2, settings=NO_REPAIR, has_migration_load=True),
+    "purge": Scenario(
+        "always", phase_set="purge", has_java_load=True, has_migration_load=True, is_purging=True
+    ),
+    "purge-read-replicas": Scenario(
+        "off",
+        settings=(*NO_REPAIR, "cache_size_mb=1"),
+        phase_set="purge",
+        has_migration_load=True,
+        has_read_replicas=True,
+        is_purging=True,
+    ),
 }
 
 
@@ -147,6 +180,7 @@ class Recording:
     final_reads: list[Read]
     cluster_errors: list[str]
     sorted_file_count: int = 0
+    repaired_row_count: int = 0
 
 
 async def record_scenario(
@@ -162,9 +196,13 @@ async def record_scenario(
     if scenario.needs_previous_release() and previous_launcher is not None:
         cluster.initial_launcher = previous_launcher
     try:
-        security_settings = await cluster.create_secrets() if scenario.is_secure else []
+        settings = [f"ack_hold={scenario.ack_hold}", *scenario.settings]
+        if scenario.is_secure:
+            settings += await cluster.create_secrets()
+        if scenario.is_purging:
+            settings.append(f"tombstone_retention_s={TOMBSTONE_RETENTION_S}")
         await cluster.start_cluster(
-            [f"ack_hold={scenario.ack_hold}", *scenario.settings, *security_settings],
+            settings,
             f"--base-port={base_port}",
             f"--shards={scenario.shard_count}",
             f"--rtt-ms={scenario.round_trips_ms}",
@@ -178,6 +216,7 @@ async def record_scenario(
         recording.cluster_errors.append(str(error))
     finally:
         await cluster.stop_cluster()
+    recording.repaired_row_count = cluster.count_repaired_rows()
     if transfers.has_backup():
         target = Cluster(directory / "restored", scenario.regions)
         try:
@@ -211,6 +250,7 @@ def run_load(
 ) -> None:
     """Runs the clients of one process until `signals.stop` is set, and pickles their history."""
     gc.disable()  # A collection over the whole history would stall the clients.
+    faulthandler.enable()  # Prints the stacks at SIGABRT.
     load = load_type(name, nodes, seed, signals)
     asyncio.run(load.run_clients())
     output_file.write_bytes(pickle.dumps(load.recorder.history))
@@ -227,7 +267,7 @@ async def run_faults_under_load(
     if scenario.has_java_load:
         load_types["java"] = JavaLoad
     if scenario.has_migration_load:
-        load_types["migration"] = MigrationLoad
+        load_types |= {"migration": MigrationLoad, "mirror": MirrorLoad, "turnover": TurnoverLoad}
     files = {name: cluster.directory / f"history-{name}" for name in load_types}
     processes = [
         context.Process(
@@ -247,6 +287,7 @@ async def run_faults_under_load(
     try:
         await wait_until("the Java clients are connected", are_clients_connected)
         for phase in phases:
+            cluster.log_event(phase.__name__)
             start_ns = time.monotonic_ns()
             await phase()
             await asyncio.sleep(PHASE_TAIL_S)
@@ -257,10 +298,15 @@ async def run_faults_under_load(
         signals.stop.set()
         await recorder.finish_requests(timeout_s=5)
         recording.history.add_history(recorder.history)
-        for process, file in zip(processes, files.values()):
-            await asyncio.to_thread(process.join)
+        cluster.log_event("end of the load")
+        for process, (name, file) in zip(processes, files.items()):
+            await asyncio.to_thread(process.join, LOAD_EXIT_TIMEOUT_S)
+            if process.pid is not None and process.is_alive():
+                os.kill(process.pid, signal.SIGABRT)
+                await asyncio.to_thread(process.join)
             if process.exitcode != 0:
-                raise ClusterError(f"a workload process exited with code {process.exitcode}")
+                recording.cluster_errors.append(f"load {name} exited with code {process.exitcode}")
+                continue
             recording.history.add_history(pickle.loads(file.read_bytes()))
             file.unlink()
 
@@ -300,8 +346,8 @@ def list_phases(
             transfers.back_up_under_load,
         ]
     replica_faults = ReadReplicaFaults(cluster, seed)
+    lease_faults = LeaseFaults(cluster, recorder, seed)
     if scenario.has_java_load:
-        lease_faults = LeaseFaults(cluster, recorder, seed)
         phases += [
             late_writes.overwrite_behind_paused_voter,
             lease_faults.isolate_regions_briefly,
@@ -318,7 +364,24 @@ def list_phases(
             replica_faults.erase_one_region,
             replica_faults.remove_and_add_read_replica,
         ]
+    if scenario.phase_set == "purge":
+        purge_faults = PurgeFaults(cluster, recorder, seed)
+        phases = [
+            purge_faults.restore_region_from_before_purge,
+            purge_faults.reboot_shard_with_disk_from_before_purge,
+            purge_faults.isolate_region_past_retention,
+            purge_faults.kill_voters_between_purges,
+            faults.freeze_nodes,
+            faults.pause_nodes_briefly,
+            faults.erase_all_copies_but_one,
+            faults.lose_packets,
+            late_writes.delay_writes_on_fresh_connections,
+        ]
+        if scenario.has_read_replicas:
+            phases.append(purge_faults.stop_read_replicas_across_purge)
     random.Random(seed).shuffle(phases)
+    if scenario.has_java_load:
+        phases.append(lease_faults.alternate_misses_and_hits)
     if isinstance(cluster, ConfiguredCluster):
         phases = [cluster.replace_paused_node, cluster.erase_original_nodes, bursts.run_flash_sale]
     if scenario.needs_previous_release():

@@ -23,7 +23,7 @@ def count_backfill_violations(*writes: Write) -> int:
 
 
 def count_feed_violations(start_ns: int, *changes: Read) -> int:
-    passes = [FeedPass(0, 5, []), FeedPass(start_ns, 90, list(changes))]
+    passes = [FeedPass(0, 5, [], is_initial=True), FeedPass(start_ns, 90, list(changes))]
     history = History(writes=WRITES, feed_passes=passes)
     return len(list(client_checks.check_feed(history, WriteIndex(history))))
 

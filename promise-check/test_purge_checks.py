@@ -1,0 +1,68 @@
+"""The checks accept a purged tombstone, and reject a lost or returned row and an early purge."""
+
+import unittest
+
+import purge_checks
+import safety_checks
+from records import History, Read, Request, Write
+from test_checks import build_read, build_write
+from write_index import WriteIndex
+
+BOUND = 31
+SECOND_NS = 10**9
+VALUE, DELETE = build_write("old", 8, 10), build_write(None, 16, 20)
+PURGED_READ = build_read(None, BOUND, 50)
+
+
+def count_purge_violations(*writes: Write) -> int:
+    history = History(writes=list(writes), reads=[PURGED_READ])
+    index = WriteIndex(history)
+    checks = (purge_checks.check_purged_keys, safety_checks.check_values)
+    return sum(len(list(check(history, index))) for check in checks)
+
+
+def count_retention_violations(history: History) -> int:
+    return len(list(purge_checks.check_retention(history, WriteIndex(history), 3 * SECOND_NS)))
+
+
+def count_durability_violations(*final_reads: Read) -> int:
+    history = History(writes=[VALUE, DELETE], reads=[PURGED_READ, *final_reads])
+    return len(list(safety_checks.check_durability(history, WriteIndex(history), [*final_reads])))
+
+
+class PurgeCheckTest(unittest.TestCase):
+    def test_deleted_or_unwritten_key_may_have_the_bound(self) -> None:
+        self.assertEqual(0, count_purge_violations())
+        self.assertEqual(0, count_purge_violations(VALUE, DELETE, build_write("new", 32, 60)))
+        unconfirmed_delete = build_write(None, None, 20, outcome="UNKNOWN")
+        self.assertEqual(0, count_purge_violations(VALUE, unconfirmed_delete))
+
+    def test_bound_must_not_hide_a_value(self) -> None:
+        cases = [
+            [VALUE],
+            [VALUE, build_write(None, None, 20, outcome="BUSY")],
+            [VALUE, build_write(None, None, 1)],
+            [VALUE, build_write(None, 32, 20)],
+            [VALUE, DELETE, build_write("rewritten", 24, 30)],
+            [VALUE, DELETE, build_write("later", 24, 60)],
+        ]
+        for writes in cases:
+            self.assertEqual(1, count_purge_violations(*writes), writes)
+
+    def test_final_bound_may_only_rise(self) -> None:
+        same_bound, higher_bound = build_read(None, BOUND, 60), build_read(None, BOUND + 8, 70)
+        self.assertEqual(0, count_durability_violations(same_bound, higher_bound))
+        for value_id, version in (("old", 8), (None, 0), (None, BOUND - 8)):
+            self.assertEqual(1, count_durability_violations(build_read(value_id, version, 60)))
+
+    def test_tombstone_lasts_for_the_retention(self) -> None:
+        for send_ns, expected_count in ((SECOND_NS, 1), (3 * SECOND_NS, 0)):
+            history = History(writes=[DELETE], reads=[build_read(None, BOUND, send_ns)])
+            self.assertEqual(expected_count, count_retention_violations(history))
+
+    def test_only_an_old_cursor_expires(self) -> None:
+        expired = purge_checks.EXPIRED_CURSOR_MESSAGE
+        for age_s, message, expected_count in ((3, expired, 0), (1, expired, 1), (3, "ERR", 1)):
+            request = Request("CHANGES", 0, age_s * SECOND_NS, "ERR", message)
+            history = History(rejected_cursors=[request])
+            self.assertEqual(expected_count, count_retention_violations(history))
