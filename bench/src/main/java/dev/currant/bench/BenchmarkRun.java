@@ -8,11 +8,13 @@ import dev.currant.bench.measure.IntervalStatistics;
 import dev.currant.bench.measure.RequestStatistics;
 import dev.currant.bench.runtime.TaskGroup;
 import dev.currant.bench.runtime.Timeline;
+import dev.currant.bench.scenario.Fault;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.bench.series.GapSampler;
 import dev.currant.bench.series.TimeSeries;
 import dev.currant.history.HistoryChecker;
+import dev.currant.protocol.Slots;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -59,6 +61,11 @@ public final class BenchmarkRun {
     long salt =
         random.nextLong()
             ^ (deployment.getLocalCluster() == null ? new SplittableRandom().nextLong() : 0);
+    List<Traffic> sales = scenario.listTraffic(Traffic.Kind.SALE);
+    if (!sales.isEmpty() && scenario.faults().stream().anyMatch(Fault.Reshard.class::isInstance)) {
+      // The last slot moves in the first reshard, whether that adds or removes shards.
+      salt = Dataset.findSalt(salt, sales.getFirst().firstKeyIndex(), Slots.SLOT_COUNT - 1);
+    }
     Dataset dataset =
         new Dataset(
             salt,

@@ -6,6 +6,7 @@ import dev.currant.bench.scenario.Fault;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.cluster.FileTrees;
 import dev.currant.cluster.LocalCluster;
+import dev.currant.cluster.reshard.ReshardTarget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -100,6 +102,14 @@ final class FaultInjector {
     cluster.restoreLink(first, second);
     endPeriod(period);
     linkLock.release();
+  }
+
+  void runReshard(Fault.Reshard reshard, Consumer<String> announcer)
+      throws IOException, InterruptedException {
+    for (int shardCount : reshard.shardCounts()) {
+      cluster.reshardCluster(ReshardTarget.createEvenTarget(shardCount), false, announcer);
+      Timeline.sleepSeconds(reshard.gapSeconds());
+    }
   }
 
   private void injectNodeFault(Fault.Kind kind, String nodeId) throws IOException {

@@ -97,6 +97,7 @@ public final class FaultSchedule {
           Timeline.sleepSeconds(sequence.gapSeconds());
         }
       }
+      case Fault.Reshard reshard -> getInjector().runReshard(reshard, announcer);
       case Fault.OfLink link -> getInjector().runLinkFault(link);
       case Fault.Declared declared -> {
         FaultPeriod period = startPeriod(Objects.requireNonNullElse(declared.subject(), declared));

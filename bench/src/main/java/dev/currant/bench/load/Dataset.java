@@ -52,6 +52,19 @@ public final class Dataset {
    * Returns 16 hex digits. Multiplication by an odd number is a bijection, so keys are distinct.
    */
   byte[] createKey(int keyIndex) {
+    return createKey(salt, keyIndex);
+  }
+
+  /** Returns the first salt from {@code firstSalt} on with which a key is in {@code slot}. */
+  public static long findSalt(long firstSalt, int keyIndex, int slot) {
+    long salt = firstSalt;
+    while (Slots.computeSlot(createKey(salt, keyIndex)) != slot) {
+      salt++;
+    }
+    return salt;
+  }
+
+  private static byte[] createKey(long salt, int keyIndex) {
     long bits = (salt + keyIndex) * ODD_MULTIPLIER;
     byte[] key = new byte[KEY_BYTES];
     for (int index = 0; index < KEY_BYTES; index++) {

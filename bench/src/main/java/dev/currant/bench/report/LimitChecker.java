@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** Compares measurements with a scenario's limits. */
@@ -88,11 +89,8 @@ public final class LimitChecker {
   private List<Observation> listObservations(Limit limit) {
     return switch (limit) {
       case READ_P99_MS -> selectReads(Condition.NO_FAULT).map(this::observeWorstWindow).toList();
-      case WRITE_P99_MS ->
-          selectRows(Set.of(Condition.NO_FAULT))
-              .filter(row -> row.group().isWrite())
-              .map(row -> new Observation(describeRow(row), row.summary().p99Millis()))
-              .toList();
+      case WRITE_P99_MS -> observeWrites(RequestSummary::p99Millis);
+      case WRITE_MAX_MS -> observeWrites(RequestSummary::maxMillis);
       case FAULT_READ_P99_MS -> selectNodeFaultReads().map(this::observeWorstWindow).toList();
       case FAULT_FAILED_READS ->
           selectNodeFaultReads()
@@ -137,6 +135,13 @@ public final class LimitChecker {
               .toList();
       case MIN_GOODPUT_PERCENT -> List.of(observeGoodput());
     };
+  }
+
+  private List<Observation> observeWrites(ToDoubleFunction<RequestSummary> latency) {
+    return selectRows(Set.of(Condition.NO_FAULT))
+        .filter(row -> row.group().isWrite())
+        .map(row -> new Observation(describeRow(row), latency.applyAsDouble(row.summary())))
+        .toList();
   }
 
   private Observation observeFarEstimates() {

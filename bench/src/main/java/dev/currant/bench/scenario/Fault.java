@@ -28,7 +28,8 @@ public sealed interface Fault {
     LINK,
     CUT,
     RANDOM,
-    DECLARED
+    DECLARED,
+    RESHARD
   }
 
   /**
@@ -53,6 +54,10 @@ public sealed interface Fault {
 
   /** Runs each of {@code steps} {@code gapSeconds} after the period of the previous one. */
   record Sequence(double startSeconds, double gapSeconds, List<OfNode> steps) implements Fault {}
+
+  /** Changes to each of {@code shardCounts} in turn. It has no period, so it relaxes no limit. */
+  record Reshard(double startSeconds, double gapSeconds, List<Integer> shardCounts)
+      implements Fault {}
 
   /** Replaces the settings of the link between two regions. */
   record OfLink(

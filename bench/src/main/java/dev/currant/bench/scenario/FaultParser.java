@@ -1,6 +1,7 @@
 package dev.currant.bench.scenario;
 
 import dev.currant.cluster.link.LinkSettings;
+import dev.currant.protocol.Slots;
 import dev.currant.server.config.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +30,11 @@ final class FaultParser {
     double start = ScenarioParser.parseStartSeconds(fields, 0, base);
     double defaultDuration =
         switch (kind) {
-          case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART, SEQUENCE -> 0;
+          case KILL, WIPE, RESTORE, RESTART, ROLLING_RESTART, SEQUENCE, RESHARD -> 0;
           case PAUSE, SLOW_DISK, LINK, CUT, RANDOM, DECLARED -> base.durationSeconds() - start;
         };
     double duration =
-        kind == Fault.Kind.SEQUENCE
+        kind == Fault.Kind.SEQUENCE || kind == Fault.Kind.RESHARD
             ? 0
             : fields.getNumber("duration_s", defaultDuration, 0, ScenarioParser.MAX_SECONDS);
     Fault fault =
@@ -50,6 +51,8 @@ final class FaultParser {
                           node -> createNodeFault(Fault.Kind.RESTART, start, duration, node, false))
                       .toList());
           case SEQUENCE -> new Fault.Sequence(start, parseGapSeconds(fields), parseSteps(fields));
+          case RESHARD ->
+              new Fault.Reshard(start, parseGapSeconds(fields), parseShardCounts(fields));
           case LINK, CUT -> parseLinkFault(fields, kind, start, duration);
           case RANDOM ->
               new Fault.Drawn(
@@ -83,6 +86,15 @@ final class FaultParser {
 
   private static double parseGapSeconds(Fields fields) {
     return fields.getNumber("gap_s", 0, 0, ScenarioParser.MAX_SECONDS);
+  }
+
+  private static List<Integer> parseShardCounts(Fields fields) {
+    fields.requireField("shards");
+    List<Double> counts = fields.getNumbers("shards", List.of(), 1, Slots.SLOT_COUNT);
+    if (counts.stream().anyMatch(count -> count % 1 != 0)) {
+      throw fields.createError("shards", "must list whole numbers");
+    }
+    return counts.stream().map(Double::intValue).toList();
   }
 
   private List<Fault.OfNode> parseSteps(Fields fields) {

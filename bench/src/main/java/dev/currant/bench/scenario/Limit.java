@@ -6,6 +6,8 @@ public enum Limit {
   READ_P99_MS(10),
   /** Outside faults: per traffic name and region. */
   WRITE_P99_MS(Double.NaN),
+  /** The slowest write outside faults. */
+  WRITE_MAX_MS(Double.NaN),
   /** Failed requests outside faults. */
   ERROR_PERCENT(0.01),
   /**

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -45,6 +46,7 @@ public final class Resharder {
   private String lastReport = "";
   private long lastReportNanos = System.nanoTime();
   private long lastCheckNanos = lastReportNanos;
+  private long stepStartNanos = lastReportNanos;
 
   /** {@code reporter} gets lines of progress for the user. */
   public Resharder(
@@ -92,6 +94,7 @@ public final class Resharder {
         return topology;
       }
       reporter.accept(describeStep(step));
+      stepStartNanos = System.nanoTime();
       topology = consensus.chooseStep(topology, step);
     }
   }
@@ -172,6 +175,16 @@ public final class Resharder {
     }
     exchangeTopology(differingNodes);
     checkCluster();
+    for (SlotMove move : moves) {
+      if (!topology.listActiveMoves().contains(move)) {
+        reporter.accept(
+            String.format(
+                Locale.ROOT,
+                "shard %d has the slots after %.1f s",
+                move.destinationShard(),
+                (System.nanoTime() - stepStartNanos) / 1e9));
+      }
+    }
     return !topology.listActiveMoves().equals(moves);
   }
 
