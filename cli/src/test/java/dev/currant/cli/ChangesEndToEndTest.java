@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.client.BulkWriter;
 import dev.currant.client.Change;
-import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
@@ -17,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -48,36 +46,6 @@ class ChangesEndToEndTest {
   private TestCluster cluster;
   private LocalCluster nodes;
 
-  /** Applies changes in the order of their arrival, without looking at versions. */
-  private final class Consumer {
-    final Map<String, Change> rows = new HashMap<>();
-    String cursor = clients.getFirst().fetchChangeCursor(LONG_DEADLINE);
-
-    /** Reads to the end of a pass, which must cover the writes acknowledged before it. */
-    void checkPass(CurrantClient client, int rowLimit) {
-      Map<String, Long> expectedVersions = Map.copyOf(acknowledgedVersions);
-      boolean caughtUp = false;
-      while (!caughtUp) {
-        try {
-          ChangePage page = client.readChanges(cursor, rowLimit, LONG_DEADLINE);
-          assertThat(page.changes()).hasSizeLessThanOrEqualTo(rowLimit);
-          page.changes().forEach(change -> rows.put(new String(change.key(), UTF_8), change));
-          cursor = page.nextCursor();
-          caughtUp = page.caughtUp();
-        } catch (CurrantException.UnavailableException | CurrantException.DeadlineException error) {
-          if (stopped) {
-            throw error;
-          }
-        }
-      }
-      assertThat(expectedVersions.entrySet())
-          .noneMatch(
-              write ->
-                  !rows.containsKey(write.getKey())
-                      || rows.get(write.getKey()).version() < write.getValue());
-    }
-  }
-
   @AfterEach
   void stopCluster() throws IOException {
     clients.forEach(CurrantClient::close);
@@ -87,9 +55,9 @@ class ChangesEndToEndTest {
   @Test
   void coversEveryAcknowledgedWriteThroughKillsAndWipes() throws Exception {
     startCluster(1024);
-    Consumer local = new Consumer();
-    Consumer roaming = new Consumer();
-    Consumer late = new Consumer();
+    ChangeConsumer local = createConsumer();
+    ChangeConsumer roaming = createConsumer();
+    ChangeConsumer late = createConsumer();
     Random random = new Random(1);
     List<Runnable> steps = new ArrayList<>();
     steps.add(() -> local.checkPass(clients.getFirst(), 1000));
@@ -110,7 +78,7 @@ class ChangesEndToEndTest {
         task.get();
       }
     }
-    for (Consumer consumer : List.of(local, roaming, late)) {
+    for (ChangeConsumer consumer : List.of(local, roaming, late)) {
       consumer.checkPass(clients.getFirst(), 1000);
       assertThat(consumer.rows).containsKey("backfilled:999");
       for (Change change : consumer.rows.values()) {
@@ -139,7 +107,7 @@ class ChangesEndToEndTest {
         .hasMessageContaining("the cursor has expired");
 
     // The wiped node gets these rows in a snapshot, which bypasses its log.
-    Consumer consumer = new Consumer();
+    ChangeConsumer consumer = createConsumer();
     while (acknowledgedCount.get() < 100) {
       writeRows(client, new Random(acknowledgedCount.get()));
     }
@@ -152,6 +120,10 @@ class ChangesEndToEndTest {
     assertThat(cluster.sendRequest("a", "a0", "CHANGES " + consumer.cursor + " DEADLINE 30000"))
         .isEqualTo("*4");
     consumer.checkPass(client, 10);
+  }
+
+  private ChangeConsumer createConsumer() {
+    return new ChangeConsumer(clients.getFirst(), acknowledgedVersions, () -> stopped);
   }
 
   private void startCluster(int logRetentionMb) throws IOException {

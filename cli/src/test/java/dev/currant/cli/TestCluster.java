@@ -49,6 +49,13 @@ final class TestCluster implements AutoCloseable {
         reservePortRange(/* firstPort= */ 27_000, /* portStep= */ 40, /* rangeCount= */ 11));
   }
 
+  /** Creates a cluster with ports for growth to three shards. */
+  static TestCluster createWithReshardPorts(Path directory) throws IOException {
+    return new TestCluster(
+        directory,
+        reservePortRange(/* firstPort= */ 12_400, /* portStep= */ 80, /* rangeCount= */ 4));
+  }
+
   int getBasePort() {
     return reservation.getLocalPort() + 1;
   }
