@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -50,39 +51,34 @@ final class CpuTimeCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "HOST:PORT", description = "One node per region.")
   private List<String> addresses = List.of();
 
-  @Option(names = "--pids", split = ",", required = true, description = "The nodes' processes.")
-  private List<Long> pids = List.of();
-
   @Option(names = "--mixes", split = ",", description = "${COMPLETION-CANDIDATES}.")
   private List<Mix> mixes = List.of(Mix.values());
 
   @Option(names = "--clients", split = ",", description = "${COMPLETION-CANDIDATES}.")
   private List<ClientKind> clientKinds = List.of(ClientKind.values());
 
-  @Option(names = "--keys", description = "The number of keys.")
-  private int keyCount = 200_000;
+  @Mixin private DatasetOptions datasetOptions = new DatasetOptions(200_000);
 
   @Option(names = "--warm-up-s", description = "The untimed seconds of each mix and client.")
   private int warmUpSeconds = 8;
 
-  @Option(names = "--duration-s", description = "The timed seconds of each mix and client.")
-  private int durationSeconds = 8;
+  @Mixin private MeasurementOptions measurement = new MeasurementOptions(8);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Dataset dataset = new Dataset(keyCount, 100, 300);
+    Dataset dataset = datasetOptions.createDataset();
+    int keyCount = dataset.getKeyCount();
     try (StoreClient client =
         connectClient(clientKinds.getFirst(), addresses.getFirst(), dataset)) {
       new Loader(keyCount, LOAD_WINDOW_SIZE, client::writeItem).sendWrites();
     }
-    List<ProcessHandle> nodes =
-        pids.stream().map(pid -> ProcessHandle.of(pid).orElseThrow()).toList();
+    List<ProcessHandle> nodes = measurement.requireProcesses();
     for (boolean timed : List.of(false, true)) {
       for (ClientKind kind : clientKinds) {
         try (ClientGroup clients = connectClients(kind, dataset)) {
           MixGenerator generator = new MixGenerator(clients, nodes, keyCount, KeyDistribution.ZIPF);
           for (Mix mix : mixes) {
-            runMix(generator, mix, timed ? 1 : warmUpSeconds);
+            runMix(generator, mix, Duration.ofSeconds(timed ? 1 : warmUpSeconds));
             if (timed) {
               measureMix(generator, mix, kind);
             }
@@ -96,7 +92,7 @@ final class CpuTimeCommand implements Callable<Integer> {
   private void measureMix(MixGenerator generator, Mix mix, ClientKind kind)
       throws InterruptedException {
     List<ThreadTimes> threadTimes = generator.processes().stream().map(ThreadTimes::new).toList();
-    MixGenerator.Result result = runMix(generator, mix, durationSeconds);
+    MixGenerator.Result result = runMix(generator, mix, measurement.getDuration());
     System.out.printf(
         "%s %s: %.3f cores, read p99 %.2f ms, write p50 %.1f ms, %d errors%n  %s%n",
         mix,
@@ -108,9 +104,9 @@ final class CpuTimeCommand implements Callable<Integer> {
         ThreadTimes.formatThreadGroups(threadTimes, 8));
   }
 
-  private static MixGenerator.Result runMix(MixGenerator generator, Mix mix, int seconds)
+  private static MixGenerator.Result runMix(MixGenerator generator, Mix mix, Duration duration)
       throws InterruptedException {
-    return generator.runMix(mix.readsPerSecond, mix.writesPerSecond, Duration.ofSeconds(seconds));
+    return generator.runMix(mix.readsPerSecond, mix.writesPerSecond, duration);
   }
 
   private ClientGroup connectClients(ClientKind kind, Dataset dataset) {

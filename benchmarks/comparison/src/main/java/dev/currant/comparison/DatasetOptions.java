@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** The options that describe the data. */
 final class DatasetOptions {
   @Option(names = "--keys", description = "The number of keys.")
-  private int keyCount = 5_000_000;
+  private int keyCount;
 
   @Option(
       names = "--value-bytes",
@@ -16,6 +16,14 @@ final class DatasetOptions {
       hideParamSyntax = true,
       description = "The size of the values, or its range.")
   private int[] valueBytes = {100, 300};
+
+  DatasetOptions() {
+    this(5_000_000);
+  }
+
+  DatasetOptions(int defaultKeyCount) {
+    keyCount = defaultKeyCount;
+  }
 
   List<String> formatOptions() {
     return List.of(

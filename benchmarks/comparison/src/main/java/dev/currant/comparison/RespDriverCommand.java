@@ -25,9 +25,6 @@ final class RespDriverCommand implements Callable<Integer> {
   @Option(names = "--port", description = "The server's port.")
   private int port = 7400;
 
-  @Option(names = "--pid", required = true, description = "The process to charge CPU time to.")
-  private long pid;
-
   @Option(names = "--load", description = "First stores every key.")
   private boolean loadsKeys;
 
@@ -55,16 +52,14 @@ final class RespDriverCommand implements Callable<Integer> {
   @Option(names = "--warm-up-s", description = "Untimed seconds before each run.")
   private int warmUpSeconds = 2;
 
-  @Option(names = "--duration-s", description = "The seconds of each run.")
-  private int durationSeconds = 5;
+  @Mixin private MeasurementOptions measurement = new MeasurementOptions(5);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ProcessHandle server =
-        ProcessHandle.of(pid).orElseThrow(() -> new IllegalArgumentException("no process " + pid));
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     RespDriver driver =
-        new RespDriver(address, List.of(server), datasetOptions.createDataset(), threadCount);
+        new RespDriver(
+            address, measurement.requireProcesses(), datasetOptions.createDataset(), threadCount);
     if (loadsKeys) {
       System.out.println("load: " + driver.loadDataset());
     }
@@ -75,7 +70,7 @@ final class RespDriverCommand implements Callable<Integer> {
       RespWorkload workload =
           new RespWorkload(command, pageSize, pipelineDepth, connectionCount, options);
       driver.measureWorkload(workload, distribution, Duration.ofSeconds(warmUpSeconds));
-      Duration duration = Duration.ofSeconds(durationSeconds);
+      Duration duration = measurement.getDuration();
       System.out.println(
           workload + ": " + driver.measureWorkload(workload, distribution, duration));
     }

@@ -19,7 +19,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ import java.util.function.Supplier;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -62,11 +62,7 @@ final class WriteOverloadCommand implements Callable<Integer> {
   @Option(names = "--loaded-nodes", description = "Spreads the connections over this many nodes.")
   private int loadedNodeCount = 1;
 
-  @Option(names = "--duration-s", description = "The seconds of each step.")
-  private int durationSeconds = 10;
-
-  @Option(names = "--pids", split = ",", description = "Processes whose threads are reported.")
-  private List<Long> pids = List.of();
+  @Mixin private MeasurementOptions measurement = new MeasurementOptions(10);
 
   @Override
   public Integer call() throws InterruptedException {
@@ -95,7 +91,7 @@ final class WriteOverloadCommand implements Callable<Integer> {
   private void runStep(EventLoopGroup eventLoops, List<Probe> probes, int inFlightCount)
       throws InterruptedException {
     List<ThreadTimes> threadTimes =
-        pids.stream().flatMap(pid -> ProcessHandle.of(pid).stream()).map(ThreadTimes::new).toList();
+        measurement.findProcesses().stream().map(ThreadTimes::new).toList();
     Map<String, Histogram> microsByOutcome = new ConcurrentSkipListMap<>();
     ObjLongConsumer<String> latencyRecorder =
         (outcome, nanos) ->
@@ -104,7 +100,7 @@ final class WriteOverloadCommand implements Callable<Integer> {
                 .recordValue(nanos / 1000);
     int windowSize = inFlightCount / connectionCount;
     long startNanos = System.nanoTime();
-    long endNanos = startNanos + Duration.ofSeconds(durationSeconds).toNanos();
+    long endNanos = startNanos + measurement.getDuration().toNanos();
     TaggedWriter.Load load =
         new TaggedWriter.Load(windowSize, sendsBatches ? windowSize : 1, valueBytes, endNanos);
     List<Channel> channels = new ArrayList<>();
@@ -132,7 +128,7 @@ final class WriteOverloadCommand implements Callable<Integer> {
     Stopwatch stopwatch = new Stopwatch(List.of());
     OpenLoop.runSource(
         PROBES_PER_SECOND,
-        Duration.ofSeconds(durationSeconds),
+        measurement.getDuration(),
         dueNanos -> tracker.sendOrFail(dueNanos, 1, probe.request));
     return tracker.finishRun(stopwatch);
   }
