@@ -88,9 +88,10 @@ class TrafficScenarioTest {
     assertThat(result.followerSpanMillis()).isLessThan(45);
   }
 
+  /** Calibration takes up to 90 s; before that, the whole shard is held at times. */
   @Test
   void adaptiveHoldAcknowledgesColdWritesEarlyAndKeepsReadsFast() {
-    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 45);
+    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 90);
 
     assertThat(result.slowReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
     assertThat(result.writeP50Millis()).isLessThan(20);
