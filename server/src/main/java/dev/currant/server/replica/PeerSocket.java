@@ -13,7 +13,10 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.unix.SegmentedDatagramPacket;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -37,6 +40,12 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
 
   private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
+  /** Keeps a segmented send under the 65,507 bytes of one UDP payload. */
+  private static final int MAX_GROUP_BYTES = 48 << 10;
+
+  /** Linux before 6.9 accepts no more segments in one send. */
+  private static final int MAX_GROUP_DATAGRAM_COUNT = 64;
+
   private final Channel channel = Transport.createDatagramChannel();
   private final byte[] receiveBuffer = new byte[MAX_DATAGRAM_BYTES];
   private final @Nullable PacketProtection protection;
@@ -44,6 +53,14 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
   private volatile List<InetSocketAddress> peerAddresses = List.of();
   private @Nullable ReplicaLoop receiver;
   private boolean flushNeeded;
+
+  // Consecutive datagrams of one size and peer, the last perhaps shorter, pass the kernel as one.
+  private final byte[] group = new byte[MAX_GROUP_BYTES];
+  private int groupBytes;
+  private int groupDatagramBytes;
+  private int groupPeerIndex;
+  private boolean segmenting =
+      Transport.isEpoll() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
 
   /** Without {@code protection}, a datagram is the packet itself. */
   PeerSocket(
@@ -95,7 +112,47 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
   void flushPackets() {
     if (flushNeeded) {
       flushNeeded = false;
+      writeGroup();
       channel.flush();
+    }
+  }
+
+  private boolean canJoinGroup(int peerIndex, int length) {
+    return segmenting
+        && groupBytes > 0
+        && peerIndex == groupPeerIndex
+        && length <= groupDatagramBytes
+        && groupBytes % groupDatagramBytes == 0
+        && groupBytes + length
+            <= Math.min(MAX_GROUP_BYTES, MAX_GROUP_DATAGRAM_COUNT * groupDatagramBytes);
+  }
+
+  private void writeGroup() {
+    int length = groupBytes;
+    groupBytes = 0;
+    if (length == 0 || !channel.isWritable()) {
+      return;
+    }
+    InetSocketAddress address = peerAddresses.get(groupPeerIndex);
+    if (address.isUnresolved()) {
+      return;
+    }
+    ByteBuf content = channel.alloc().directBuffer(length, length).writeBytes(group, 0, length);
+    var _ =
+        length == groupDatagramBytes
+            ? channel.write(new DatagramPacket(content, address))
+            : channel
+                .write(new SegmentedDatagramPacket(content, groupDatagramBytes, address))
+                .addListener(this::checkSegmentedSend);
+  }
+
+  /** The kernel refuses segments above the path's MTU, and on some devices and IPsec routes. */
+  private void checkSegmentedSend(Future<?> result) {
+    if (segmenting && !result.isSuccess() && channel.isActive()) {
+      segmenting = false;
+      LOG.info(
+          "peer datagrams are sent singly, since a segmented send failed: {}",
+          result.cause().toString());
     }
   }
 
@@ -138,11 +195,13 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
 
     @Override
     public void sendDatagram(int peerIndex, byte[] datagram, int length) {
-      InetSocketAddress address = peerAddresses.get(peerIndex);
-      if (channel.isWritable() && !address.isUnresolved()) {
-        ByteBuf content = channel.alloc().directBuffer(length, length);
-        var _ = channel.write(new DatagramPacket(content.writeBytes(datagram, 0, length), address));
+      if (!canJoinGroup(peerIndex, length)) {
+        writeGroup();
+        groupPeerIndex = peerIndex;
+        groupDatagramBytes = length;
       }
+      System.arraycopy(datagram, 0, group, groupBytes, length);
+      groupBytes += length;
       flushNeeded = true;
     }
 

@@ -12,6 +12,8 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +52,41 @@ final class PeerSocketTest {
 
       assertThat(countAtPoll.get(60, TimeUnit.SECONDS)).isEqualTo(DATAGRAM_COUNT);
     }
+  }
+
+  @Test
+  void groupedDatagramsArriveSinglyAtTheirOwnPeers() throws Exception {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    int[] lengths = new int[DATAGRAM_COUNT];
+    Arrays.setAll(lengths, index -> index < 70 ? 50 : index % 5 == 0 ? 700 : 1_300);
+    try (DatagramSocket first = new DatagramSocket(0, loopback);
+        DatagramSocket second = new DatagramSocket(0, loopback);
+        PeerSocket socket = new PeerSocket(eventLoop, new InetSocketAddress(loopback, 0), null)) {
+      List<DatagramSocket> peers = List.of(first, second);
+      socket.setPeerAddresses(
+          peers.stream().map(peer -> (InetSocketAddress) peer.getLocalSocketAddress()).toList());
+      eventLoop.execute(
+          () -> {
+            for (int index = 0; index < lengths.length; index++) {
+              socket.sendPacket(index / 88, createPacket(index, lengths[index]), lengths[index]);
+            }
+            socket.flushPackets();
+          });
+
+      for (int index = 0; index < lengths.length; index++) {
+        DatagramPacket received = new DatagramPacket(new byte[2_000], 2_000);
+        peers.get(index / 88).setSoTimeout(60_000);
+        peers.get(index / 88).receive(received);
+        assertThat(Arrays.copyOf(received.getData(), received.getLength()))
+            .isEqualTo(createPacket(index, lengths[index]));
+      }
+    }
+  }
+
+  private static byte[] createPacket(int index, int length) {
+    byte[] packet = new byte[length];
+    Arrays.fill(packet, (byte) index);
+    return packet;
   }
 
   private static void sendDatagrams(InetSocketAddress address) throws IOException {
