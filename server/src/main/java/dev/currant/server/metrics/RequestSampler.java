@@ -3,12 +3,12 @@ package dev.currant.server.metrics;
 import java.util.random.RandomGenerator;
 
 /**
- * Selects each command with probability 1/weight, and adapts the weight to take about 250 samples
- * per second. A command that is not selected costs one decrement. Owned by one I/O thread. See
+ * Selects each command with probability 1/weight, and adapts the weight to take about one sample
+ * per millisecond. A command that is not selected costs one decrement. Owned by one I/O thread. See
  * journal/metrics.md.
  */
 public final class RequestSampler {
-  private static final long SAMPLE_INTERVAL_NANOS = 4_000_000;
+  private static final long SAMPLE_INTERVAL_NANOS = 1_000_000;
   private static final int MAX_WEIGHT = 4096;
 
   private final RandomGenerator random;
