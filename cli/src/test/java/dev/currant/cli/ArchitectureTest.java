@@ -126,6 +126,12 @@ class ArchitectureTest {
         .beFreeOfCycles()
         .ignoreDependency(clientEngine, clientEngine)
         .check(PRODUCT_CLASSES);
+    noClasses()
+        .that()
+        .resideInAnyPackage("..internal.cache", "..internal.tls")
+        .should()
+        .dependOnClassesThat(clientEngine)
+        .check(PRODUCT_CLASSES);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.currant.cli;
 
+import static dev.currant.cli.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -101,7 +102,7 @@ class ChangesEndToEndTest {
               .sendRequest("a", "a0", "CHANGES " + oldCursor)
               .startsWith("-ERR the cursor has expired");
         };
-    assertThat(Polling.waitUntil(isExpired, TestCluster.TIMEOUT)).isTrue();
+    waitUntil(isExpired);
     assertThatThrownBy(() -> client.readChanges(oldCursor, 10, LONG_DEADLINE))
         .isInstanceOf(CurrantException.InvalidRequestException.class)
         .hasMessageContaining("the cursor has expired");
@@ -133,7 +134,7 @@ class ChangesEndToEndTest {
         .assertSuccess();
     nodes = cluster.attachCluster();
     for (String region : REGIONS) {
-      clients.add(CurrantClient.connect(nodes.getNode(region + "0").getAddress(region)));
+      clients.add(cluster.connectClient(region));
     }
   }
 
@@ -177,9 +178,7 @@ class ChangesEndToEndTest {
 
   private void awaitWrites() throws IOException {
     long expectedCount = acknowledgedCount.get() + 1000;
-    assertThat(
-            Polling.waitUntil(() -> acknowledgedCount.get() >= expectedCount, TestCluster.TIMEOUT))
-        .isTrue();
+    waitUntil(() -> acknowledgedCount.get() >= expectedCount);
   }
 
   /** Half of the keys are written only once, so that no later write hides a missed one. */

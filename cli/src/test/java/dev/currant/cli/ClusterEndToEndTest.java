@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -21,7 +21,7 @@ class ClusterEndToEndTest {
   private static final List<String> REGIONS = List.of("a", "b", "c");
 
   private Path directory;
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
   private LocalCluster control;
 
   @BeforeAll
@@ -30,11 +30,6 @@ class ClusterEndToEndTest {
     cluster = new TestCluster(directory.resolve("with space"));
     cluster.startCluster().assertSuccess();
     control = cluster.attachCluster();
-  }
-
-  @AfterAll
-  void stopCluster() throws IOException {
-    cluster.close();
   }
 
   @Test

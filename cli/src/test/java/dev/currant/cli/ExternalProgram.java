@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Assumptions;
 
 /** Runs programs outside the test's JVM. */
 final class ExternalProgram {
+  static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   private ExternalProgram() {}

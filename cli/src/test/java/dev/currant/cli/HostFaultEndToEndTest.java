@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.currant.cluster.process.Polling;
-import dev.currant.server.config.Address;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,8 +18,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -34,7 +33,7 @@ class HostFaultEndToEndTest {
   private static final String VALUE = "v".repeat(30_000);
 
   private final List<Socket> sockets = new ArrayList<>();
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
   private Path nodeDirectory;
   private Path faultLibrary;
   private Path hostsFile;
@@ -68,7 +67,7 @@ class HostFaultEndToEndTest {
             "--set",
             "io_threads=1")
         .assertSuccess();
-    port = Address.parseAddress(cluster.attachCluster().getNode("a0").getAddress("a")).port();
+    port = cluster.getPort("a");
     cluster.attachCluster().killNode("a0");
     nodeDirectory = directory.resolve("cluster", "a0").toRealPath();
     hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.1 node.test\n");
@@ -85,13 +84,6 @@ class HostFaultEndToEndTest {
       socket.close();
     }
     sockets.clear();
-  }
-
-  @AfterAll
-  void stopCluster() throws IOException {
-    if (cluster != null) {
-      cluster.close();
-    }
   }
 
   @Test
@@ -182,7 +174,7 @@ class HostFaultEndToEndTest {
         createBuilder(
             "prlimit",
             "--nofile=1024",
-            Path.of(System.getProperty("java.home"), "bin", "java"),
+            ExternalProgram.JAVA,
             "-Xmx512m",
             "-Djdk.net.hosts.file=" + hostsFile,
             "-Djava.security.properties=src/test/resources/no-dns-cache.properties",

@@ -1,5 +1,6 @@
 package dev.currant.cli;
 
+import static dev.currant.cli.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +10,6 @@ import dev.currant.client.CurrantClient;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.cluster.LocalCluster;
-import dev.currant.cluster.process.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ class MigrationEndToEndTest {
     directory = temporaryDirectory;
     cluster = new TestCluster(directory.resolve("cluster"));
     cluster.startCluster("--shards=2", "--rtt-ms=12", "--set=warm_up=false").assertSuccess();
-    client = CurrantClient.connect(cluster.attachCluster().getNode("b0").getAddress("b"));
+    client = cluster.connectClient("b");
   }
 
   @AfterAll
@@ -72,10 +72,7 @@ class MigrationEndToEndTest {
     for (int index = 100; index < ROW_COUNT - 100; index += 200) {
       // The rows after this one are in flight or about to be sent.
       String key = keys.get(index);
-      assertThat(
-              Polling.waitUntil(
-                  () -> client.get(key, OPTIONS).getValue() != null, TestCluster.TIMEOUT))
-          .isTrue();
+      waitUntil(() -> client.get(key, OPTIONS).getValue() != null);
       writeLiveRows(keys.subList(index, index + 100), expected);
     }
     backfill.get().assertSuccess();
@@ -174,7 +171,7 @@ class MigrationEndToEndTest {
     Map<String, String> changes = new HashMap<>();
     try (Jedis jedis =
         new Jedis(
-            HostAndPort.from(cluster.attachCluster().getNode("a0").getAddress("a")),
+            HostAndPort.from(cluster.getAddress("a")),
             DefaultJedisClientConfig.builder().timeoutMillis(60_000).build())) {
       List<?> page = List.of(firstCursor, 0L);
       while (page.get(1).equals(0L)) {

@@ -1,5 +1,6 @@
 package dev.currant.cli;
 
+import static dev.currant.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.ClientConfig;
@@ -8,7 +9,6 @@ import dev.currant.client.CurrantClient;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.cluster.LocalCluster;
-import dev.currant.cluster.process.Polling;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.Versions;
 import java.io.IOException;
@@ -37,13 +37,10 @@ class NearCacheEndToEndTest {
           assertThat(awaitHit(reader.createSession(), "price", version).getValueAsString())
               .isEqualTo("round " + round);
         }
-        assertThat(
-                Polling.waitUntil(
-                    () ->
-                        reader.getBatch(List.of("missing", "price"), OPTIONS).getResult(1).getPath()
-                            == ReadPath.LEASE,
-                    TestCluster.TIMEOUT))
-            .isTrue();
+        waitUntil(
+            () ->
+                reader.getBatch(List.of("missing", "price"), OPTIONS).getResult(1).getPath()
+                    == ReadPath.LEASE);
         assertThat(reader.get("price", OPTIONS.withConfidence(1)).getPath())
             .isNotEqualTo(ReadPath.LEASE);
         assertThat(reader.get("price", OPTIONS.withQuorum(true)).getPath())

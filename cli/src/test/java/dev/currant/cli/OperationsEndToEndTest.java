@@ -1,5 +1,6 @@
 package dev.currant.cli;
 
+import static dev.currant.cli.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,7 +40,7 @@ import java.util.concurrent.FutureTask;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -54,19 +55,12 @@ class OperationsEndToEndTest {
   private static final int METRICS_PORT = 17_740;
   private static final int PROMETHEUS_PORT = 17_739;
 
-  private SecuredCluster cluster;
+  @AutoClose private SecuredCluster cluster;
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws IOException {
     cluster =
         new SecuredCluster(directory, "--set=metrics_port=" + METRICS_PORT, "--set=warm_up=false");
-  }
-
-  @AfterAll
-  void stopCluster() throws IOException {
-    if (cluster != null) {
-      cluster.close();
-    }
   }
 
   @Test
@@ -134,7 +128,7 @@ class OperationsEndToEndTest {
   @Test
   void statusRefusesACertificateOfTheClusterForAnotherHost(@TempDir Path directory)
       throws Exception {
-    String address = cluster.processes.attachCluster().getNode("a0").getAddress("a");
+    String address = cluster.processes.getAddress("a");
     int nodePort = Integer.parseInt(address.substring(address.indexOf(':') + 1));
     try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.2"));
         Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
@@ -195,11 +189,7 @@ class OperationsEndToEndTest {
         waitUntilReadiness(metricsPort, 200);
         ProcessHandle.of(node.pid()).orElseThrow().destroy();
         waitUntilReadiness(metricsPort, 503);
-        assertThat(
-                Polling.waitUntil(
-                    () -> local.getNodeStatus(node.id()).state() == NodeState.DOWN,
-                    TestCluster.TIMEOUT))
-            .isTrue();
+        waitUntil(() -> local.getNodeStatus(node.id()).state() == NodeState.DOWN);
         if (node.id().equals("a0")) {
           prometheus.waitUntilFiring("CurrantNodeDown");
           prometheus.waitUntilFiring("CurrantPeerUnreachable");
@@ -251,7 +241,7 @@ class OperationsEndToEndTest {
                 cluster.runStatus("--watch", "--count=2", "--interval-s=0.1").assertSuccess();
             return frames[0].contains("REFUSED/S");
           };
-      assertThat(Polling.waitUntil(showsKey, TestCluster.TIMEOUT)).isTrue();
+      waitUntil(showsKey);
     }
     assertThat(frames[0]).contains("HOLD_MS").doesNotContain("\033");
     assertThat(frames[0].lines())
@@ -338,9 +328,7 @@ class OperationsEndToEndTest {
 
   private RedisCommands<String, String> connectRedis(RedisClient redis, String passwordName)
       throws IOException {
-    RedisURI uri =
-        RedisURI.create(
-            "rediss://" + cluster.processes.attachCluster().getNode("c0").getAddress("c"));
+    RedisURI uri = RedisURI.create("rediss://" + cluster.processes.getAddress("c"));
     return redis
         .connect(
             RedisURI.builder(uri)
@@ -366,10 +354,6 @@ class OperationsEndToEndTest {
   }
 
   private static void waitUntilReadiness(int port, int statusCode) throws IOException {
-    assertThat(
-            Polling.waitUntil(
-                () -> TestPrometheus.sendGet(port, "/ready").statusCode() == statusCode,
-                TestCluster.TIMEOUT))
-        .isTrue();
+    waitUntil(() -> TestPrometheus.sendGet(port, "/ready").statusCode() == statusCode);
   }
 }

@@ -1,14 +1,14 @@
 package dev.currant.cli;
 
+import static dev.currant.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.LocalNode;
-import dev.currant.cluster.process.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(600)
 class ReadReplicaEndToEndTest {
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws IOException {
@@ -29,11 +29,6 @@ class ReadReplicaEndToEndTest {
     List<LocalNode> voters = cluster.attachCluster().getNodes();
     startWithReadReplicas(1);
     assertThat(cluster.attachCluster().getNodes()).isEqualTo(voters);
-  }
-
-  @AfterAll
-  void stopCluster() throws IOException {
-    cluster.close();
   }
 
   @Test
@@ -76,14 +71,11 @@ class ReadReplicaEndToEndTest {
     assertThat(cluster.runCommand("add-read-replica", "c0").assertSuccess().strip())
         .isEqualTo("c0-r1");
     assertThat(cluster.runCommand("status").assertSuccess()).contains("c0-r1");
-    assertThat(
-            Polling.waitUntil(
-                () ->
-                    cluster
-                        .sendRequest("a", "c0-r1", "DIGEST")
-                        .equals(cluster.requestUntilAnswered("a", "DIGEST")),
-                TestCluster.TIMEOUT))
-        .isTrue();
+    waitUntil(
+        () ->
+            cluster
+                .sendRequest("a", "c0-r1", "DIGEST")
+                .equals(cluster.requestUntilAnswered("a", "DIGEST")));
   }
 
   private void startWithReadReplicas(int count) {
@@ -102,15 +94,12 @@ class ReadReplicaEndToEndTest {
   }
 
   private void waitForMetrics(String... lines) throws IOException {
-    assertThat(
-            Polling.waitUntil(
-                () ->
-                    TestPrometheus.sendGet(getMetricsPort(), "/metrics")
-                        .body()
-                        .lines()
-                        .toList()
-                        .containsAll(List.of(lines)),
-                TestCluster.TIMEOUT))
-        .isTrue();
+    waitUntil(
+        () ->
+            TestPrometheus.sendGet(getMetricsPort(), "/metrics")
+                .body()
+                .lines()
+                .toList()
+                .containsAll(List.of(lines)));
   }
 }

@@ -1,11 +1,11 @@
 package dev.currant.cli;
 
+import static dev.currant.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
 import dev.currant.cluster.process.JvmProcess;
-import dev.currant.cluster.process.Polling;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeStatus;
@@ -211,10 +211,6 @@ class ReplaceNodeEndToEndTest {
   private static void awaitWrites(RecordedTraffic traffic) throws IOException {
     long expectedCount = traffic.savedWriteCount.get() + 500;
     waitUntil(() -> traffic.savedWriteCount.get() >= expectedCount);
-  }
-
-  private static void waitUntil(Polling.Condition condition) throws IOException {
-    assertThat(Polling.waitUntil(condition, TestCluster.TIMEOUT)).isTrue();
   }
 
   private NodeStatus probeNode(String nodeId) throws IOException {

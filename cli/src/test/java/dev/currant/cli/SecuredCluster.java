@@ -34,7 +34,7 @@ final class SecuredCluster implements AutoCloseable {
   ClientConfig.Builder createPlaintextConfig(String region, String passwordName)
       throws IOException {
     return ClientConfig.createBuilder()
-        .addSeed(processes.attachCluster().getNode(region + "0").getAddress(region))
+        .addSeed(processes.getAddress(region))
         .setPassword(readPassword(passwordName));
   }
 

@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.currant.server.config.Address;
 import io.lettuce.core.KeyValue;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandExecutionException;
@@ -25,7 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -47,7 +46,7 @@ class StockClientsEndToEndTest {
   private static final String EXAMPLE_OUTPUT =
       "(?s).*19\\.99 at confidence (1|0\\.9999\\d*) by (watermark|estimate|quorum)";
 
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
   private Path npmDirectory;
   private int port;
   private int farPort;
@@ -59,8 +58,8 @@ class StockClientsEndToEndTest {
     cluster
         .startCluster("--shards", "2", "--rtt-ms", "12", "--set", "warm_up=false")
         .assertSuccess();
-    port = getPort("a");
-    farPort = getPort("b");
+    port = cluster.getPort("a");
+    farPort = cluster.getPort("b");
     // The first requests compile each node's code, which may take longer than a deadline.
     for (String region : List.of("a", "b")) {
       for (String key : createKeys("warm-up").subList(0, 4)) {
@@ -68,11 +67,6 @@ class StockClientsEndToEndTest {
         cluster.requestUntilAnswered(region, "GET " + key);
       }
     }
-  }
-
-  @AfterAll
-  void stopCluster() throws IOException {
-    cluster.close();
   }
 
   @ParameterizedTest
@@ -196,7 +190,7 @@ class StockClientsEndToEndTest {
 
   @Test
   void javaExampleReadsItsWrite() throws IOException, InterruptedException {
-    Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+    Path java = ExternalProgram.JAVA;
     String classPath = System.getProperty("java.class.path");
     Path source = EXAMPLES.resolve("CgetExample.java");
     assertThat(runProgram(createBuilder(java, "-cp", classPath, source, port, farPort)))
@@ -261,10 +255,5 @@ class StockClientsEndToEndTest {
 
   private static List<String> createKeys(String prefix) {
     return IntStream.range(0, 20).mapToObj(index -> prefix + ":" + index).toList();
-  }
-
-  private int getPort(String region) throws IOException {
-    return Address.parseAddress(cluster.attachCluster().getNode(region + "0").getAddress(region))
-        .port();
   }
 }

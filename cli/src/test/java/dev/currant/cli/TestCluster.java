@@ -3,6 +3,7 @@ package dev.currant.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.client.CurrantClient;
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.process.Polling;
 import dev.currant.server.config.Address;
@@ -62,6 +63,26 @@ final class TestCluster implements AutoCloseable {
 
   LocalCluster attachCluster() throws IOException {
     return LocalCluster.attachCluster(directory);
+  }
+
+  /** Returns the address of the first node of {@code region}, for clients in that region. */
+  String getAddress(String region) throws IOException {
+    return attachCluster().getNode(region + "0").getAddress(region);
+  }
+
+  int getPort(String region) throws IOException {
+    return Address.parseAddress(getAddress(region)).port();
+  }
+
+  CurrantClient connectClient(String region) throws IOException {
+    return CurrantClient.connect(getAddress(region));
+  }
+
+  /** Fails unless {@code condition} is met within {@link #TIMEOUT}. */
+  static void waitUntil(Polling.Condition condition) throws IOException {
+    assertThat(Polling.waitUntil(condition, TIMEOUT))
+        .as("condition met within %s", TIMEOUT)
+        .isTrue();
   }
 
   CommandResult startCluster(String... options) {

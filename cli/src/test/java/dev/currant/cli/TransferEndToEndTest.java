@@ -112,7 +112,7 @@ class TransferEndToEndTest {
                   "-c",
                   script,
                   Path.of("../currant").toAbsolutePath(),
-                  "--address=" + getAddress(cluster, "a"))
+                  "--address=" + cluster.getAddress("a"))
               .directory(directory.toFile()));
       assertThat(directory.resolve("summary")).content().startsWith("imported 1 rows");
       assertThat(directory.resolve("output"))
@@ -142,7 +142,7 @@ class TransferEndToEndTest {
     }
     try (TestCluster cluster = new TestCluster(directory.resolve("source"))) {
       cluster.startCluster("--rtt-ms", "2,4,4").assertSuccess();
-      try (CurrantClient client = CurrantClient.connect(getAddress(cluster, "a"))) {
+      try (CurrantClient client = cluster.connectClient("a")) {
         try (BulkWriter writer =
             client.createBulkWriter(
                 (_, _, _, error) -> {
@@ -161,7 +161,7 @@ class TransferEndToEndTest {
     }
     try (TestCluster cluster = new TestCluster(directory.resolve("target"))) {
       cluster.startCluster("--regions", "1", "--shards", "2").assertSuccess();
-      try (CurrantClient client = CurrantClient.connect(getAddress(cluster, "a"))) {
+      try (CurrantClient client = cluster.connectClient("a")) {
         checkRestore(cluster, client, backup);
         assertThat(scanRows(client)).isEqualTo(expected);
         checkComparison(cluster, client, backup);
@@ -211,7 +211,7 @@ class TransferEndToEndTest {
     client.delete("large", OPTIONS);
     CommandResult result =
         CommandResult.runCommand(
-            "restore", backup, "--address", getAddress(cluster, "a"), "--compare-only");
+            "restore", backup, "--address", cluster.getAddress("a"), "--compare-only");
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput())
         .contains(
@@ -224,7 +224,7 @@ class TransferEndToEndTest {
   private CommandResult runTransfer(TestCluster cluster, String region, String command, Path file)
       throws IOException {
     List<Object> arguments =
-        new ArrayList<>(List.of(command, file, "--address", getAddress(cluster, region)));
+        new ArrayList<>(List.of(command, file, "--address", cluster.getAddress(region)));
     if (command.equals("import") || command.equals("restore")) {
       arguments.addAll(List.of("--checkpoint-dir", directory));
     }
@@ -235,7 +235,7 @@ class TransferEndToEndTest {
     List<String> command =
         new ArrayList<>(
             List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                ExternalProgram.JAVA.toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
@@ -243,10 +243,6 @@ class TransferEndToEndTest {
     return new ProcessBuilder(command)
         .directory(directory.toFile())
         .redirectError(directory.resolve("process.log").toFile());
-  }
-
-  private static String getAddress(TestCluster cluster, String region) throws IOException {
-    return cluster.attachCluster().getNode(region + "0").getAddress(region);
   }
 
   private static void awaitKey(CurrantClient client, String key) throws IOException {

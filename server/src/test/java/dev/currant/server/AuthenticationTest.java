@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class AuthenticationTest {
   private static final String PASSWORD = "a password for this test";
 
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
@@ -36,11 +36,6 @@ final class AuthenticationTest {
         TestCluster.waitUntil(nodeId + " serves", () -> client.getText("PING").equals("PONG"));
       }
     }
-  }
-
-  @AfterAll
-  void stopCluster() {
-    cluster.close();
   }
 
   @Test

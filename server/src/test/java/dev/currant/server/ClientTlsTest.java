@@ -19,7 +19,7 @@ import java.util.Map;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class ClientTlsTest {
   private Path directory;
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
@@ -48,11 +48,6 @@ final class ClientTlsTest {
         TestCluster.waitUntil(nodeId + " serves", () -> client.getText("PING").equals("PONG"));
       }
     }
-  }
-
-  @AfterAll
-  void stopCluster() {
-    cluster.close();
   }
 
   @ParameterizedTest

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,17 +32,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The client is connected to a0, which stores shard 0 and forwards shard 1. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class CommandsTest {
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
   private TestClient client;
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, List.of("a", "b", "c"), 2, Map.of()).startAllNodes();
-  }
-
-  @AfterAll
-  void stopCluster() {
-    cluster.close();
   }
 
   @BeforeEach

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,18 +22,13 @@ final class FiveRegionReplacementTest {
   private static final List<String> INFORMED_PEERS = List.of("a0", "b0", "c0");
 
   @TempDir private Path directory;
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
   private String acknowledgedVersion = "";
 
   @BeforeEach
   void startCluster() throws Exception {
     List<String> regions = List.of("a", "b", "c", "d", "e");
     cluster = new TestCluster(directory, regions, 1, Map.of("io_threads", "1")).startAllNodes();
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
   }
 
   @Test

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -20,16 +20,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class LateWriteTest {
   private static final long MINUTE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, List.of("a"), 2, Map.of()).startAllNodes();
-  }
-
-  @AfterAll
-  void stopCluster() {
-    cluster.close();
   }
 
   @ParameterizedTest

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReadReplicaTest {
   private static final String READ_REPLICA = "a0-r1";
 
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
   private String key;
 
   @BeforeEach
@@ -31,11 +31,6 @@ class ReadReplicaTest {
     cluster.startNode(READ_REPLICA);
     waitUntilReady(READ_REPLICA);
     waitUntilReady("a0");
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
   }
 
   @Test

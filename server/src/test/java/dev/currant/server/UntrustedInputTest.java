@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,16 +27,11 @@ final class UntrustedInputTest {
   private static final long DAY_NANOS = TimeUnit.DAYS.toNanos(1);
 
   @TempDir Path directory;
-  private TestCluster cluster;
+  @AutoClose private TestCluster cluster;
 
   @BeforeEach
   void startCluster() throws Exception {
     cluster = new TestCluster(directory, List.of("a", "b", "c"), 1, Map.of()).startAllNodes();
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
   }
 
   @Test
