@@ -68,7 +68,7 @@ public final class FakeCluster implements AutoCloseable {
   }
 
   /** Returns a configuration for a client in r0 that does not hedge. */
-  ClientConfig.Builder createConfig() {
+  public ClientConfig.Builder createConfig() {
     return ClientConfig.createBuilder()
         .addSeed("127.0.0.1:" + getNode(0).getPort())
         .setConnectTimeout(Duration.ofSeconds(20))
@@ -79,7 +79,7 @@ public final class FakeCluster implements AutoCloseable {
     return connectClient(createConfig());
   }
 
-  CurrantClient connectClient(ClientConfig.Builder config) throws InterruptedException {
+  public CurrantClient connectClient(ClientConfig.Builder config) throws InterruptedException {
     CurrantClient client = CurrantClient.connect(config.build());
     clients.add(client);
     long nodeCount = (long) (regionCount + readReplicas.size()) * shardCount;

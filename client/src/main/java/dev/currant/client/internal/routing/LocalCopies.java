@@ -32,6 +32,9 @@ final class LocalCopies {
   /** A change of copy makes every cached row miss once, so a single stall must not cause one. */
   private static final long CACHED_LATENCY_TOLERANCE_NANOS = 4 * NANOS_PER_MILLI;
 
+  /** A read that has used this fraction of its deadline is hedged whatever the budget. */
+  private static final int DEADLINE_TO_FORCED_HEDGE_RATIO = 4;
+
   private final ShardRouter router;
   private final Node voter;
   private final boolean hasNearCache;
@@ -79,11 +82,13 @@ final class LocalCopies {
     return null;
   }
 
-  /** Prepares a read for its first attempt. */
+  /** Prepares a read for its first attempt. Later calls do nothing. */
   void startRead(Request read, long nowNanos) {
-    if (copies.size() == 1) {
+    if (copies.size() == 1 || read.localHedgeNanos != NEVER || read.attemptMask != 0) {
       return;
     }
+    read.timingStartNanos = nowNanos;
+    read.localHedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
     updatePreference(nowNanos);
     hedgePolicy.recordRead(nowNanos);
     Node selected = selectCopy(0);
@@ -91,8 +96,6 @@ final class LocalCopies {
       return;
     }
     read.timedMask = selected.attemptBit;
-    read.timingStartNanos = nowNanos;
-    read.localHedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
     if (nowNanos >= nextSampleNanos) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
       for (Node node = selectCopy(read.timedMask);
@@ -104,14 +107,28 @@ final class LocalCopies {
     }
   }
 
-  /** Sends a read that has outlasted the hedge delay to another copy, if the budget allows. */
+  /**
+   * Sends a read that has outlasted the hedge delay to another copy, or sets the time of the next
+   * try. A read that the budget denies joins a later hedge's packet, unless that copy is slow too.
+   */
   void hedgeRead(Request read, long nowNanos) {
-    read.localHedgeNanos = NEVER;
-    copies.forEach(node -> recordReply(read, node, /* succeeded= */ false, nowNanos));
+    boolean isFirstTry = read.timedMask != 0;
+    if (isFirstTry) {
+      hedgePolicy.recordLateRead();
+      copies.forEach(node -> recordReply(read, node, /* succeeded= */ false, nowNanos));
+    }
+    long ageNanos = nowNanos - read.timingStartNanos;
     Node other = selectCopy(read.attemptMask | read.refusedMask);
-    if (other != null && hedgePolicy.tryHedge(nowNanos)) {
+    boolean isOtherTimely =
+        other != null && other.readLatency.getMeanNanos() < LocalHedgePolicy.MAX_DELAY_NANOS;
+    read.localHedgeNanos = nowNanos + Math.max(ageNanos, NANOS_PER_MILLI);
+    if (other != null
+        && (ageNanos >= read.getTimeoutNanos() / DEADLINE_TO_FORCED_HEDGE_RATIO
+            || ((isFirstTry || isOtherTimely) && hedgePolicy.tryHedge(nowNanos)))) {
       router.context.hedgedReadCount.increment();
       other.enqueueRequest(read);
+    } else if (isOtherTimely) {
+      read.localHedgeNanos = (nowNanos / NANOS_PER_MILLI + 1) * NANOS_PER_MILLI;
     }
   }
 

@@ -37,9 +37,11 @@ final class LocalHedgePolicy {
     }
   }
 
-  /** Records a read that has outlasted the delay, and returns whether it may be hedged. */
-  boolean tryHedge(long nowNanos) {
+  void recordLateRead() {
     delayNanos = Math.min(MAX_DELAY_NANOS, delayNanos + TIMELY_TO_LATE_RATIO * DELAY_STEP_NANOS);
+  }
+
+  boolean tryHedge(long nowNanos) {
     if (nowNanos / NANOS_PER_MILLI != lastHedgeMillis) {
       if (packetBudget < 1) {
         return false;

@@ -190,13 +190,9 @@ public final class ShardRouter {
             && request instanceof ReadRequest read
             && read.isCacheMiss
             && sharedMisses.tryShareRequest(read, nowNanos);
-    if (shared) {
-      return;
+    if (!shared) {
+      routeRequest(request, nowNanos);
     }
-    if (request.checksVersions()) {
-      localCopies.startRead(request, nowNanos);
-    }
-    routeRequest(request, nowNanos);
   }
 
   /** Sets the expiry of the attempt of {@code write} that is being sent. */
@@ -244,7 +240,10 @@ public final class ShardRouter {
     error = request.interpretError(error, node);
     request.lastError = error;
     request.refusedMask |= node.attemptBit;
-    if (error.getCode() == ErrorCode.UNAVAILABLE) {
+    boolean hasOtherCopy =
+        request.minimumVersions != null && localCopies.selectCopy(request.refusedMask) != null;
+    if (error.getCode() == ErrorCode.UNAVAILABLE
+        || (error.getCode() == ErrorCode.BUSY && hasOtherCopy)) {
       routeRequest(request, nowNanos);
       if (request instanceof WriteRequest write) {
         writeOrder.resumeWrites(write);
@@ -330,6 +329,9 @@ public final class ShardRouter {
   public void routeRequest(Request request, long nowNanos) {
     if (request.abandoned) {
       return;
+    }
+    if (request.checksVersions()) {
+      localCopies.startRead(request, nowNanos);
     }
     long retryNanos = NEVER;
     if (request.isRead() || request.attemptMask == 0) {

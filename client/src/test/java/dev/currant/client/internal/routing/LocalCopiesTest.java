@@ -3,11 +3,18 @@ package dev.currant.client.internal.routing;
 import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.waitUntil;
 import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.CurrantClient;
 import dev.currant.client.FakeCluster;
 import dev.currant.client.FakeNode;
+import dev.currant.client.ReadResult;
+import dev.currant.client.RequestOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,6 +65,52 @@ class LocalCopiesTest {
     }
   }
 
+  /** The faulty copy answers probes and other reads, so the client does not leave it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noReadFailsWhileOneCopyStallsOrRefusesSomeKeys(boolean repliesBusy) throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      cluster.addReadReplica().handler = command -> answerRead(command, "1");
+      cluster.getNode(0).handler = command -> answerRead(command, "0");
+      CurrantClient client =
+          cluster.connectClient(cluster.createConfig().setNearCacheBytes(1 << 20));
+      int readReplicaAnswerCount =
+          IntStream.range(0, 200)
+              .map(count -> Integer.parseInt(client.get("key", LONG_DEADLINE).getValueAsString()))
+              .sum();
+      cluster.getNode(readReplicaAnswerCount > 100 ? 1 : 0).handler =
+          command -> {
+            if (!command.getKey().startsWith("stalled")) {
+              answerRead(command, "value");
+            } else if (repliesBusy) {
+              command.replyError("BUSY too many requests");
+            }
+          };
+
+      RequestOptions options = RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(10));
+      List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
+      waitUntil(
+          () -> {
+            // The second miss of a key first waits for the request of the first.
+            byte[] key = ("stalled" + reads.size()).getBytes(UTF_8);
+            reads.add(client.getAsync(key, options));
+            reads.add(client.getAsync(key, options));
+            IntStream.range(0, 20).forEach(count -> client.get("key", LONG_DEADLINE));
+            return reads.size() >= 8 * LocalHedgePolicy.MAX_BURST_PACKET_COUNT;
+          });
+
+      assertThat(reads).allMatch(read -> read.join().getVersion() == 1);
+    }
+  }
+
+  private static void answerRead(FakeNode.Command command, String value) {
+    if (command.arguments.get(0).equals("LEASE")) {
+      command.replyError("ERR no lease");
+    } else {
+      command.replyValue(value, 1);
+    }
+  }
+
   @Test
   void answerBelowARecentVersionIsRequestedAgainWithTheCurrentToken() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
@@ -99,6 +152,7 @@ class LocalCopiesTest {
     int hedgePacketCount = 0;
     for (long millis = 1; millis <= 1_000; millis++) {
       policy.recordRead(millis * NANOS_PER_MILLI);
+      policy.recordLateRead();
       hedgePacketCount += policy.tryHedge(millis * NANOS_PER_MILLI) ? 1 : 0;
     }
     assertThat(hedgePacketCount).isBetween(200, 200 + LocalHedgePolicy.MAX_BURST_PACKET_COUNT);
