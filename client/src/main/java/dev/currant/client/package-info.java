@@ -58,8 +58,10 @@
  * ten duplicate reads a second, which measure it.
  *
  * <p>A read is hedged to the other copy after a learned delay of 1 to 5 ms. Such hedges add at most
- * a fifth to the packets, in bursts of 32. A read that is denied one joins the next, and is hedged regardless after a quarter of its deadline or a {@code BUSY} reply. Sessions are checked by key. Writes, scans and the
- * changes feed go to voters. The client finds an added read replica within 2 s.
+ * a fifth to the packets, in bursts of 32. A read that is denied one joins the next, and is hedged
+ * regardless after a quarter of its deadline or a {@code BUSY} reply. Sessions are checked by key.
+ * Writes, scans and the changes feed go to voters. The client finds an added read replica within 2
+ * s.
  *
  * <h2>Batching</h2>
  *

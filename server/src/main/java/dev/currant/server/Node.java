@@ -3,6 +3,7 @@ package dev.currant.server;
 import dev.currant.server.command.ClientRedirector;
 import dev.currant.server.command.CommandExecutor;
 import dev.currant.server.command.NodeServices;
+import dev.currant.server.command.ReconnectWait;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
@@ -57,6 +58,7 @@ public final class Node implements AutoCloseable {
   private final ReplicaSupervisor supervisor;
   private final Forwarder forwarder;
   private final ClientRedirector redirector = new ClientRedirector();
+  private final ReconnectWait reconnectWait;
   private final Channel portReservation;
   private final List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
   private volatile boolean draining;
@@ -70,6 +72,7 @@ public final class Node implements AutoCloseable {
 
   Node(NodeConfig config, Credentials credentials) throws IOException {
     membership = new Membership(config);
+    reconnectWait = new ReconnectWait(config.getSettings().getPath(Setting.DATA_DIRECTORY));
     resources =
         new ClientResources(config.getClientMemoryBytes(), ConnectionLimit.computeLimit(config));
     try {
@@ -123,6 +126,7 @@ public final class Node implements AutoCloseable {
   public synchronized void startListener() throws IOException {
     if (!closeSteps.isEmpty()) {
       InetSocketAddress address = membership.getConfig().getClientListenAddress();
+      reconnectWait.recordStart(System.nanoTime(), System.currentTimeMillis());
       portReservation.close().awaitUninterruptibly();
       ClientListener listener = new ClientListener(address, listenerWorkers);
       closeSteps.push(this::drainConnections);
@@ -148,6 +152,10 @@ public final class Node implements AutoCloseable {
         if (tryStartRedirects()) {
           while (redirector.getRemainingNanos(System.nanoTime()) > 0) {
             TimeUnit.NANOSECONDS.sleep(DRAIN_CHECK_NANOS);
+          }
+          // A data directory that was never opened must stay empty.
+          if (redirector.hasRedirected() && supervisor.getInstance() != null) {
+            reconnectWait.recordStop();
           }
         }
       }
@@ -232,6 +240,7 @@ public final class Node implements AutoCloseable {
             forwarder,
             new HandbackFence(),
             redirector,
+            reconnectWait,
             resources,
             new RequestMetrics(config.getSettings().getNanos(Setting.SLOW_LOG_THRESHOLD_MS)),
             ioThreads,

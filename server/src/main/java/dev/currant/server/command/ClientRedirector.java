@@ -30,6 +30,11 @@ public final class ClientRedirector {
   private volatile @Nullable Address target;
   private volatile long startNanos;
   private volatile long lastCommandNanos;
+  private volatile boolean redirected;
+
+  public boolean hasRedirected() {
+    return redirected;
+  }
 
   public void startRedirects(Address address, long nowNanos) {
     startNanos = nowNanos;
@@ -56,6 +61,7 @@ public final class ClientRedirector {
         && nowNanos - quota.lastRedirectNanos < LATER_REDIRECT_INTERVAL_NANOS) {
       return null;
     }
+    redirected = true;
     quota.redirectCount++;
     quota.lastRedirectNanos = nowNanos;
     return "MOVED %d %s:%d".formatted(slot, address.host(), address.port());

@@ -52,6 +52,8 @@ final class NodeCommands {
     String unreadyReason = services.findUnreadyReason();
     if (unreadyReason != null) {
       writer.writeError(ErrorCode.LOADING, unreadyReason);
+    } else if (services.reconnectWait().isWaiting(System.nanoTime())) {
+      writer.writeError(ErrorCode.LOADING, "waiting for redirected cluster clients to reconnect");
     } else if (services.handbackFence().isStarting()) {
       writer.writeError(ErrorCode.LOADING, "taking reads back from the region's read replicas");
     } else if (arguments.getCount() == 2) {

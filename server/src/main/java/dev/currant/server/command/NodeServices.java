@@ -32,6 +32,7 @@ public record NodeServices(
     Forwarder forwarder,
     HandbackFence handbackFence,
     ClientRedirector redirector,
+    ReconnectWait reconnectWait,
     ClientResources resources,
     RequestMetrics metrics,
     List<IoThread> ioThreads,

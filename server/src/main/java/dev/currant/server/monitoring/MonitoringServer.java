@@ -99,7 +99,8 @@ public final class MonitoringServer implements AutoCloseable {
       }
       case "/ready" -> {
         // The reason can contain paths and addresses, so only PING tells it.
-        boolean isReady = services.isPreferred();
+        boolean isReady =
+            services.isPreferred() && !services.reconnectWait().isWaiting(System.nanoTime());
         sendText(
             exchange,
             isReady ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
