@@ -29,3 +29,14 @@ start_temporary_cluster() {
   mapfile -t node_addresses < <(jq -r '.nodes[] | .addresses[.region]' "$cluster_directory/cluster.json")
   mapfile -t node_pids < <(jq '.nodes[].pid' "$cluster_directory/cluster.json")
 }
+
+# Prints $1 rows as CSV, with keys of 16 bytes, and values of 100 to 300.
+generate_rows() {
+  awk -v row_count="$1" 'BEGIN {
+    srand(1)
+    for (i = 0; i < 20000; i++) pool = pool sprintf("%c", 97 + int(26 * rand()))
+    print "key,value"
+    for (i = 0; i < row_count; i++)
+      printf "bulk:%011d,%s\n", i, substr(pool, 1 + int(19000 * rand()), 100 + int(201 * rand()))
+  }'
+}

@@ -5,19 +5,9 @@
 # Environment: CLUSTER_OPTIONS for `cluster start`. DIRECTORY keeps the input for the next run.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source benchmarks/common.sh
 directory=$1 base_port=$2 row_count=$3 reads_per_s=${4:-0} duration_s=${5:-60}
 input=$directory/rows-$row_count.csv cluster=$directory/cluster
-
-# Keys of 16 bytes, and values of 100 to 300.
-generate_rows() {
-  awk -v row_count="$row_count" 'BEGIN {
-    srand(1)
-    for (i = 0; i < 20000; i++) pool = pool sprintf("%c", 97 + int(26 * rand()))
-    print "key,value"
-    for (i = 0; i < row_count; i++)
-      printf "bulk:%011d,%s\n", i, substr(pool, 1 + int(19000 * rand()), 100 + int(201 * rand()))
-  }'
-}
 
 # Prints the row count and the hash of the node on port $1.
 print_digest() {
@@ -28,7 +18,7 @@ print_digest() {
 
 mkdir -p "$directory"
 if [[ ! -f $input ]]; then
-  generate_rows >"$input.partial"
+  generate_rows "$row_count" >"$input.partial"
   mv "$input.partial" "$input"
 fi
 [[ ! -e $cluster ]] || { echo "$cluster exists already" >&2 && exit 1; }

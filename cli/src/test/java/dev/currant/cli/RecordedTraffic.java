@@ -34,12 +34,18 @@ final class RecordedTraffic implements AutoCloseable {
   final AtomicLong savedWriteCount = new AtomicLong();
 
   private final List<CurrantClient> clients;
+  private final double deleteProbability;
   private final AtomicInteger nextWriteId = new AtomicInteger();
   private final OperationBuffer operations = new OperationBuffer();
   private final ScheduledExecutorService executor;
 
   /** Takes ownership of {@code clients}, one per region. */
   RecordedTraffic(List<CurrantClient> clients) {
+    this(clients, 0);
+  }
+
+  RecordedTraffic(List<CurrantClient> clients, double deleteProbability) {
+    this.deleteProbability = deleteProbability;
     this.clients = clients;
     executor = Executors.newScheduledThreadPool(clients.size() * THREADS_PER_REGION);
     for (int index = 0; index < clients.size() * THREADS_PER_REGION; index++) {
@@ -69,22 +75,24 @@ final class RecordedTraffic implements AutoCloseable {
   private void sendRequest(int regionIndex, Random random) {
     int keyIndex = random.nextInt(1 + random.nextInt(KEY_COUNT));
     if (random.nextInt(5) == 0) {
-      writeKey(regionIndex, keyIndex);
+      writeKey(regionIndex, keyIndex, random.nextDouble() < deleteProbability);
     } else {
       readKey(regionIndex, keyIndex, ReadRecord.Mode.DYNAMIC);
     }
   }
 
-  private void writeKey(int regionIndex, int keyIndex) {
+  private void writeKey(int regionIndex, int keyIndex, boolean isDelete) {
     int writeId = nextWriteId.getAndIncrement();
     long sentNanos = System.nanoTime();
     long version = 0;
     WriteRecord.Outcome outcome = WriteRecord.Outcome.ACKNOWLEDGED;
     try {
+      CurrantClient client = clients.get(regionIndex);
+      String key = "key" + keyIndex;
       version =
-          clients
-              .get(regionIndex)
-              .set("key" + keyIndex, Integer.toString(writeId), OPTIONS)
+          (isDelete
+                  ? client.delete(key, OPTIONS)
+                  : client.set(key, Integer.toString(writeId), OPTIONS))
               .version();
       savedWriteCount.incrementAndGet();
     } catch (CurrantException error) {
@@ -95,7 +103,14 @@ final class RecordedTraffic implements AutoCloseable {
     }
     recordOperation(
         new WriteRecord(
-            sentNanos, System.nanoTime(), keyIndex, regionIndex, writeId, false, outcome, version));
+            sentNanos,
+            System.nanoTime(),
+            keyIndex,
+            regionIndex,
+            writeId,
+            isDelete,
+            outcome,
+            version));
   }
 
   private void readKey(int regionIndex, int keyIndex, ReadRecord.Mode mode) {

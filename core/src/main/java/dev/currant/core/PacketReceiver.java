@@ -12,6 +12,7 @@ import dev.currant.core.wire.HoldRecord;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.PurgeStep;
 import dev.currant.core.wire.StagedRecord;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamRecord;
@@ -30,14 +31,14 @@ final class PacketReceiver {
 
   private final ReplicaParts parts;
   private final LocalReplica local;
-  private final Runnable onSuperseded;
+  private final Runnable stopAction;
   private final PacketHeader header;
   private long nextWarningNanos = Times.DISTANT_PAST;
 
-  PacketReceiver(ReplicaParts parts, Runnable onSuperseded) {
+  PacketReceiver(ReplicaParts parts, Runnable stopAction) {
     this.parts = parts;
     this.local = parts.local;
-    this.onSuperseded = onSuperseded;
+    this.stopAction = stopAction;
     this.header = new PacketHeader(local.config.replicaCount());
   }
 
@@ -46,6 +47,14 @@ final class PacketReceiver {
     List<PacketSection> sections = decodePacket(buffer, nowNanos);
     if (sections != null && mergeIncarnations()) {
       Peer peer = parts.peers.getPeer(header.senderIndex);
+      // No stream may open before the disk was compared with the peer's purge state.
+      if (header.omitsPurgeState && !peer.isReachable(nowNanos)) {
+        return;
+      }
+      if (!parts.purgeGossip.receiveHeader(peer, header)) {
+        stopAction.run();
+        return;
+      }
       applyHeader(peer, nowNanos);
       for (PacketSection section : sections) {
         applySection(peer, section, nowNanos);
@@ -94,16 +103,18 @@ final class PacketReceiver {
       if (header.incarnations[index] <= local.incarnations[index]) {
         continue;
       }
+      parts.purgeAgreement.abandonRound();
       if (index != localIndex) {
         local.incarnations[index] = header.incarnations[index];
         parts.peers.resetPeer(index);
         parts.replicator.voidVotes(index);
+        parts.purgeGossip.voidVote(index);
       } else if (local.getState() == ReplicaState.RECOVERING) {
         local.incarnations[index] = drawIncarnationAbove(header.incarnations[index]);
         parts.peers.resetAllPeers();
       } else {
         LOGGER.warn("A peer knows a higher incarnation of this node; the replica stops");
-        onSuperseded.run();
+        stopAction.run();
         return false;
       }
     }
@@ -171,6 +182,7 @@ final class PacketReceiver {
   private void applySection(Peer peer, PacketSection section, long nowNanos) {
     switch (section) {
       case PeerStatus status -> peer.recordStatus(header, status, nowNanos);
+      case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);
       case StreamAck ack -> receiveAck(peer, ack);
       case Watermark watermark -> receiveWatermark(peer, watermark);
       case PacketSection.Segment segment -> receiveSegment(peer, segment);

@@ -135,6 +135,7 @@ final class PacketSender {
             parts.replicator.getAckDelayNanos(),
             parts.hold.readReplicas.computeDelayNanos(nowNanos))
         .writeTo(peer.writer);
+    parts.purgeAgreement.writeStep(peer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);
     if (peer.getIncoming().isBroken()) {
       peer.writer

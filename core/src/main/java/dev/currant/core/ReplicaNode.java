@@ -81,6 +81,7 @@ public final class ReplicaNode implements Replica {
     stepListener.run();
     parts.recovery.advanceState(nowNanos);
     parts.catchUp.startFetchIfNeeded(nowNanos);
+    parts.purgeAgreement.pollAgreement(nowNanos);
     stepListener.run();
     long nextWriteNanos = parts.writes.pollWrites(nowNanos);
     stepListener.run();
@@ -127,10 +128,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
-  public void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted) {
+  public void repairRows(
+      List<Entry> rows, long donorClock, long donorVisibleThrough, Runnable onAccepted) {
     if (local.getState() != ReplicaState.STOPPED) {
       local.observeVoterClock(donorClock);
-      parts.replicator.acceptSavedRows(rows, onAccepted);
+      parts.replicator.acceptRepairedRows(rows, donorVisibleThrough, onAccepted);
     }
   }
 
@@ -167,6 +169,11 @@ public final class ReplicaNode implements Replica {
   @Override
   public long getSessionClock() {
     return local.getSessionClock();
+  }
+
+  @Override
+  public long getPurgeBound() {
+    return local.purgeBound.getKnownBound();
   }
 
   @Override

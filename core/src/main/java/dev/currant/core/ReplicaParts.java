@@ -17,6 +17,8 @@ import dev.currant.core.replication.CatchUp;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.GroupCommit;
 import dev.currant.core.replication.OverdueRelay;
+import dev.currant.core.replication.PurgeAgreement;
+import dev.currant.core.replication.PurgeGossip;
 import dev.currant.core.replication.Recovery;
 import dev.currant.core.replication.Replicator;
 import dev.currant.core.replication.StagedBatches;
@@ -42,6 +44,8 @@ final class ReplicaParts {
 
   final CatchUp catchUp;
   final Recovery recovery;
+  final PurgeGossip purgeGossip;
+  final PurgeAgreement purgeAgreement;
   final QuorumReads quorumReads;
   final QuorumResponder quorumResponder;
   final BulkPacer bulkPacer;
@@ -68,6 +72,8 @@ final class ReplicaParts {
 
     catchUp = new CatchUp(local, peers, replicator, publisher);
     recovery = new Recovery(local, peers, commit, replicator);
+    purgeGossip = new PurgeGossip(local, peers, replicator);
+    purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
     reads = new ReadCoordinator(local, peers, table, gate, quorumReads);

@@ -5,6 +5,7 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.Versions;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.SequencedMap;
@@ -46,6 +47,13 @@ final class StatusReport {
     status.put(
         "whole_shard_held",
         parts.heldKeys.isWholeShardHeld(parts.heldKeys.getConfirmedSequence()) ? "1" : "0");
+    long purgeBound = local.purgeBound.getSavedBound();
+    status.put("purge_bound", Versions.formatVersion(purgeBound));
+    status.put("purge_bound_seconds", Long.toString(purgeBound / Times.SECOND));
+    status.put(
+        "purge_overdue_seconds",
+        Long.toString(parts.purgeAgreement.getOverdueNanos() / Times.SECOND));
+    status.put("purge_waiting_for", parts.purgeAgreement.describeWait(nowNanos));
     status.put("catch_up_donor_index", Integer.toString(parts.catchUp.getDonorIndex()));
     for (Peer peer : parts.peers.getAllPeers()) {
       status.put(

@@ -42,7 +42,7 @@ class CatchUpBoundTest {
     donor.adoptReachedWatermark(0);
     parts.catchUp.startFetchIfNeeded(0);
 
-    fetches.getFirst().completeFetch(donorVisibleThrough);
+    fetches.getFirst().completeFetch(donorVisibleThrough, 0);
 
     assertThat(parts.local.getVisibleThrough()).isEqualTo(expectedClock);
   }

@@ -70,15 +70,15 @@ class LeaseTest {
     LeaseGrantor first = new LeaseGrantor(TestReplicas.createConfig(), 0);
     LeaseGrantor second = new LeaseGrantor(TestReplicas.createConfig(), 0);
 
-    assertThat(first.grantLease(cursor, first.withholdLease(), 0, 0).continuous()).isFalse();
-    assertThat(first.grantLease(cursor, first.withholdLease(), 0, 0).continuous()).isTrue();
-    assertThat(second.grantLease(cursor, second.withholdLease(), 0, 0).continuous()).isFalse();
+    assertThat(first.grantLease(cursor, first.withholdLease(), 0, 0, 0).continuous()).isFalse();
+    assertThat(first.grantLease(cursor, first.withholdLease(), 0, 0, 0).continuous()).isTrue();
+    assertThat(second.grantLease(cursor, second.withholdLease(), 0, 0, 0).continuous()).isFalse();
   }
 
   @Test
   void repairedRowIsListedAsChanged() {
     startLeasing();
-    grantor.replica.repairRows(List.of(new Entry(KEY, KEY, 8)), 0, () -> {});
+    grantor.replica.repairRows(List.of(new Entry(KEY, KEY, 8)), 0, 0, () -> {});
     shard.runStep();
 
     assertThat(requestLease().changedHashes()).containsExactly(LeaseGrant.hashKey(KEY));

@@ -13,6 +13,7 @@ import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PeerTransport;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.Row;
@@ -166,7 +167,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
   /** A donor has nothing to send: the fetches that count precede the first write. */
   @Override
   public Fetch startFetch(int donorIndex, long sinceClock, Listener listener) {
-    tasks.add(() -> listener.completeFetch(0));
+    tasks.add(() -> listener.completeFetch(0, 0));
     return () -> {};
   }
 
@@ -185,4 +186,22 @@ final class MemoryHost implements RowStore, CatchUpSource {
     @Override
     public void onFailure(ErrorCode code, String message) {}
   }
+
+  @Override
+  public long getOldestTombstoneVersion() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public void purgeTombstones(PurgeState state) {
+    rows.values().removeIf(row -> row.getValue() == null && row.getVersion() <= state.bound());
+  }
+
+  @Override
+  public void discardDisk(PurgeState state) {
+    throw new AssertionError("the disk is behind " + state);
+  }
+
+  @Override
+  public void setPurgeBlocked(boolean blocked) {}
 }

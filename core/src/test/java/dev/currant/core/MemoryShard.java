@@ -106,7 +106,8 @@ final class MemoryShard implements Clock {
         base.busyHoldMarginNanos(),
         base.maxHoldNanos(),
         base.maxEstimateGapNanos(),
-        base.streamBufferBytes());
+        base.streamBufferBytes(),
+        base.purgePolicy());
   }
 
   private void sendPacket(int receiverIndex, byte[] buffer, int length) {

@@ -114,6 +114,7 @@ public final class HistoryChecker {
   public HistoryReport finishCheck(long maxUnverifiedKeyCount) {
     checkUntil(Long.MAX_VALUE);
     writtenValues.checkRevealedVersionsUnique();
+    writtenValues.checkPurgedKeys();
     List<StaleSeries> staleSeries = staleBound.buildSeries();
     return new HistoryReport(
         List.of(

@@ -8,8 +8,8 @@ import java.util.Set;
 
 /**
  * Promise 2. A value comes from a write of that key that was sent before the reply, and has that
- * write's version. A nil with a version comes from a delete. The first read of an UNKNOWN write
- * fixes its version.
+ * write's version. A nil with a version comes from a delete or a purge. The first read of an
+ * UNKNOWN write fixes its version.
  */
 final class WrittenValuesCheck {
   private static final int ACKNOWLEDGED_VALUE = 1;
@@ -20,6 +20,7 @@ final class WrittenValuesCheck {
 
   private final VerdictBuilder verdict = new VerdictBuilder(Promise.WRITTEN_VALUES);
   private final DurabilityCheck durability;
+  private final PurgedKeyCheck purgedKeys = new PurgedKeyCheck();
 
   /** By write id: the key index in the high half and a state in the low half; 0 until sent. */
   private final PagedLongArray keysAndStates = new PagedLongArray();
@@ -93,11 +94,28 @@ final class WrittenValuesCheck {
     }
   }
 
+  void checkPurgedKeys() {
+    for (int writeId = 0; writeId < keysAndStates.getCapacity(); writeId++) {
+      long keyAndState = keysAndStates.getValue(writeId);
+      if ((int) keyAndState == ACKNOWLEDGED_VALUE || (int) keyAndState == UNKNOWN_VALUE) {
+        purgedKeys.addWrite(
+            new KeyVersion((int) (keyAndState >> 32), versions.getValue(writeId)), false);
+      }
+    }
+    deleteVersions.forEach(delete -> purgedKeys.addWrite(delete, true));
+    purgedKeys.reportViolations(
+        verdict, keyIndex -> unrevealedDeleteCounts.getOrDefault(keyIndex, 0) > 0);
+  }
+
   Verdict buildVerdict() {
     return verdict.buildVerdict();
   }
 
   private void checkMissingValue(ReadRecord read) {
+    if (Versions.isPurgeBound(read.version())) {
+      purgedKeys.addRead(read);
+      return;
+    }
     KeyVersion keyVersion = new KeyVersion(read.keyIndex(), read.version());
     if (read.version() == Versions.NEVER_WRITTEN || deleteVersions.contains(keyVersion)) {
       return;

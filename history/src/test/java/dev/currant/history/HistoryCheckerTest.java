@@ -61,6 +61,21 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsPurgeBoundAboveDelete() {
+    addWrite(2, true, ACKNOWLEDGED, 30);
+    addCertainRead(MISSING_VALUE, 39);
+    addWrite(3, false, ACKNOWLEDGED, 50);
+    assertBroken();
+  }
+
+  @Test
+  void detectsRowHiddenByPurgeBound() {
+    addFinalRead(MISSING_VALUE, 39);
+    addWrite(2, true, ACKNOWLEDGED, 50);
+    assertBroken(Promise.WRITTEN_VALUES);
+  }
+
+  @Test
   void detectsLostWrite() {
     addFinalRead(0, 10);
     assertBroken(Promise.DURABILITY);

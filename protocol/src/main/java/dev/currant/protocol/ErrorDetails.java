@@ -17,5 +17,9 @@ public final class ErrorDetails {
   public static final String CURSOR_EXPIRED =
       "the cursor has expired: no replica's log reaches back to it; start again with a full export";
 
+  /** Follows {@code ERR} in the reply to a write with {@code BACKFILL}. */
+  public static final String BACKFILL_AFTER_PURGE =
+      "BACKFILL could revive deleted keys, because tombstones were already purged; migrate into a new cluster with purge_tombstones=false";
+
   private ErrorDetails() {}
 }

@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
  * @param changedHashes the keys whose rows were installed since the previous grant
  * @param excludedHashes the keys to which this grant does not apply, because a pending entry of
  *     theirs can be acknowledged sooner
+ * @param purgeBound if it differs from the previous grant's, this grant applies to no earlier read
+ *     of a key without a value
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
 public record LeaseGrant(
@@ -22,7 +24,8 @@ public record LeaseGrant(
     long durationNanos,
     long coveredClock,
     long[] changedHashes,
-    long[] excludedHashes) {
+    long[] excludedHashes,
+    long purgeBound) {
   /**
    * Follows {@code UNAVAILABLE} for a {@code LOCAL} read of a slot that has moved, on a connection
    * that asks for leases. They do not apply to a forwarded row, so the client must know of one.

@@ -33,6 +33,21 @@ public final class Versions {
     return isBackfill(version) ? version + FIRST_LIVE_VERSION : version;
   }
 
+  /** Returns the highest purge bound below {@code clock}. No voter has its coordinator index. */
+  public static long computePurgeBound(long clock) {
+    return (clock & ~REPLICA_INDEX_MASK) - 1;
+  }
+
+  /** Returns whether a key with {@code version} was never written, or deleted before it. */
+  public static boolean isPurgeBound(long version) {
+    return (version & REPLICA_INDEX_MASK) == REPLICA_INDEX_MASK;
+  }
+
+  /** Returns whether {@code version} is that of a write or a delete. */
+  public static boolean isWritten(long version) {
+    return version != NEVER_WRITTEN && !isPurgeBound(version);
+  }
+
   public static int getCoordinatorIndex(long version) {
     return (int) (version & REPLICA_INDEX_MASK);
   }

@@ -107,6 +107,7 @@ public final class Simulation {
         List.of(
             new Stage("RECOVERY", () -> {}, this::findUnfinishedWork),
             new Stage("RECOVERY", probes::probeEveryNode, probes::findOpenProbes),
+            new Stage("PURGE", () -> {}, () -> ConvergenceCheck.findTombstone(shard)),
             new Stage(
                 "CONVERGENCE",
                 () -> {},

@@ -3,7 +3,9 @@ package dev.currant.storage;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.currant.core.spi.PurgeState;
 import dev.currant.storage.io.DurableFiles;
+import dev.currant.storage.log.PurgeStateFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +14,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -24,6 +27,7 @@ final class DataDirectory implements AutoCloseable {
   private static final String FORMAT_VERSION = "1";
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
+  private static final String DISCARD_FILE = "discard";
   private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
       Set.of(
           LOCK_FILE,
@@ -48,6 +52,7 @@ final class DataDirectory implements AutoCloseable {
     try {
       acquireLock();
       verifyOrWriteIdentity(identity);
+      discardDataIfMarked();
     } catch (IOException error) {
       lockChannel.close();
       throw error;
@@ -69,6 +74,38 @@ final class DataDirectory implements AutoCloseable {
   /** This file exists from the detection of damage in the database until its quarantine. */
   Path getDamageReportFile() {
     return getDatabaseDirectory().resolve("DAMAGED");
+  }
+
+  /** Makes the next start move the rows and the log aside, and begin with {@code state}. */
+  void markForDiscard(PurgeState state) throws IOException {
+    PurgeStateFile.writeState(root.resolve(DISCARD_FILE), state);
+  }
+
+  /** Holds the rows and the log that were behind a purge, until the node has caught up. */
+  Path getOutdatedDirectory() {
+    return root.resolve("outdated");
+  }
+
+  /**
+   * Safe to interrupt at any step and run again. Of two outdated copies, the first is the whole
+   * one.
+   */
+  private void discardDataIfMarked() throws IOException {
+    if (!Files.exists(root.resolve(DISCARD_FILE))) {
+      return;
+    }
+    DurableFiles.createDirectory(getOutdatedDirectory());
+    for (Path directory : List.of(getDatabaseDirectory(), getLogDirectory())) {
+      Path target = getOutdatedDirectory().resolve(directory.getFileName());
+      if (Files.exists(directory) && !Files.exists(target)) {
+        DurableFiles.renameFile(directory, target);
+      }
+      DurableFiles.deleteDirectory(directory);
+    }
+    DurableFiles.createDirectory(getLogDirectory());
+    DurableFiles.renameFile(
+        root.resolve(DISCARD_FILE), PurgeStateFile.resolvePath(getLogDirectory()));
+    DurableFiles.syncPath(root);
   }
 
   /** Keeps a damaged directory, which may hold the last copy of a row, for the operator. */

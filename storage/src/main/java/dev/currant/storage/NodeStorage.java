@@ -2,10 +2,12 @@ package dev.currant.storage;
 
 import dev.currant.core.spi.BatchTransport;
 import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaLog;
 import dev.currant.core.spi.RowStore;
 import dev.currant.storage.cache.RowPrefetcher;
+import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.log.ChangeReader;
 import dev.currant.storage.log.CompletenessMarker;
@@ -36,6 +38,7 @@ public final class NodeStorage implements AutoCloseable {
   public static final String MEMBERSHIP_FILE_NAME = "members.json";
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
+  private static final long REBUILD_CHECK_INTERVAL_NANOS = 500_000_000;
 
   /** Closed from the most recently added. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -45,6 +48,7 @@ public final class NodeStorage implements AutoCloseable {
   private final WriteAheadLog log;
   private final PeerServices peerServices;
   private final ChangeReader changeReader;
+  private volatile boolean markedForDiscard;
 
   NodeStorage(
       StorageOptions options,
@@ -64,7 +68,12 @@ public final class NodeStorage implements AutoCloseable {
       StorageThreads threads = new StorageThreads(failures);
       rowStore =
           addResource(
-              new CachedRowStore(database, options.cacheBytes(), options.hugePages(), threads));
+              new CachedRowStore(
+                  database,
+                  options.cacheBytes(),
+                  options.hugePages(),
+                  threads,
+                  state -> markForDiscard(directory, state, failures)));
       resources.push(() -> stopThreads(threads, database));
       LogRecovery.RecoveredLog recovered =
           new LogRecovery(directory.getLogDirectory(), rowStore, marker)
@@ -72,7 +81,10 @@ public final class NodeStorage implements AutoCloseable {
       recoveredState = recovered.getState();
       WriteAheadLog.Settings settings =
           new WriteAheadLog.Settings(
-              directory.getLogDirectory(), options.logRetentionBytes(), flusher);
+              directory.getLogDirectory(),
+              options.logRetentionBytes(),
+              options.logRetentionNanos(),
+              flusher);
       log = new WriteAheadLog(settings, recovered, rowStore, marker, failures);
       resources.push(() -> closeLog(failures, threads, database));
       peerServices =
@@ -83,6 +95,10 @@ public final class NodeStorage implements AutoCloseable {
       failures.attachLog(log);
       log.startThreads();
       rowStore.startWarmingCache();
+      rowStore.getPurger().startThread(log::checkpointPurgeState);
+      if (Files.exists(directory.getOutdatedDirectory())) {
+        threads.startThread("outdated-data", () -> deleteOutdatedData(directory, threads));
+      }
     } catch (IOException | RuntimeException error) {
       close();
       throw error;
@@ -109,6 +125,11 @@ public final class NodeStorage implements AutoCloseable {
 
   public RecoveredState getRecoveredState() {
     return recoveredState;
+  }
+
+  /** Returns whether the replica stopped because the disk is behind a purge. */
+  public boolean isMarkedForDiscard() {
+    return markedForDiscard;
   }
 
   public ReplicaLog getLog() {
@@ -163,7 +184,7 @@ public final class NodeStorage implements AutoCloseable {
 
   /** Reads every row. Replicas with the same keys, versions and values return the same text. */
   public String computeDigest() throws IOException {
-    return rowStore.getScanner().computeDigest();
+    return rowStore.getScanner().computeDigest(log.getPurgeState().bound());
   }
 
   /** Returns an upper estimate: it counts deleted rows and versions not yet compacted away. */
@@ -188,6 +209,25 @@ public final class NodeStorage implements AutoCloseable {
         resources.pop().close();
       } catch (Exception error) {
         LOG.warn("Closing the storage failed in part; the next start recovers from the log", error);
+      }
+    }
+  }
+
+  private void markForDiscard(DataDirectory directory, PurgeState state, FailureHandler failures) {
+    try {
+      directory.markForDiscard(state);
+      markedForDiscard = true;
+    } catch (IOException error) {
+      failures.accept(error);
+    }
+  }
+
+  private void deleteOutdatedData(DataDirectory directory, StorageThreads threads)
+      throws IOException {
+    while (threads.sleepUnlessStopping(REBUILD_CHECK_INTERVAL_NANOS)) {
+      if (log.getInstalledThrough() > recoveredState.purgeState().voterClock()) {
+        DurableFiles.deleteDirectory(directory.getOutdatedDirectory());
+        return;
       }
     }
   }

@@ -12,7 +12,8 @@ import java.nio.file.Path;
  * @param markerDirectory holds the proof that the data directory is not an old copy; it must never
  *     be copied or restored, and a node must always use the same one
  * @param cacheBytes the most memory that the row cache uses
- * @param logRetentionBytes how much log to keep for peers that were briefly down
+ * @param logRetentionBytes the most log to keep
+ * @param logRetentionNanos for how long the log is kept within that size, for readers of changes
  * @param hugePages whether to ask the kernel for transparent huge pages for the row cache
  * @param repairRowsPerSecond the pace of the comparison with peers; 0 turns it off
  */
@@ -21,9 +22,10 @@ public record StorageOptions(
     Path markerDirectory,
     long cacheBytes,
     long logRetentionBytes,
+    long logRetentionNanos,
     boolean hugePages,
     int repairRowsPerSecond) {
-  public static final long DEFAULT_LOG_RETENTION_BYTES = 1L << 30;
+  public static final long DEFAULT_LOG_RETENTION_BYTES = 16L << 30;
   public static final int DEFAULT_REPAIR_ROWS_PER_SECOND = 10_000;
 
   private static final long MIN_LOG_RETENTION_BYTES = 1L << 20;

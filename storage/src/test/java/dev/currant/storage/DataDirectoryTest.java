@@ -64,9 +64,10 @@ class DataDirectoryTest extends SingleNodeFixture {
   @Test
   void namesInvalidOptions() {
     Path data = node.dataDirectory;
-    assertThatThrownBy(() -> new StorageOptions(data, data.resolve("m"), 1 << 20, 1 << 20, true, 0))
+    assertThatThrownBy(
+            () -> new StorageOptions(data, data.resolve("m"), 1 << 20, 1 << 20, 0, true, 0))
         .hasMessageContaining("marker_directory");
-    assertThatThrownBy(() -> new StorageOptions(data, node.markerDirectory, 5, 1 << 20, true, 0))
+    assertThatThrownBy(() -> new StorageOptions(data, node.markerDirectory, 5, 1 << 20, 0, true, 0))
         .hasMessageContaining("cache_bytes");
   }
 

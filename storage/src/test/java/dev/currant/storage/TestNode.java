@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.storage.io.DurableFiles;
@@ -39,6 +40,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   final AtomicLong clock;
   long cacheBytes = 8 << 20;
   long logRetentionBytes = StorageOptions.DEFAULT_LOG_RETENTION_BYTES;
+  long logRetentionNanos;
   int repairRowsPerSecond;
   FileFlusher flusher = FileFlusher.FDATASYNC;
   NodeStorage storage;
@@ -48,6 +50,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   /** While set, batches do not advance {@code visibleThrough}, as during a catch-up. */
   volatile boolean lagging;
 
+  volatile PurgeState purgeState = PurgeState.NONE;
   volatile boolean saturated;
   final AtomicInteger saturationCheckCount = new AtomicInteger();
 
@@ -102,7 +105,13 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
 
   StorageOptions createOptions() {
     return new StorageOptions(
-        dataDirectory, markerDirectory, cacheBytes, logRetentionBytes, true, repairRowsPerSecond);
+        dataDirectory,
+        markerDirectory,
+        cacheBytes,
+        logRetentionBytes,
+        logRetentionNanos,
+        true,
+        repairRowsPerSecond);
   }
 
   void openStorage() throws IOException {
@@ -113,6 +122,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
             ? NodeStorage.open(createOptions(), identity, failure::complete)
             : new NodeStorage(createOptions(), identity, failure::complete, flusher);
     visibleThrough = storage.getRecoveredState().visibleThrough();
+    purgeState = storage.getRecoveredState().purgeState();
     clock.accumulateAndGet(storage.getRecoveredState().clock(), Math::max);
   }
 
@@ -155,7 +165,8 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
     visibleThrough = lagging ? visibleThrough : batchClock;
     awaitResult(
         submitBatch(
-            new LogBatch(batchClock, visibleThrough, batchClock, true, List.of(), entries)));
+            new LogBatch(
+                batchClock, visibleThrough, batchClock, true, List.of(), entries, purgeState)));
     entries.forEach(this::installEntry);
     waitUntil(() -> !storage.getRowStore().isBacklogged());
     return batchClock;
@@ -209,11 +220,11 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
 
           @Override
           public void deliverRows(List<Entry> rows, Runnable onAccepted) {
-            repairRows(rows, observedClock, onAccepted);
+            repairRows(rows, observedClock, 0, onAccepted);
           }
 
           @Override
-          public void completeFetch(long donorVisibleThrough) {
+          public void completeFetch(long donorVisibleThrough, long donorPurgeBound) {
             raiseVisibleThrough(appliesFetchResult ? donorVisibleThrough : 0);
             result.complete(donorVisibleThrough);
           }
@@ -230,6 +241,11 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   @Override
   public long getClock() {
     return clock.get();
+  }
+
+  @Override
+  public long getPurgeBound() {
+    return purgeState.bound();
   }
 
   @Override
@@ -254,7 +270,8 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   }
 
   @Override
-  public void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted) {
+  public void repairRows(
+      List<Entry> rows, long donorClock, long donorVisibleThrough, Runnable onAccepted) {
     if (rows.stream().anyMatch(row -> row.getVersion() > donorClock)) {
       throw new IllegalStateException("a row is newer than the donor's clock " + donorClock);
     }

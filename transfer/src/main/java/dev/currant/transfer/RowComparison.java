@@ -44,7 +44,7 @@ public record RowComparison(long rowCount, long differenceCount) {
   }
 
   private static String describeDifference(ReadResult current) {
-    if (current.getVersion() == Versions.NEVER_WRITTEN) {
+    if (!Versions.isWritten(current.getVersion())) {
       return "is missing";
     }
     if (Versions.isBackfill(current.getVersion())) {

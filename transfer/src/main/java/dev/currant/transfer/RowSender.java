@@ -143,7 +143,8 @@ final class RowSender {
     if (isApplied(row, current)) {
       return false;
     }
-    boolean superseded = current.getVersion() > versionBound;
+    boolean superseded =
+        Versions.isWritten(current.getVersion()) && current.getVersion() > versionBound;
     supersededRowCount += superseded ? 1 : 0;
     return !superseded;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.client.CurrantClient;
+import dev.currant.protocol.Versions;
 import dev.currant.transfer.MockNode.Outcome;
 import dev.currant.transfer.format.Row;
 import java.io.IOException;
@@ -72,6 +73,16 @@ class ImporterTest {
         };
     assertThat(importRows("a1").supersededRowCount()).isEqualTo(1);
     assertThat(node.getValue("a")).isEqualTo("live");
+  }
+
+  @Test
+  void rerunAfterAPurgeSavesTheMissingRows() throws Exception {
+    node.outcomes = _ -> Outcome.REFUSED;
+    assertThatThrownBy(() -> importRows("a1")).hasMessageContaining("refused a row");
+    node.purgeBound = Versions.computePurgeBound(Long.MAX_VALUE);
+    node.outcomes = _ -> Outcome.SAVED;
+    importRows("a1");
+    assertThat(node.getValue("a")).isEqualTo("a1");
   }
 
   @Test

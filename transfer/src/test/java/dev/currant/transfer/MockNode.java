@@ -44,6 +44,9 @@ final class MockNode implements AutoCloseable {
 
   private record Stored(String value, long version) {}
 
+  /** The version of a key without a row. */
+  volatile long purgeBound;
+
   /** Chooses the outcome of a write from its value. */
   volatile Function<String, Outcome> outcomes = _ -> Outcome.SAVED;
 
@@ -171,7 +174,7 @@ final class MockNode implements AutoCloseable {
   }
 
   private String formatItem(String key) {
-    Stored row = rows.getOrDefault(key, new Stored(null, 0));
+    Stored row = rows.getOrDefault(key, new Stored(null, purgeBound));
     return "*4\r\n"
         + formatBulk(row.value())
         + formatBulk(Versions.formatVersion(row.version()))

@@ -40,8 +40,12 @@ public interface Replica {
   /** Returns the state, counters and per-peer figures, named as {@code INFO} shows them. */
   SequencedMap<String, String> describeStatus();
 
-  /** Logs and installs rows that a peer holds as saved, then runs {@code onAccepted}. */
-  void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted);
+  /**
+   * Logs and installs rows that a peer holds as saved, then runs {@code onAccepted}.
+   *
+   * @param donorVisibleThrough noted before the rows were read
+   */
+  void repairRows(List<Entry> rows, long donorClock, long donorVisibleThrough, Runnable onAccepted);
 
   /** Thread-safe. */
   ReplicaState getState();
@@ -81,6 +85,9 @@ public interface Replica {
    * Returns the clock from which senders compute {@link RequestOptions#beforeClock}. Thread-safe.
    */
   long getShardClock();
+
+  /** Returns the highest purge bound that the replica knows, saved or not. Thread-safe. */
+  long getPurgeBound();
 
   /**
    * Returns the hybrid clock at which this replica began to vote. It is above every clock that its

@@ -20,6 +20,7 @@ import dev.currant.protocol.Limits;
  * @param maxHoldNanos the upper limit of the hold
  * @param maxEstimateGapNanos no read is estimated behind a longer gap; 0 disables the estimator
  * @param streamBufferBytes unacknowledged stream bytes per peer; past it the peer must catch up
+ * @param purgePolicy when tombstones are purged
  */
 public record ReplicaConfig(
     int replicaIndex,
@@ -36,7 +37,8 @@ public record ReplicaConfig(
     long busyHoldMarginNanos,
     long maxHoldNanos,
     long maxEstimateGapNanos,
-    int streamBufferBytes) {
+    int streamBufferBytes,
+    PurgePolicy purgePolicy) {
 
   public static final long DEFAULT_CLOCK_ERROR_NANOS = 2_000_000;
   public static final long DEFAULT_HEARTBEAT_NANOS = 2_000_000;
@@ -81,7 +83,8 @@ public record ReplicaConfig(
         DEFAULT_BUSY_HOLD_MARGIN_NANOS,
         DEFAULT_MAX_HOLD_NANOS,
         DEFAULT_MAX_ESTIMATE_GAP_NANOS,
-        DEFAULT_STREAM_BUFFER_BYTES);
+        DEFAULT_STREAM_BUFFER_BYTES,
+        PurgePolicy.DEFAULT);
   }
 
   /** Returns by how much an idle shard's heartbeat interval exceeds the usual one. */

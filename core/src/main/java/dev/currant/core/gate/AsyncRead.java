@@ -18,6 +18,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   private final long arrivalNanos;
   private final RequestCallback<ReadResult> callback;
   private final ReadResult result = new ReadResult();
+  private boolean awaitsPurgeBound;
 
   AsyncRead(
       ReaderContext context,
@@ -42,8 +43,12 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     } else if (check.mayAnswer()) {
       context.readRow(key, result.row, this::scoreFirstAnswer, this);
     } else {
-      awaitPermit(options.confidence == 0 ? Times.DISTANT_FUTURE : 0);
+      awaitPermit(getInitialToleratedGap());
     }
+  }
+
+  private long getInitialToleratedGap() {
+    return options.confidence == 0 ? Times.DISTANT_FUTURE : 0;
   }
 
   @Override
@@ -61,7 +66,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   private void scoreFirstAnswer(Row row) {
     result.row = row;
-    if (context.scorer.tryAccept(result, check)) {
+    if (check.awaitsPurgeBound(row)) {
+      awaitPurgeBound();
+    } else if (context.scorer.tryAccept(result, check)) {
       context.executor.execute(() -> onSuccess(result));
     } else {
       awaitPermit(context.scorer.findToleratedGap(row, check));
@@ -71,10 +78,22 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   private void awaitPermit(long toleratedGapNanos) {
     result.refused = !options.quorum;
     context.awaitPermit(
-        key, options, arrivalNanos, toleratedGapNanos, this::usePermit, this::onFailure);
+        key,
+        options,
+        arrivalNanos,
+        toleratedGapNanos,
+        awaitsPurgeBound,
+        this::usePermit,
+        this::onFailure);
+  }
+
+  private void awaitPurgeBound() {
+    awaitsPurgeBound = true;
+    awaitPermit(getInitialToleratedGap());
   }
 
   private void usePermit(WaitingRead.Permit permit) {
+    check.notePurgeBound();
     context.readRow(key, result.row, row -> scoreAgain(row, permit), this);
   }
 
@@ -83,7 +102,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     check.nowNanos = context.shared.local.getNowNanos();
     check.snapshot = context.shared.gate.getSnapshot();
     check.gapNanos = permit.gapNanos();
-    if (permit.gapNanos() == 0) {
+    if (check.awaitsPurgeBound(row)) {
+      awaitPurgeBound();
+    } else if (permit.gapNanos() == 0) {
       context.scorer.acceptAfterWait(
           result, check, permit.quorum() ? ReadPath.QUORUM : ReadPath.WATERMARK);
       onSuccess(result);

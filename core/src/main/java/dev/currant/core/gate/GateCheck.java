@@ -1,7 +1,9 @@
 package dev.currant.core.gate;
 
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.replication.EntryTable;
+import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.HoldRecord;
 
@@ -39,11 +41,16 @@ final class GateCheck {
   /** Whether only its risk kept the read from an estimate, which more calibration can change. */
   boolean refusedForRisk;
 
+  /** The saved purge bound before the row was read. */
+  private long savedPurgeBound;
+
+  private final PurgeBound purgeBound;
   private final Gate gate;
   private final EntryTable table;
   private final boolean holdsAdaptive;
 
-  GateCheck(Gate gate, EntryTable table) {
+  GateCheck(Gate gate, EntryTable table, PurgeBound purgeBound) {
+    this.purgeBound = purgeBound;
     this.gate = gate;
     this.table = table;
     this.holdsAdaptive = gate.heldKeys.isEnabled();
@@ -66,6 +73,7 @@ final class GateCheck {
     this.unheldBucket = NO_BUCKET;
     this.keyHeld = false;
     this.refusedForRisk = false;
+    notePurgeBound();
     this.startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();
     if (gapNanos > 0 && options.provenByEcho) {
@@ -109,6 +117,24 @@ final class GateCheck {
         || (gapNanos != BLOCKED
             && (confidence == 0
                 || (confidence < 1 && !keyHeld && gapNanos <= snapshot.model().getMaxGapNanos())));
+  }
+
+  /** Call this before the row is read. A later bound may lie above a row that the read missed. */
+  void notePurgeBound() {
+    savedPurgeBound = purgeBound.getSavedBound();
+  }
+
+  /** Returns whether the row must be read again once the highest purge bound is saved. */
+  boolean awaitsPurgeBound(Row row) {
+    return row.valueLength == Row.NO_VALUE
+        && Math.max(row.version, savedPurgeBound) < purgeBound.getKnownBound();
+  }
+
+  /** Makes the version independent of whether this replica has removed the tombstone yet. */
+  void reportPurgeBound(Row row) {
+    if (row.valueLength == Row.NO_VALUE) {
+      row.version = Math.max(row.version, savedPurgeBound);
+    }
   }
 
   long getShardClock() {

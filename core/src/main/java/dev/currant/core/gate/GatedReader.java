@@ -84,6 +84,7 @@ final class GatedReader implements ReplicaReader {
         options,
         batchNanos,
         0,
+        /* awaitsPurgeBound= */ false,
         _ -> callback.onSuccess(local.getSessionClock()),
         callback::onFailure);
   }
@@ -121,7 +122,11 @@ final class GatedReader implements ReplicaReader {
   @Override
   public LeaseGrant grantLease(LeaseCursor cursor, RequestOptions options) {
     return local.leases.grantLease(
-        cursor, snapshot.lease(), snapshot.visibleThrough(), batchNanos + options.lostNanos);
+        cursor,
+        snapshot.lease(),
+        snapshot.visibleThrough(),
+        local.purgeBound.getKnownBound(),
+        batchNanos + options.lostNanos);
   }
 
   @Override

@@ -113,7 +113,7 @@ public final class QuorumReads {
     if (read == null) {
       return;
     }
-    if (record.version() <= read.knownVersion) {
+    if (record.version() <= read.knownVersion || local.purgeBound.coversVersion(record.version())) {
       recordAnswer(read, peer.index);
       return;
     }

@@ -18,7 +18,7 @@ import dev.currant.core.wire.Section;
  * replica thread.
  */
 public final class QuorumResponder {
-  private static final int MAX_RECORD_BYTES = PacketWriter.MAX_SECTION_BYTES - Long.BYTES;
+  private static final int MAX_RECORD_BYTES = PacketWriter.MAX_SHARED_SECTION_BYTES - Long.BYTES;
 
   private final LocalReplica local;
   private final PeerSet peers;

@@ -56,6 +56,9 @@ final class ReadScorer {
 
   /** Accepts the row if the watermarks prove it current or the estimator gives it confidence. */
   boolean tryAccept(ReadResult result, GateCheck check) {
+    if (check.awaitsPurgeBound(result.row)) {
+      return false;
+    }
     if (check.gapNanos <= 0) {
       if (needsReplay(check)) {
         replayRead(result.row, check);
@@ -186,6 +189,7 @@ final class ReadScorer {
   }
 
   private void acceptRead(ReadResult result, GateCheck check, ReadPath path, double confidence) {
+    check.reportPurgeBound(result.row);
     result.path = path;
     result.confidence = confidence;
     counters.countAnswer(path);

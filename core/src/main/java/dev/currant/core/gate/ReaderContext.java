@@ -31,7 +31,7 @@ final class ReaderContext {
   }
 
   GateCheck createCheck() {
-    return new GateCheck(shared.gate, shared.table);
+    return new GateCheck(shared.gate, shared.table, shared.local.purgeBound);
   }
 
   /** Runs {@code task} on this thread after {@code delayNanos}, unless the replica stops first. */
@@ -64,6 +64,7 @@ final class ReaderContext {
       RequestOptions options,
       long arrivalNanos,
       long toleratedGapNanos,
+      boolean awaitsPurgeBound,
       Consumer<WaitingRead.Permit> onPermit,
       BiConsumer<ErrorCode, String> onFailure) {
     RequestCallback<WaitingRead.Permit> callback =
@@ -87,6 +88,7 @@ final class ReaderContext {
           }
         };
     counters.countWaitStart();
-    waitingReads.addRead(new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, callback));
+    waitingReads.addRead(
+        new WaitingRead(key, options, arrivalNanos, toleratedGapNanos, awaitsPurgeBound, callback));
   }
 }

@@ -36,6 +36,9 @@ final class WaitingRead {
   final long sessionClock;
   final boolean quorumRequired;
 
+  /** Whether the key has no value, and so gets its version from the purge bound. */
+  final boolean awaitsPurgeBound;
+
   /** Whether the read no longer relies on the next watermark. Owned by the reader. */
   boolean escalated;
 
@@ -51,6 +54,7 @@ final class WaitingRead {
       RequestOptions options,
       long arrivalNanos,
       long toleratedGapNanos,
+      boolean awaitsPurgeBound,
       RequestCallback<Permit> callback) {
     this.key = key;
     this.slot = key == null ? 0 : Slots.computeSlot(key);
@@ -61,6 +65,7 @@ final class WaitingRead {
     this.toleratedGapNanos = toleratedGapNanos;
     this.sessionClock = options.sessionClock;
     this.quorumRequired = options.quorum && key != null;
+    this.awaitsPurgeBound = awaitsPurgeBound;
     this.callback = callback;
   }
 

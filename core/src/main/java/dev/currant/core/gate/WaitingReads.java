@@ -89,15 +89,16 @@ final class WaitingReads {
     long horizonNanos = findHorizonNanos(read);
     GateSnapshot snapshot = gate.getSnapshot();
     boolean serving = local.getState() == ReplicaState.SERVING;
-    if (serving && read.isCovered(horizonNanos, snapshot.streamClock())) {
+    boolean ready = serving && !(read.awaitsPurgeBound && local.purgeBound.isPending());
+    if (ready && read.isCovered(horizonNanos, snapshot.streamClock())) {
       releaseRead(read, read.createPermit(horizonNanos), snapshot);
-    } else if (serving && read.arrivalNanos < snapshot.causalHorizonNanos()) {
+    } else if (ready && read.arrivalNanos < snapshot.causalHorizonNanos()) {
       releaseRead(read, WaitingRead.Permit.QUORUM, snapshot);
     } else if (!serving || nowNanos >= read.deadlineNanos) {
       if (read.tryClaim()) {
         read.reportFailure(serving);
       }
-    } else {
+    } else if (ready) {
       escalateIfOverdue(read, snapshot, nowNanos);
     }
     return !read.needsProof();

@@ -98,7 +98,11 @@ public final class LeaseGrantor {
    * Thread-safe.
    */
   public LeaseGrant grantLease(
-      LeaseCursor cursor, LeaseSnapshot snapshot, long coveredClock, long startNanos) {
+      LeaseCursor cursor,
+      LeaseSnapshot snapshot,
+      long coveredClock,
+      long purgeBound,
+      long startNanos) {
     if (!requested) {
       requested = true;
     }
@@ -116,6 +120,7 @@ public final class LeaseGrantor {
         durationNanos,
         coveredClock,
         changedHashes == null ? NO_HASHES : changedHashes,
-        snapshot.excludedHashes());
+        snapshot.excludedHashes(),
+        purgeBound);
   }
 }

@@ -3,6 +3,8 @@ package dev.currant.core.peer;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.lease.LeaseGrantor;
+import dev.currant.core.purge.InstallHistory;
+import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.time.HybridClock;
@@ -15,6 +17,8 @@ public final class LocalReplica {
   public final ReplicaEnvironment environment;
   public final HybridClock clock;
   public final LeaseGrantor leases;
+  public final PurgeBound purgeBound;
+  public final InstallHistory installHistory;
   public final TimerQueue timers = new TimerQueue();
 
   /** The newest known incarnation of each voter, this one included; 0 if none is known. */
@@ -39,6 +43,8 @@ public final class LocalReplica {
     this.environment = environment;
     this.clock = new HybridClock(environment.clock(), recovered.clock());
     this.leases = new LeaseGrantor(config, getNowNanos());
+    this.purgeBound = new PurgeBound(recovered.purgeState());
+    this.installHistory = new InstallHistory(config.purgePolicy().retentionNanos());
     this.batchIntervalNanos = config.heartbeatNanos();
     this.diskComplete = recovered.diskComplete();
     this.visibleThrough = recovered.visibleThrough();
@@ -103,6 +109,11 @@ public final class LocalReplica {
   public boolean isVoting() {
     return !config.isReadReplica()
         && (state == ReplicaState.VOTING || state == ReplicaState.SERVING);
+  }
+
+  /** Returns whether this disk counts among the W that save the highest purge bound. */
+  public boolean votesForPurgeBound() {
+    return isVoting() && purgeBound.getDurableState().bound() == purgeBound.getState().bound();
   }
 
   /** Returns whether this replica holds every vote that its node ever cast. */

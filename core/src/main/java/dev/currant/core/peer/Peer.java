@@ -3,6 +3,7 @@ package dev.currant.core.peer;
 import static dev.currant.core.time.Times.DISTANT_PAST;
 import static dev.currant.core.time.Times.MILLISECOND;
 
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.stream.Pacer;
 import dev.currant.core.stream.StreamSender;
@@ -70,6 +71,7 @@ public final class Peer {
   private long lastHeardNanos = DISTANT_PAST;
   private long requiredEchoNanos = DISTANT_PAST;
   private boolean hearsLocalReplica;
+  private boolean serving;
   private long highestPacketNumber;
   private long highestPacketClock;
   private long receivedPacketCount;
@@ -101,6 +103,9 @@ public final class Peer {
     header.sendNanos = local.getNowNanos();
     header.clock = local.clock.getLastClock();
     header.clockReport = clock.getReport(header.sendNanos);
+    header.serving = local.getState() == ReplicaState.SERVING;
+    header.purgeState = local.purgeBound.getState();
+    header.votesForPurgeBound = local.votesForPurgeBound();
     header.encodeTo(buffer);
   }
 
@@ -124,6 +129,7 @@ public final class Peer {
     highestPacketNumber = Math.max(highestPacketNumber, header.packetNumber);
     if (header.sendNanos >= newestSendNanos) {
       newestSendNanos = header.sendNanos;
+      serving = header.serving;
       newestSample = header.sendNanos - nowNanos;
       hearsLocalReplica = header.clockReport != WindowedMaximum.EMPTY;
     }
@@ -185,6 +191,10 @@ public final class Peer {
 
   public @Nullable PeerStatus getStatus() {
     return status;
+  }
+
+  public boolean isServing() {
+    return serving;
   }
 
   public boolean isIdle() {

@@ -58,6 +58,7 @@ public final class CatchUp {
 
   public void startFetchIfNeeded(long nowNanos) {
     if (activeFetch != null) {
+      local.installHistory.recordUnlistedInstallations();
       return;
     }
     Peer donor = null;
@@ -162,12 +163,18 @@ public final class CatchUp {
     }
 
     @Override
-    public void completeFetch(long donorVisibleThrough) {
+    public void completeFetch(long donorVisibleThrough, long donorPurgeBound) {
+      // The donor's visibleThrough can cover a session that has seen its bound.
+      if (donorPurgeBound > local.purgeBound.getKnownBound()) {
+        failFetch("no packet has brought the donor's purge bound yet");
+        return;
+      }
       executeIfActive(
           () -> {
             activeFetch = null;
             // A snapshot import bypasses the replica thread.
             local.leases.recordUnlistedChanges();
+            local.installHistory.recordUnlistedInstallations();
             local.observeVoterClock(donorVisibleThrough);
             local.raiseVisibleThrough(Math.min(donorVisibleThrough, getHighestPacketClock()));
             stream.markRowsFetched(local.getNowNanos());
@@ -180,6 +187,7 @@ public final class CatchUp {
       executeIfActive(
           () -> {
             activeFetch = null;
+            local.installHistory.recordUnlistedInstallations();
             lastFailureNanos[donorIndex] = local.getNowNanos();
             LOGGER.info(
                 "Catch-up from replica {} failed and will be retried: {}", donorIndex, reason);

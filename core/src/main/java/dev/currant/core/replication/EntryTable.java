@@ -174,6 +174,11 @@ public final class EntryTable {
     return pendingByVersion.getLowestStamp();
   }
 
+  boolean hasPendingBackfill() {
+    return listPendingEntries().stream()
+        .anyMatch(inFlight -> Versions.isBackfill(inFlight.version));
+  }
+
   public int getPendingCount() {
     return pendingByVersion.getEntryCount();
   }

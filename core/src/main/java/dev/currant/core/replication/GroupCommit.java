@@ -189,6 +189,9 @@ public final class GroupCommit {
     List<Payload> savedRows = queuedSavedRows;
     List<Flush> flushes = new ArrayList<>(queuedEntries.size());
     for (InFlightEntry inFlight : queuedEntries) {
+      if (inFlight.discarded) {
+        continue;
+      }
       Flush flush = prepareFlush(inFlight, clock);
       (flush.saved() ? savedRows : pendingRows).add(inFlight.getPayload());
       flushes.add(flush);
@@ -209,12 +212,13 @@ public final class GroupCommit {
             findOldestPendingClock(clock),
             local.isDiskComplete(),
             pendingRows,
-            savedRows);
+            savedRows,
+            local.purgeBound.getState());
     local
         .environment
         .log()
         .appendBatch(
-            batch, () -> local.executeUnlessStopped(() -> completeBatch(flushes, listener)));
+            batch, () -> local.executeUnlessStopped(() -> completeBatch(batch, flushes, listener)));
   }
 
   private Flush prepareFlush(InFlightEntry inFlight, long clock) {
@@ -249,7 +253,7 @@ public final class GroupCommit {
             inFlightBytes * allowedNanos / Math.max(1, lastFlushDurationNanos));
   }
 
-  private void completeBatch(List<Flush> flushes, FlushListener listener) {
+  private void completeBatch(LogBatch batch, List<Flush> flushes, FlushListener listener) {
     lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
     updateBulkLimit();
     checkInvariant(
@@ -264,8 +268,11 @@ public final class GroupCommit {
     }
     local.environment.rowStore().prefetchRows(newlySavedRows);
     for (Flush flush : flushes) {
-      listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
+      if (!flush.inFlight().discarded) {
+        listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
+      }
     }
+    local.purgeBound.recordDurableBatch(batch);
     flushCount++;
     durableClock = inFlightClock;
     inFlightBatchListeners.forEach(batchListener -> batchListener.accept(durableClock));

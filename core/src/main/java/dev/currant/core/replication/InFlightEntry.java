@@ -35,6 +35,11 @@ public final class InFlightEntry {
   boolean queuedForLog;
   boolean loggedAsSaved;
 
+  /**
+   * Whether a purge ended the entry. It then counts as visible, but is never logged or voted for.
+   */
+  boolean discarded;
+
   /** Whether {@link PendingByKey} has sorted the entry. */
   boolean indexedByKey;
 

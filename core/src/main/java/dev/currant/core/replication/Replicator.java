@@ -72,7 +72,7 @@ public final class Replicator {
 
   public void restorePending(List<Entry> entries) {
     for (Entry entry : entries) {
-      if (table.findEntry(entry.getVersion()) == null) {
+      if (table.findEntry(entry.getVersion()) == null && !isPurged(entry)) {
         commit.enqueueEntry(table.addGatingPending(entry, Times.DISTANT_PAST, local.getNowNanos()));
       }
     }
@@ -83,7 +83,7 @@ public final class Replicator {
     InFlightEntry inFlight = table.findEntry(record.version());
     if (inFlight == null) {
       Payload payload = record.payload();
-      if (payload == null) {
+      if (payload == null || isPurged(payload)) {
         return;
       }
       inFlight = addEntry(record, payload, nowNanos);
@@ -114,7 +114,7 @@ public final class Replicator {
   /** Handles an entry that is overdue at a read replica. Nothing else in its record counts. */
   public void receiveRelay(Peer readReplica, EntryRecord record, long nowNanos) {
     Payload payload = record.payload();
-    if (payload != null) {
+    if (payload != null && local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
       receiveRecord(readReplica, EntryRecord.createUntimed(payload, false), nowNanos);
     }
   }
@@ -134,16 +134,57 @@ public final class Replicator {
   /** Logs and installs saved rows, and runs {@code onAccepted} once there is room for more. */
   public void acceptSavedRows(List<Entry> rows, Runnable onAccepted) {
     for (Entry row : rows) {
-      InFlightEntry inFlight = table.findEntry(row.getVersion());
-      if (inFlight == null) {
-        local.environment.rowStore().installRow(row, historyUpdater);
-        local.leases.recordInstallation(row);
-        commit.enqueueSavedRow(row);
-      } else {
-        updateEntry(inFlight, true);
+      if (!isPurged(row)) {
+        acceptSavedRow(row);
       }
     }
     capacityWaiters.add(onAccepted);
+  }
+
+  /**
+   * As {@link #acceptSavedRows}, for a peer's current rows. No purged tombstone lies above those of
+   * a peer that has reached the reader clock, so rows of any age can be repaired.
+   */
+  public void acceptRepairedRows(List<Entry> rows, long donorVisibleThrough, Runnable onAccepted) {
+    boolean donorCurrent = donorVisibleThrough >= local.purgeBound.getState().readerClock();
+    for (Entry row : rows) {
+      if (!isPurged(row) || (donorCurrent && row.getValue() != null)) {
+        acceptSavedRow(row);
+      }
+    }
+    capacityWaiters.add(onAccepted);
+  }
+
+  private void acceptSavedRow(Entry row) {
+    InFlightEntry inFlight = table.findEntry(row.getVersion());
+    if (inFlight == null) {
+      local.environment.rowStore().installRow(row, historyUpdater);
+      local.leases.recordInstallation(row);
+      local.installHistory.recordInstallation(row.getVersion());
+      commit.enqueueSavedRow(row);
+    } else {
+      updateEntry(inFlight, true);
+    }
+  }
+
+  /**
+   * Logs a new purge state, and discards the pending entries up to its bound. Each is a repetition,
+   * or was never saved and now never will be.
+   */
+  void applyPurgeState() {
+    commit.requestBatch();
+    for (InFlightEntry inFlight : table.listPendingEntries()) {
+      if (isPurged(inFlight.getPayload())) {
+        inFlight.discarded = true;
+        inFlight.loggedAsSaved = true;
+        table.markVisible(inFlight);
+        inFlight.runVisibilityWaiters();
+      }
+    }
+  }
+
+  private boolean isPurged(Payload payload) {
+    return local.purgeBound.coversVersion(payload.getVersion());
   }
 
   /** Discards the votes of a peer's superseded incarnation, whose disk may be gone. */
@@ -254,6 +295,7 @@ public final class Replicator {
     }
     local.environment.rowStore().installRows(inFlight.getPayload(), historyUpdater);
     local.leases.recordInstallation(inFlight.getPayload());
+    local.installHistory.recordInstallation(inFlight.version);
     table.markVisible(inFlight);
     if (inFlight.write != null) {
       inFlight.write.setLeaseEndNanos(local.leases.getLeaseEndNanos());

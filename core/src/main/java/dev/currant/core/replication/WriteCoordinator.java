@@ -292,6 +292,9 @@ public final class WriteCoordinator {
           ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_WRITE_PREFIX + local.clock.readClock());
     } else if (stamp < write.afterClock) {
       write.reportFailure(ErrorCode.UNAVAILABLE, "the shard's clock is behind the write's AFTER");
+    } else if (Versions.isBackfill(payload.getVersion())
+        && !local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
+      write.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);
     } else {
       local.clock.observeClock(highestStamp & ~REPLICA_INDEX_MASK);
       replicator.replicateWrite(payload, write, nowNanos);

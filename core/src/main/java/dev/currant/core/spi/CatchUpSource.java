@@ -17,6 +17,10 @@ public interface CatchUpSource {
    * local replay floor to G and continues as a replay since the greater of G and {@code
    * sinceClock}.
    *
+   * <p>A {@code sinceClock} below the reader clock of the durable {@link PurgeState} always takes a
+   * snapshot. Each chunk must pass {@link PurgeState#acceptsRowsOf}, with no purge between that
+   * check and its import.
+   *
    * <p>A replay floor is the clock after which a log holds all saved entries. Deleting a log
    * segment raises it, but never above the log's durable {@code visibleThrough}.
    */
@@ -44,8 +48,9 @@ public interface CatchUpSource {
      *
      * @param donorVisibleThrough the {@code visibleThrough} of the last batch of the replay, which
      *     is at least the last batch that was durable when the replay was requested
+     * @param donorPurgeBound the highest bound that the donor knew after the replay
      */
-    void completeFetch(long donorVisibleThrough);
+    void completeFetch(long donorVisibleThrough, long donorPurgeBound);
 
     /** Ends the fetch early. The replica tries again, possibly with another donor. */
     void failFetch(String reason);

@@ -16,6 +16,7 @@ import java.util.List;
  * @param pendingEntries entries not yet known to be on W disks; they must not become visible
  * @param savedEntries entries that are on W disks once this batch is durable; each is passed to
  *     {@link RowStore#installRow} before the next batch is submitted, possibly before this one
+ * @param purgeState durable no later than the batch
  */
 public record LogBatch(
     long clock,
@@ -23,4 +24,23 @@ public record LogBatch(
     long oldestPendingClock,
     boolean diskComplete,
     List<? extends Payload> pendingEntries,
-    List<? extends Payload> savedEntries) {}
+    List<? extends Payload> savedEntries,
+    PurgeState purgeState) {
+  /** Creates a batch that leaves the disk's purge state as it is. */
+  public LogBatch(
+      long clock,
+      long visibleThrough,
+      long oldestPendingClock,
+      boolean diskComplete,
+      List<? extends Payload> pendingEntries,
+      List<? extends Payload> savedEntries) {
+    this(
+        clock,
+        visibleThrough,
+        oldestPendingClock,
+        diskComplete,
+        pendingEntries,
+        savedEntries,
+        PurgeState.NONE);
+  }
+}

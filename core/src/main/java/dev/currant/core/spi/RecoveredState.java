@@ -13,6 +13,17 @@ import java.util.List;
  * @param pendingEntries entries logged as pending at or after the last batch's {@code
  *     oldestPendingClock} and not logged as saved afterwards; the replica logs them again in its
  *     first batch
+ * @param purgeState merged from all durable batches and {@link RowStore#discardDisk}
  */
 public record RecoveredState(
-    long clock, long visibleThrough, boolean diskComplete, List<Entry> pendingEntries) {}
+    long clock,
+    long visibleThrough,
+    boolean diskComplete,
+    List<Entry> pendingEntries,
+    PurgeState purgeState) {
+  /** Describes a disk that knows of no purge. */
+  public RecoveredState(
+      long clock, long visibleThrough, boolean diskComplete, List<Entry> pendingEntries) {
+    this(clock, visibleThrough, diskComplete, pendingEntries, PurgeState.NONE);
+  }
+}

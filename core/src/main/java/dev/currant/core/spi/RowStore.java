@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The visible rows of one replica: for each key, the highest saved version. A read that starts
  * after {@link #installRow} or a snapshot import returned sees that version or a higher one, and
- * the versions that reads return for a key never decrease.
+ * the versions that reads return for a key never decrease, except that a purged key has version 0.
  */
 public interface RowStore {
   /** Computes {@link Row#writeHistory} when a cached row gets a higher version. */
@@ -63,4 +63,25 @@ public interface RowStore {
    * The mark may be lost if the row changed meanwhile, but no other data may be damaged.
    */
   void writeReadMark(Row row, int readMark);
+
+  /**
+   * Returns the lowest version of a delete above the last purge, or {@link Long#MAX_VALUE}. It may
+   * be outdated, and only decides when a purge starts. Never waits for the disk.
+   */
+  long getOldestTombstoneVersion();
+
+  /**
+   * Starts to remove the tombstones up to the bound of {@code state}, which a durable batch has
+   * carried. No older version of their keys may return, from the log's recovery either.
+   */
+  void purgeTombstones(PurgeState state);
+
+  /** While blocked, the store removes no tombstone that arrived after the call. Thread-safe. */
+  void setPurgeBlocked(boolean blocked);
+
+  /**
+   * Makes the next start find an empty log and store, with {@code state}. The replica stops next.
+   * After a crash the disk may instead be unchanged.
+   */
+  void discardDisk(PurgeState state);
 }

@@ -1,11 +1,17 @@
 package dev.currant.core.wire;
 
+import dev.currant.core.spi.PurgeState;
 import java.nio.ByteBuffer;
 
 /** The start of every packet. Mutable for reuse. */
 public final class PacketHeader {
   /** Changes with the peer protocol. Nodes with different values do not form a shard. */
-  private static final byte FORMAT_VERSION = 4;
+  private static final byte FORMAT_VERSION = 5;
+
+  private static final int SERVING = 1;
+  private static final int VOTES_FOR_PURGE_BOUND = 2;
+  private static final int HAS_PURGE_STATE = 4;
+  private static final int OMITS_PURGE_STATE = 8;
 
   public long shardFingerprint;
   public int senderIndex;
@@ -28,6 +34,17 @@ public final class PacketHeader {
   /** The sender's best recent sample of the receiver's clock. */
   public long clockReport;
 
+  public boolean serving;
+
+  /** Precedes every watermark, status and reply, so that none counts before it. */
+  public PurgeState purgeState = PurgeState.NONE;
+
+  /** Whether a full segment left no room for {@link #purgeState}. Set by decoding. */
+  public boolean omitsPurgeState;
+
+  /** Whether the sender votes, and its disk holds the bound of {@link #purgeState}. */
+  public boolean votesForPurgeBound;
+
   public PacketHeader(int replicaCount) {
     this.incarnations = new long[replicaCount];
   }
@@ -39,6 +56,16 @@ public final class PacketHeader {
     }
     buffer.putLong(readReplicaIncarnation);
     buffer.putLong(packetNumber).putLong(sendNanos).putLong(clock).putLong(clockReport);
+    boolean hasPurgeState = purgeState.sealedClock() != 0;
+    int flags = (serving ? SERVING : 0) | (votesForPurgeBound ? VOTES_FOR_PURGE_BOUND : 0);
+    if (hasPurgeState && buffer.remaining() <= PurgeState.ENCODED_BYTES) {
+      flags |= OMITS_PURGE_STATE;
+      hasPurgeState = false;
+    }
+    buffer.put((byte) (flags | (hasPurgeState ? HAS_PURGE_STATE : 0)));
+    if (hasPurgeState) {
+      purgeState.encodeTo(buffer);
+    }
   }
 
   public void decodeFrom(ByteBuffer buffer, long expectedFingerprint) {
@@ -62,5 +89,10 @@ public final class PacketHeader {
     sendNanos = buffer.getLong();
     clock = buffer.getLong();
     clockReport = buffer.getLong();
+    int flags = buffer.get();
+    serving = (flags & SERVING) != 0;
+    omitsPurgeState = (flags & OMITS_PURGE_STATE) != 0;
+    votesForPurgeBound = (flags & VOTES_FOR_PURGE_BOUND) != 0;
+    purgeState = (flags & HAS_PURGE_STATE) == 0 ? PurgeState.NONE : PurgeState.decodeFrom(buffer);
   }
 }

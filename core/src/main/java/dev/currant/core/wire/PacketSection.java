@@ -7,6 +7,7 @@ import java.util.List;
 /** One decoded {@link Section} of a packet. */
 public sealed interface PacketSection
     permits PeerStatus,
+        PurgeStep,
         StreamAck,
         Watermark,
         PacketSection.Segment,
@@ -43,6 +44,7 @@ public sealed interface PacketSection
             case WATERMARK -> Watermark.decodeFrom(buffer);
             case SEGMENT ->
                 new Segment(buffer.getInt(), buffer.getLong(), EntryRecord.decodeBytes(buffer));
+            case PURGE_STEP -> PurgeStep.decodeFrom(buffer);
             case STREAM_RESET -> new StreamReset(buffer.getInt());
             case QUORUM_REQUEST ->
                 new QuorumRequest(

@@ -1,12 +1,18 @@
 package dev.currant.core.wire;
 
 import dev.currant.core.spi.PeerTransport;
+import dev.currant.core.spi.PurgeState;
 import java.nio.ByteBuffer;
 
 /** Packs sections into the packets for one peer. Owned by the replica thread. */
 public final class PacketWriter {
   /** The largest section that fits behind the header at any replica count. */
   public static final int MAX_SECTION_BYTES = PeerTransport.MAX_PACKET_BYTES - 92;
+
+  /**
+   * The header before a larger section may omit the purge state, so no other section follows it.
+   */
+  public static final int MAX_SHARED_SECTION_BYTES = MAX_SECTION_BYTES - PurgeState.ENCODED_BYTES;
 
   /** Writes the header of a new packet. */
   public interface HeaderWriter {
@@ -30,7 +36,11 @@ public final class PacketWriter {
       flushPacket();
     }
     if (buffer.position() == 0) {
-      headerWriter.writeHeader(buffer);
+      headerWriter.writeHeader(buffer.limit(buffer.capacity() - bodyBytes - 1));
+      buffer.limit(
+          bodyBytes > MAX_SHARED_SECTION_BYTES
+              ? buffer.position() + 1 + bodyBytes
+              : buffer.capacity());
     }
     return buffer.put(section.getCode());
   }

@@ -9,7 +9,8 @@ public enum Section {
   QUORUM_REQUEST(4),
   QUORUM_REPLY(5),
   /** The id of a stream that the receiver cannot decode, and that must be replaced. */
-  STREAM_RESET(6);
+  STREAM_RESET(6),
+  PURGE_STEP(7);
 
   private static final Section[] SECTIONS = values();
 

@@ -9,7 +9,9 @@ import dev.currant.core.estimator.Estimator;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.replication.EntryTable;
+import dev.currant.core.spi.PurgeState;
 import org.junit.jupiter.api.Test;
 
 class GateCheckTest {
@@ -49,7 +51,7 @@ class GateCheckTest {
             gate.getSnapshot().lease());
     RequestOptions options = new RequestOptions();
     options.sessionClock = sessionClock;
-    GateCheck check = new GateCheck(gate, table);
+    GateCheck check = new GateCheck(gate, table, new PurgeBound(PurgeState.NONE));
     check.measureGap(new byte[1], 0, 1, 0, options, 0, snapshot);
     return check.gapNanos;
   }

@@ -21,11 +21,12 @@ final class LeaseCommand {
       throw new CommandException(ErrorCode.UNAVAILABLE, "the replica is not serving");
     }
     LeaseGrant grant = replica.reader().grantLease(session.leaseCursor, options);
-    writer.writeArrayHeader(5);
+    writer.writeArrayHeader(6);
     writer.writeInteger(grant.continuous() ? 1 : 0);
     writer.writeInteger(grant.durationNanos());
     writer.writeVersion(grant.coveredClock());
     writer.writeBulk(LeaseGrant.encodeHashes(grant.changedHashes()));
     writer.writeBulk(LeaseGrant.encodeHashes(grant.excludedHashes()));
+    writer.writeVersion(grant.purgeBound());
   }
 }

@@ -2,6 +2,7 @@ package dev.currant.server.config;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.IdlePolicy;
+import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.storage.NodeIdentity;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A node's settings, checked against its topology, with every {@code auto} resolved. Immutable. */
@@ -150,7 +152,12 @@ public final class NodeConfig {
         settings.getNanos(Setting.BUSY_HOLD_MARGIN_MS),
         settings.getNanos(Setting.MAX_HOLD_MS),
         settings.getNanos(Setting.MAX_ESTIMATE_GAP_MS),
-        settings.getInteger(Setting.STREAM_BUFFER_MB) << 20);
+        settings.getInteger(Setting.STREAM_BUFFER_MB) << 20,
+        new PurgePolicy(settings.getBoolean(Setting.PURGE_TOMBSTONES), getRetentionNanos()));
+  }
+
+  private long getRetentionNanos() {
+    return TimeUnit.SECONDS.toNanos(settings.getInteger(Setting.TOMBSTONE_RETENTION_S));
   }
 
   private int getWriteQuorum() {
@@ -175,6 +182,7 @@ public final class NodeConfig {
             : settings.getPath(Setting.MARKER_DIRECTORY),
         (long) settings.getInteger(Setting.CACHE_SIZE_MB, autoCacheMb) << 20,
         (long) settings.getInteger(Setting.LOG_RETENTION_MB) << 20,
+        getRetentionNanos(),
         settings.getBoolean(Setting.HUGE_PAGES),
         settings.getInteger(Setting.REPAIR_ROWS_PER_SECOND));
   }

@@ -10,6 +10,7 @@ import static dev.currant.server.config.ValueType.createText;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.IdlePolicy;
+import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.protocol.Limits;
@@ -147,7 +148,15 @@ public enum Setting {
   LOG_RETENTION_MB(
       Long.toString(StorageOptions.DEFAULT_LOG_RETENTION_BYTES >> 20),
       createInteger(1, 1 << 20),
-      "Log kept for peers that were briefly down. A longer outage needs a snapshot."),
+      "The most log kept for the changes feed and for peers that were down. Beyond 1 GiB, it is kept only within `tombstone_retention_s` and while the disk has room."),
+  TOMBSTONE_RETENTION_S(
+      Long.toString(PurgePolicy.DEFAULT.retentionNanos() / 1_000_000_000),
+      createInteger(1, 365 * 86_400),
+      "How long tombstones and the changes feed's log are kept. A read replica that is away for longer is rebuilt."),
+  PURGE_TOMBSTONES(
+      "true",
+      createBoolean(),
+      "`false` on any voter suspends purging in its shard, as a backfill requires."),
   REPAIR_ROWS_PER_SECOND(
       Integer.toString(StorageOptions.DEFAULT_REPAIR_ROWS_PER_SECOND),
       createInteger(0, Integer.MAX_VALUE),

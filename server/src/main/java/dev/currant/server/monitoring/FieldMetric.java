@@ -70,6 +70,21 @@ record FieldMetric(String field, String name, double unitsPerBaseUnit, String he
               "replica_restarts_total",
               1,
               "Replica failures, such as a full disk."),
+          new FieldMetric(
+              "purged_tombstones",
+              "purged_tombstones_total",
+              1,
+              "Tombstones that this node has removed."),
+          new FieldMetric(
+              "purge_bound_seconds",
+              "purge_bound_timestamp_seconds",
+              1,
+              "The time up to which tombstones are purged, or 0."),
+          new FieldMetric(
+              "purge_overdue_seconds",
+              "purge_overdue_seconds",
+              1,
+              "By how much the oldest tombstone above the purge bound has outlived the retention."),
           new FieldMetric("log_bytes", "log_bytes", 1, "The size of the retained log."),
           new FieldMetric("log_flushes", "log_flushes_total", 1, "Flushes of the log."),
           new FieldMetric(

@@ -31,6 +31,11 @@ public record ReplicaInstance(
   }
 
   @Override
+  public long getPurgeBound() {
+    return replica.getPurgeBound();
+  }
+
+  @Override
   public boolean isServing() {
     return replica.getState() == ReplicaState.SERVING;
   }
@@ -51,7 +56,8 @@ public record ReplicaInstance(
   }
 
   @Override
-  public void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted) {
-    executor.execute(() -> replica.repairRows(rows, donorClock, onAccepted));
+  public void repairRows(
+      List<Entry> rows, long donorClock, long donorVisibleThrough, Runnable onAccepted) {
+    executor.execute(() -> replica.repairRows(rows, donorClock, donorVisibleThrough, onAccepted));
   }
 }

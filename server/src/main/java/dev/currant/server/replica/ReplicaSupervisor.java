@@ -142,8 +142,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
     while (true) {
       long startNanos = System.nanoTime();
       try {
-        runReplica();
-        return;
+        if (runReplica()) {
+          return;
+        }
+        continue;
       } catch (DirectoryRefusedException exception) {
         outageReason = String.valueOf(exception.getMessage());
         refusal.complete(exception);
@@ -173,8 +175,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
         expected ? null : failure);
   }
 
-  /** Runs one incarnation. Returns once the supervisor is closed, and throws if it failed. */
-  private void runReplica() throws IOException {
+  /**
+   * Runs one incarnation. Returns true once the supervisor is closed, and false if the disk must be
+   * rebuilt after a purge. Throws if it failed.
+   */
+  private boolean runReplica() throws IOException {
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     ReplicaLoop loop = factory.createLoop(cause -> failure.compareAndSet(null, cause));
     try (NodeStorage storage =
@@ -186,14 +191,16 @@ public final class ReplicaSupervisor implements AutoCloseable {
         ReplicaInstance started = factory.startReplica(storage, loop);
         outageReason = CATCHING_UP;
         instance = started;
-        watchReplica(started.replica(), failure);
+        watchReplica(started.replica(), storage, failure);
+        return closeRequested.getCount() == 0;
       } finally {
         retireReplica(loop);
       }
     }
   }
 
-  private void watchReplica(Replica replica, AtomicReference<@Nullable Throwable> failure)
+  private void watchReplica(
+      Replica replica, NodeStorage storage, AtomicReference<@Nullable Throwable> failure)
       throws IOException {
     ReplicaState loggedState = null;
     long startNanos = System.nanoTime();
@@ -204,6 +211,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
         throw storageFailure;
       } else if (cause != null) {
         throw new IllegalStateException("exception on the replica thread: " + cause, cause);
+      } else if (storage.isMarkedForDiscard()) {
+        return;
       } else if (state == ReplicaState.STOPPED) {
         throw new IOException("it stopped itself and needs a new incarnation");
       }

@@ -31,11 +31,31 @@ public final class ConvergenceCheck {
     return Optional.empty();
   }
 
+  /** Names a node that still holds a tombstone, if the scenario purges them. */
+  public static Optional<String> findTombstone(Shard shard) {
+    for (Node node : shard.getNodes()) {
+      NodeProcess process = node.getProcess();
+      if (shard.getScenario().purgesTombstones()
+          && (process == null
+              || process.getStorage().getRowStore().getVisibleRows().findOldestTombstoneAbove(0)
+                  != Long.MAX_VALUE)) {
+        return Optional.of("node " + node.getIndex() + " has not purged every tombstone");
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A key without a value has at least the purge bound as its version. */
   private static @Nullable Entry getVisibleRow(Node node, int keyIndex) {
     NodeProcess process = node.getProcess();
-    return process == null
-        ? null
-        : process.getStorage().getRowStore().getVisibleRows().getRow(keyIndex);
+    if (process == null) {
+      return null;
+    }
+    Entry row = process.getStorage().getRowStore().getVisibleRows().getRow(keyIndex);
+    long bound = process.getReplica().getPurgeBound();
+    return getValue(row) == null && getVersion(row) < bound
+        ? new Entry(new byte[0], null, bound)
+        : row;
   }
 
   private static long getVersion(@Nullable Entry row) {

@@ -1,5 +1,6 @@
 package dev.currant.simulation.check;
 
+import dev.currant.protocol.Versions;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.Shard;
 import java.util.BitSet;
@@ -20,7 +21,9 @@ public final class DiskCopyCheck {
 
   /** Checks a version at the moment at which a node acknowledges it or returns it from a read. */
   public void checkExposedVersion(int keyIndex, long version, boolean isAcknowledgement) {
-    if (isAcknowledgement || version > exposedVersions[keyIndex]) {
+    if (Versions.isPurgeBound(version)) {
+      checkCopyCount(keyIndex, version, "read as the purge bound");
+    } else if (isAcknowledgement || version > exposedVersions[keyIndex]) {
       checkCopyCount(keyIndex, version, isAcknowledgement ? "acknowledged" : "read");
       exposedVersions[keyIndex] = Math.max(exposedVersions[keyIndex], version);
     }
@@ -50,7 +53,11 @@ public final class DiskCopyCheck {
     int holderMask = 0;
     int lostMask = 0;
     for (Node node : shard.getVoters()) {
-      holderMask |= node.getDisk().holdsVersion(keyIndex, version) ? 1 << node.getIndex() : 0;
+      boolean holdsVersion =
+          Versions.isPurgeBound(version)
+              ? node.getDisk().getPurgeState().bound() >= version
+              : node.getDisk().holdsVersion(keyIndex, version);
+      holderMask |= holdsVersion ? 1 << node.getIndex() : 0;
       lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
     }
     if (Integer.bitCount(holderMask | lostMask) < shard.getScenario().writeQuorum) {

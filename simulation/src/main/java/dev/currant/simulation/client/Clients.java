@@ -104,8 +104,13 @@ public final class Clients {
     if (call.hasSucceeded()) {
       diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
     }
+    boolean isRefusedBackfill =
+        call.isBackfill
+            && call.errorCode == ErrorCode.ERR
+            && shard.getScenario().purgesTombstones();
     boolean isCounted =
         call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS
+            && !isRefusedBackfill
             && shard.getNetwork().isConnected(call.regionIndex, call.nodeIndex);
     if (isCounted && call.hasSucceeded()) {
       availabilityCheck.countSuccess(call.nodeIndex, call.sentNanos);

@@ -23,6 +23,7 @@ public final class Workload {
   private static final double BATCH_PROBABILITY = 0.15;
   private static final int MAX_BATCH_ROW_COUNT = 5;
   private static final double BACKFILL_PROBABILITY = 0.03;
+  private static final double LATE_BACKFILL_PROBABILITY = 0.002;
 
   /**
    * One in this many keys gets almost only backfills, since one other write would hide them all.
@@ -84,7 +85,10 @@ public final class Workload {
   /** Sends one write, or a batch in which a key can occur twice. */
   private void sendWrites(IntSupplier keys, TrafficPhase phase) {
     Call first = createRoutedCall(true, keys.getAsInt());
-    first.isBackfill = isBackfilledKey(first.keyIndex) != context.drawBoolean(BACKFILL_PROBABILITY);
+    first.isBackfill =
+        context.getNowNanos() < scenario.backfillEndNanos
+            ? isBackfilledKey(first.keyIndex) != context.drawBoolean(BACKFILL_PROBABILITY)
+            : context.drawBoolean(LATE_BACKFILL_PROBABILITY);
     List<Call> calls = new ArrayList<>(List.of(first));
     if (context.drawBoolean(BATCH_PROBABILITY)) {
       first.batchId = ++lastBatchId;

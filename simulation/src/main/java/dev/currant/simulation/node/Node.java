@@ -19,6 +19,7 @@ public final class Node {
   private final DiskConditions diskConditions = new DiskConditions();
   private Disk disk;
   private boolean diskLost;
+  private int discardCount;
   private @Nullable NodeProcess process;
   private long downUntilNanos;
 
@@ -43,8 +44,27 @@ public final class Node {
       process = null;
       killedProcess.killProcess();
       logEvent("process ended");
+      discardDiskIfMarked();
       scheduleStart();
     }
+  }
+
+  private void discardDiskIfMarked() {
+    Disk replacement = disk.createReplacement();
+    if (replacement == null) {
+      return;
+    }
+    if (!diskLost && !shard.getScenario().isReadReplica(index)) {
+      throw new IllegalStateException("voter " + index + " discarded a current disk");
+    }
+    disk = replacement;
+    discardCount++;
+    logEvent("disk discarded");
+  }
+
+  /** Returns how often the disk was behind a purge. */
+  public int getDiscardCount() {
+    return discardCount;
   }
 
   void rebootMachine() {

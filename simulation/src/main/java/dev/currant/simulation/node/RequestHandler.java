@@ -13,6 +13,7 @@ import dev.currant.core.spi.RowBatch;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.Slots;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -190,10 +191,17 @@ public final class RequestHandler {
 
   /** Reads a key as a scan does: straight from the store, once the whole shard is current. */
   private void scanKey(byte[] key, RequestCallback<ReadResult> callback) {
+    RequestOptions scanOptions = options.copyOptions();
     Consumer<@Nullable Row> rowConsumer =
         row -> {
           if (row == null) {
             callback.onFailure(ErrorCode.BUSY, "the row store refused the load");
+            return;
+          }
+          if (row.valueLength == Row.NO_VALUE && row.version < replica.getPurgeBound()) {
+            // A scan reports no version for such a key.
+            reader.beginBatch();
+            reader.readAsync(key, Slots.computeSlot(key), scanOptions, callback);
             return;
           }
           ReadResult scanResult = new ReadResult();

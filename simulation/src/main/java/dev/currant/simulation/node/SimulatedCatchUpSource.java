@@ -62,6 +62,7 @@ final class SimulatedCatchUpSource implements CatchUpSource {
     private final Listener listener;
     private long sinceClock;
     private long replyCount;
+    private long donorPurgeBound;
     private boolean ended;
 
     SimulatedFetch(Node donor, long sinceClock, Listener listener) {
@@ -77,6 +78,7 @@ final class SimulatedCatchUpSource implements CatchUpSource {
 
     void serveFirstRequest(NodeProcess donorProcess) {
       if (donorProcess.getStorage().getDisk().getReplayFloor() > sinceClock
+          || sinceClock < storage.getDisk().getPurgeState().readerClock()
           || context.drawBoolean(VOLUNTARY_SNAPSHOT_PROBABILITY)) {
         serveChunk(donorProcess);
       } else {
@@ -114,6 +116,7 @@ final class SimulatedCatchUpSource implements CatchUpSource {
 
     private void serveReply(NodeProcess donorProcess, Runnable continuation) {
       long donorClock = donorProcess.getReplica().getSessionClock();
+      donorPurgeBound = donorProcess.getReplica().getPurgeBound();
       Runnable receipt =
           () -> {
             replyCount++;
@@ -126,6 +129,10 @@ final class SimulatedCatchUpSource implements CatchUpSource {
     }
 
     private void importChunk(int chunkIndex, List<Entry> rows, long visibleThrough) {
+      if (!storage.getDisk().getPurgeState().acceptsRowsOf(visibleThrough, donorPurgeBound)) {
+        failFetch("a purge lies between the donor's rows and the local ones");
+        return;
+      }
       storage.importRows(rows);
       node.logEvent("imported chunk " + chunkIndex + ", visibleThrough " + visibleThrough);
       if (chunkIndex == importedChunkCount) {
@@ -148,7 +155,7 @@ final class SimulatedCatchUpSource implements CatchUpSource {
         ended = true;
         node.logEvent(
             "fetch from node " + donor.getIndex() + " complete, visibleThrough " + visibleThrough);
-        listener.completeFetch(visibleThrough);
+        listener.completeFetch(visibleThrough, donorPurgeBound);
         return;
       }
       int rowCount = Math.min(deliverySize, rows.size());

@@ -5,6 +5,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.IdlePolicy;
+import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.simulation.network.NetworkProfile;
@@ -42,6 +43,8 @@ public final class Scenario {
 
   public int streamBufferBytes = ReplicaConfig.DEFAULT_STREAM_BUFFER_BYTES;
 
+  public PurgePolicy purgePolicy = PurgePolicy.DEFAULT;
+
   public TimingModel timingModel = TimingModel.SYNCHRONIZED_WALL_CLOCKS;
   public long[] wallSkewNanos;
 
@@ -66,6 +69,9 @@ public final class Scenario {
   public int maxValueBytes = 300;
 
   public double deleteProbability = 0.05;
+
+  /** Backfills, which suspend purging, are rare from this time on. */
+  public long backfillEndNanos = Long.MAX_VALUE;
 
   /** Each read draws one of these confidences. */
   public List<Double> confidences = List.of(0.999);
@@ -165,7 +171,8 @@ public final class Scenario {
         ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS,
         maxHoldNanos,
         maxEstimateGapNanos,
-        streamBufferBytes);
+        streamBufferBytes,
+        purgePolicy);
   }
 
   public long getFaultsEndNanos() {
@@ -183,6 +190,10 @@ public final class Scenario {
   /** Returns whether the promises about staleness and real-time version order apply. */
   public boolean isWithinTimingAssumption() {
     return timingModel != TimingModel.UNCONSTRAINED && (clientsSendClock || !stopsNodeClock());
+  }
+
+  public boolean purgesTombstones() {
+    return purgePolicy.enabled() && !purgePolicy.equals(PurgePolicy.DEFAULT);
   }
 
   public boolean stopsNodeClock() {

@@ -3,11 +3,14 @@ package dev.currant.simulation.storage;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The durable contents of one data directory: what a power loss leaves. */
 public final class Disk {
@@ -27,6 +30,8 @@ public final class Disk {
 
   private LogBatch lastBatch = new LogBatch(0, 0, 0, false, List.of(), List.of());
   private long replayFloor;
+  private PurgeState purgeState = PurgeState.NONE;
+  private @Nullable PurgeState stateAfterDiscard;
   private boolean provenComplete;
 
   public Disk(int keyCount) {
@@ -40,6 +45,7 @@ public final class Disk {
     this.pendingEntries.putAll(original.pendingEntries);
     this.lastBatch = original.lastBatch;
     this.replayFloor = original.replayFloor;
+    this.purgeState = original.purgeState;
   }
 
   void persistBatch(LogBatch batch) {
@@ -64,6 +70,7 @@ public final class Disk {
       batchesWithSavedEntries.add(batch);
     }
     lastBatch = batch;
+    purgeState = purgeState.mergeState(batch.purgeState());
     provenComplete = batch.diskComplete();
   }
 
@@ -92,7 +99,8 @@ public final class Disk {
 
   public RecoveredState recoverState() {
     List<Entry> entries = pendingEntries.values().stream().map(LoggedEntry::entry).toList();
-    return new RecoveredState(lastBatch.clock(), getVisibleThrough(), provenComplete, entries);
+    return new RecoveredState(
+        lastBatch.clock(), getVisibleThrough(), provenComplete, entries, purgeState);
   }
 
   /** Returns the saved entries of the batches whose clock exceeds {@code sinceClock}. */
@@ -106,14 +114,40 @@ public final class Disk {
     return entries;
   }
 
-  /** Returns whether recovery would find this version, or a higher one that is saved. */
+  /**
+   * Returns whether recovery would find this version, a higher one that is saved, or a purge bound
+   * above it.
+   */
   public boolean holdsVersion(int keyIndex, long version) {
     return savedRows.getVersion(keyIndex) >= version
+        || (savedRows.getRow(keyIndex) == null && purgeState.bound() >= version)
         || pendingEntries.containsKey(new EntryId(keyIndex, version));
   }
 
   private static List<Entry> listEntries(List<? extends Payload> payloads) {
     return payloads.stream().flatMap(payload -> payload.getEntries().stream()).toList();
+  }
+
+  void removeTombstones(long bound, BooleanSupplier selector) {
+    savedRows.removeTombstones(bound, selector);
+  }
+
+  void markForDiscard(PurgeState state) {
+    stateAfterDiscard = state;
+  }
+
+  /** Returns the empty disk that the next start finds instead of this one, or null. */
+  public @Nullable Disk createReplacement() {
+    if (stateAfterDiscard == null) {
+      return null;
+    }
+    Disk replacement = new Disk(savedRows.getKeyCount());
+    replacement.purgeState = stateAfterDiscard;
+    return replacement;
+  }
+
+  public PurgeState getPurgeState() {
+    return purgeState;
   }
 
   RowTable copySavedRows() {

@@ -2,6 +2,8 @@ package dev.currant.simulation.storage;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Versions;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The highest version of each key. */
@@ -33,6 +35,31 @@ public final class RowTable {
   public long getVersion(int keyIndex) {
     Entry row = rows[keyIndex];
     return row == null ? Versions.NEVER_WRITTEN : row.getVersion();
+  }
+
+  /** Removes the tombstones up to {@code bound} for which {@code selector} returns true. */
+  void removeTombstones(long bound, BooleanSupplier selector) {
+    for (int keyIndex = 0; keyIndex < rows.length; keyIndex++) {
+      if (isTombstoneBetween(rows[keyIndex], 0, bound) && selector.getAsBoolean()) {
+        rows[keyIndex] = null;
+      }
+    }
+  }
+
+  public long findOldestTombstoneAbove(long version) {
+    return Arrays.stream(rows)
+        .filter(row -> isTombstoneBetween(row, version, Long.MAX_VALUE))
+        .mapToLong(Entry::getVersion)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static boolean isTombstoneBetween(
+      @Nullable Entry row, long lowVersion, long highVersion) {
+    return row != null
+        && row.getValue() == null
+        && row.getVersion() > lowVersion
+        && row.getVersion() <= highVersion;
   }
 
   public int getKeyCount() {

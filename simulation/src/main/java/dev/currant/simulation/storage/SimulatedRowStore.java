@@ -1,11 +1,13 @@
 package dev.currant.simulation.storage;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,10 @@ public final class SimulatedRowStore implements RowStore {
   private final SimulatedThread ioThread;
   private final long maxLoadNanos;
   private final DiskConditions conditions;
+  private final Disk disk;
   private final RowTable visibleRows;
+  private long purgedBound;
+  private boolean purgeBlocked;
   private final boolean[] cachedFlags;
   private final long[] writeHistories;
   private final int[] readMarks;
@@ -38,6 +43,7 @@ public final class SimulatedRowStore implements RowStore {
     this.ioThread = ioThread;
     this.maxLoadNanos = profile.flushNanos();
     this.conditions = conditions;
+    this.disk = disk;
     this.visibleRows = disk.copySavedRows();
     int keyCount = visibleRows.getKeyCount();
     this.cachedFlags = new boolean[keyCount];
@@ -130,6 +136,51 @@ public final class SimulatedRowStore implements RowStore {
   public void writeReadMark(Row row, int readMark) {
     if (row.cacheHandle != Row.NOT_CACHED && cachedFlags[(int) row.cacheHandle]) {
       readMarks[(int) row.cacheHandle] = readMark;
+    }
+  }
+
+  @Override
+  public long getOldestTombstoneVersion() {
+    return visibleRows.findOldestTombstoneAbove(purgedBound);
+  }
+
+  @Override
+  public void purgeTombstones(PurgeState state) {
+    purgedBound = state.bound();
+    removeTombstones();
+  }
+
+  /** Removes some of the tombstones up to the bound now, and the others later. */
+  void removeTombstones() {
+    if (purgedBound > 0) {
+      removeTombstones(() -> context.drawBoolean(0.7));
+      context
+          .events()
+          .scheduleAfter(
+              context.drawUpTo(20 * maxLoadNanos),
+              () -> ioThread.execute(() -> removeTombstones(() -> true)));
+    }
+  }
+
+  private void removeTombstones(BooleanSupplier selector) {
+    if (!purgeBlocked) {
+      visibleRows.removeTombstones(purgedBound, selector);
+      disk.removeTombstones(purgedBound, selector);
+    }
+  }
+
+  @Override
+  public void setPurgeBlocked(boolean blocked) {
+    if (purgeBlocked != blocked) {
+      purgeBlocked = blocked;
+      removeTombstones();
+    }
+  }
+
+  @Override
+  public void discardDisk(PurgeState state) {
+    if (context.drawBoolean(0.9)) {
+      disk.markForDiscard(state);
     }
   }
 

@@ -106,6 +106,7 @@ public final class SimulatedStorage implements ReplicaLog {
       disk.persistRow(row);
       rowStore.importRow(row);
     }
+    rowStore.removeTombstones();
   }
 
   public Disk getDisk() {

@@ -11,8 +11,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * address. The holder of the partition's lock changes it. A concurrent reader may miss a cell that
  * is being moved, which only costs a cache miss.
  *
- * <p>The table doubles as it fills. A table of n cells occupies positions n to 2n-1, so that one
- * volatile field describes it and the tables never overlap.
+ * <p>The table doubles as it fills, and halves after a purge. A table of n cells occupies positions
+ * n to 2n-1, so that one volatile field describes it and the tables never overlap.
  */
 final class CacheIndex {
   static final long EMPTY_CELL = 0;
@@ -24,6 +24,7 @@ final class CacheIndex {
   private static final int MIN_CELL_COUNT = 1024;
   private static final long ONE_READ = 1L << RECORD_BITS;
   private static final int MAX_LOAD_PERCENT = 80;
+  private static final int SHRINK_LOAD_PERCENT = 20;
 
   /** Differs between partitions, which fill equally fast and would otherwise all grow at once. */
   private final int growthLoadPercent = ThreadLocalRandom.current().nextInt(55, 72);
@@ -163,11 +164,30 @@ final class CacheIndex {
     setCell(position, cell);
   }
 
-  private void growTable() {
+  /** Invalidates positions. The smaller table is at most two fifths full. */
+  void shrinkTableIfSparse() {
     int oldCount = cellCount;
-    growthStepsLeft--;
+    if (rowCount * 100L >= (long) oldCount * SHRINK_LOAD_PERCENT
+        || maxCellCount >> (growthStepsLeft + 1) < MIN_CELL_COUNT) {
+      return;
+    }
+    switchTable(growthStepsLeft + 1);
+    long startOffset =
+        (2L * cellCount * Long.BYTES + NativeMemory.PAGE_BYTES - 1) & -NativeMemory.PAGE_BYTES;
+    NativeMemory.releasePages(memory.asSlice(Math.min(startOffset, memory.byteSize())));
+  }
+
+  private void switchTable(int newGrowthStepsLeft) {
+    int oldCount = cellCount;
+    growthStepsLeft = newGrowthStepsLeft;
     nextTableTaken = false;
     int newCount = maxCellCount >> growthStepsLeft;
+    // Only whole pages of an earlier table at this position were released.
+    int edgeCount = Math.min(newCount, 2 * NativeMemory.PAGE_BYTES / Long.BYTES);
+    for (int offset = 0; offset < edgeCount; offset++) {
+      setCell(newCount + offset, EMPTY_CELL);
+      setCell(2 * newCount - 1 - offset, EMPTY_CELL);
+    }
     for (int position = oldCount; position < 2 * oldCount; position++) {
       long cell = getCell(position);
       if (cell != EMPTY_CELL) {
@@ -175,7 +195,11 @@ final class CacheIndex {
       }
     }
     cellCount = newCount;
-    long unusedBytes = (long) newCount * Long.BYTES & -NativeMemory.PAGE_BYTES;
+  }
+
+  private void growTable() {
+    switchTable(growthStepsLeft - 1);
+    long unusedBytes = (long) cellCount * Long.BYTES & -NativeMemory.PAGE_BYTES;
     NativeMemory.releasePages(memory.asSlice(0, unusedBytes));
   }
 }

@@ -131,6 +131,14 @@ final class CachePartition {
     }
   }
 
+  synchronized void evictTombstone(int hash, byte[] key, long bound) {
+    int position = findKey(hash, key);
+    if (position != CacheIndex.NOT_FOUND && records.getVersion(getRecord(position)) <= bound) {
+      policy.evictRow(position);
+      index.shrinkTableIfSparse();
+    }
+  }
+
   /** False means that the key is not cached. Does not count as a read for admission. */
   synchronized boolean readRowLocked(int hash, byte[] key, Row row) {
     int position = findKey(hash, key);

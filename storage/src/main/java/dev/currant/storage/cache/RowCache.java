@@ -86,6 +86,12 @@ public final class RowCache implements AutoCloseable {
     getPartition(hash).fillRow((int) hash, entry, sequence);
   }
 
+  /** Evicts {@code key} if it is cached with a version up to {@code bound}. */
+  public void evictTombstone(byte[] key, long bound) {
+    long hash = hashKey(key, 0, key.length);
+    getPartition(hash).evictTombstone((int) hash, key, bound);
+  }
+
   /** Visits the keys that were read, the most often read first. May skip or repeat a few. */
   public void visitHotKeys(KeySource.Visitor visitor) throws IOException {
     for (int readCount = CacheIndex.MAX_READ_COUNT; readCount > 0; readCount--) {

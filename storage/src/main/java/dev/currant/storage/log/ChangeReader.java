@@ -53,7 +53,7 @@ public final class ChangeReader {
       return new Page(
           List.of(), new ChangePosition(sinceClock, logId, flushedClock, 0, Integer.MAX_VALUE, 0));
     }
-    if (start.sinceClock() < floorClock) {
+    if (start.sinceClock() < Math.max(floorClock, log.getPurgeState().bound())) {
       return null;
     }
     if (start.logId() != logId) {

@@ -77,8 +77,8 @@ public final class LogRecovery {
       DurableFiles.renameFile(replacementDirectory, directory);
     }
     DurableFiles.createDirectory(directory);
-    LogScan scan = new LogScan(directory);
     long checkpointClock = database.readNumber(Metadata.CHECKPOINT_CLOCK);
+    LogScan scan = LogScan.scanLog(directory, checkpointClock, LogRetention.BASE_RETENTION_BYTES);
     String damage = findDamage(scan, checkpointClock);
     boolean diskComplete = damage == null && isProvenComplete(scan);
     marker.recordClock(diskComplete ? scan.getLastClock() : 0);
@@ -100,7 +100,7 @@ public final class LogRecovery {
       clock++;
       replaceLog(
           new LogBatch(clock, visibleThrough, clock, false, pendingEntries, List.of()), quarantine);
-      scan = new LogScan(directory);
+      scan = LogScan.scanLog(directory, checkpointClock, Long.MAX_VALUE);
     } else if (!scan.getSegments().isEmpty()) {
       // A killed process can leave its last record written but not flushed.
       DurableFiles.syncPath(scan.getSegments().getLast().path());
@@ -111,7 +111,13 @@ public final class LogRecovery {
       database.flushMemtables();
     }
     return new RecoveredLog(
-        new RecoveredState(clock, visibleThrough, diskComplete, pendingEntries), scan);
+        new RecoveredState(
+            clock,
+            visibleThrough,
+            diskComplete,
+            pendingEntries,
+            scan.getPurgeState().mergeState(rowStore.getPurger().getAppliedState())),
+        scan);
   }
 
   private static @Nullable String findDamage(LogScan scan, long checkpointClock) {
@@ -162,7 +168,12 @@ public final class LogRecovery {
             }
           }
           if (clock >= firstClock) {
-            installEntries(EntryCodec.readEntries(record.getSavedEntries()), pendingEntries);
+            List<Entry> savedEntries = EntryCodec.readEntries(record.getSavedEntries());
+            removePendingEntries(savedEntries, pendingEntries);
+            // The tombstone above an entry from before the checkpoint may have been purged.
+            if (clock > checkpointClock) {
+              installEntries(savedEntries);
+            }
           }
         }
       }
@@ -170,13 +181,16 @@ public final class LogRecovery {
     return List.copyOf(pendingEntries.values());
   }
 
-  private void installEntries(List<Entry> entries, Map<EntryId, Entry> pendingEntries)
-      throws IOException {
+  private static void removePendingEntries(
+      List<Entry> entries, Map<EntryId, Entry> pendingEntries) {
+    if (!pendingEntries.isEmpty()) {
+      entries.forEach(entry -> pendingEntries.remove(new EntryId(entry)));
+    }
+  }
+
+  private void installEntries(List<Entry> entries) throws IOException {
     for (Entry entry : entries) {
       rowStore.installRow(entry, (previousVersion, history, version) -> 0);
-      if (!pendingEntries.isEmpty()) {
-        pendingEntries.remove(new EntryId(entry));
-      }
     }
     if (rowStore.isBacklogged()) {
       rowStore.writeInstalledRows();

@@ -112,6 +112,11 @@ public final class LogReplay {
     }
     IOException error =
         new CorruptDataException(segment.path() + " has a damaged record after clock " + clock);
+    try {
+      LogScan.requestFullScan(segment);
+    } catch (IOException requestError) {
+      error.addSuppressed(requestError);
+    }
     failureListener.accept(error);
     return error;
   }

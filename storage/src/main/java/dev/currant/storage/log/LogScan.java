@@ -1,26 +1,34 @@
 package dev.currant.storage.log;
 
+import dev.currant.core.spi.PurgeState;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of verifying every record of a log. Invalid bytes are a torn tail if no valid record
+ * The result of verifying the records of a log. Invalid bytes are a torn tail if no valid record
  * follows them in their segment and the next segment continues from the last valid batch. Anything
  * else is damage.
  */
 final class LogScan {
+  private static final String FULL_SCAN_FILE = "verify-all";
+
+  private final int skippedCount;
   private final List<Segment> segments = new ArrayList<>();
   private BatchHeader lastBatch = BatchHeader.NONE;
   private BatchHeader lastBatchBeforeDamage = BatchHeader.NONE;
+  private PurgeState purgeState = PurgeState.NONE;
   private long lastClock;
   private long previousClock;
   private @Nullable String damage;
 
-  LogScan(Path directory) throws IOException {
+  /** Reads only the headers of the first {@code skippedCount} segments. */
+  private LogScan(Path directory, int skippedCount) throws IOException {
+    this.skippedCount = skippedCount;
     for (Path path : DurableFiles.listFiles(directory, Segment.FILE_SUFFIX)) {
       try (SegmentReader reader =
           new SegmentReader(
@@ -34,6 +42,42 @@ final class LogScan {
         }
       }
     }
+    try {
+      purgeState = PurgeStateFile.readState(PurgeStateFile.resolvePath(directory));
+    } catch (IOException error) {
+      noteDamage("the purge state is unreadable: " + error.getMessage());
+    }
+  }
+
+  /**
+   * Skips the old records that only readers of changes need, so that a long retention does not
+   * delay a start. Those are verified when they are read.
+   */
+  static LogScan scanLog(Path directory, long checkpointClock, long verifiedBytes)
+      throws IOException {
+    List<Path> paths = DurableFiles.listFiles(directory, Segment.FILE_SUFFIX);
+    int skippedCount = paths.size();
+    for (long sizeBytes = 0; skippedCount > 0 && sizeBytes <= verifiedBytes; ) {
+      sizeBytes += Files.size(paths.get(--skippedCount));
+    }
+    if (!Files.deleteIfExists(directory.resolve(FULL_SCAN_FILE)) && skippedCount > 0) {
+      LogScan scan = new LogScan(directory, skippedCount);
+      if (scan.damage == null
+          && scan.segments.get(skippedCount).previousClock()
+              <= Math.min(checkpointClock, scan.lastBatch.oldestPendingClock() - 1)) {
+        return scan;
+      }
+    }
+    return new LogScan(directory, 0);
+  }
+
+  /** Makes the next scan verify every record. */
+  static void requestFullScan(Segment damagedSegment) throws IOException {
+    Files.writeString(damagedSegment.path().resolveSibling(FULL_SCAN_FILE), "");
+  }
+
+  PurgeState getPurgeState() {
+    return purgeState;
   }
 
   /** Returns the segments whose headers are valid, oldest first. */
@@ -71,12 +115,15 @@ final class LogScan {
   }
 
   private void scanSegment(Segment segment, SegmentReader reader) throws IOException {
-    if (!segments.isEmpty() && segment.previousClock() != lastClock) {
+    if (!segments.isEmpty()
+        && (segments.size() <= skippedCount
+            ? segment.sequence() != segments.getLast().sequence() + 1
+            : segment.previousClock() != lastClock)) {
       noteDamage("batches are missing before " + segment.path());
     }
     segments.add(segment);
     lastClock = Math.max(lastClock, segment.previousClock());
-    while (true) {
+    while (segments.size() > skippedCount) {
       LogRecord record = reader.readRecord(segment.salt());
       if (record == null) {
         record = reader.searchRecord(segment.salt());

@@ -1,6 +1,7 @@
 package dev.currant.storage.log;
 
 import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.ReplicaLog;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.io.TimeSlices;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteAheadLog implements ReplicaLog {
   /** The parts of a node's configuration that concern the log. */
-  public record Settings(Path directory, long retentionBytes, FileFlusher flusher) {}
+  public record Settings(
+      Path directory, long retentionBytes, long retentionNanos, FileFlusher flusher) {}
 
   private record Submission(LogBatch batch, Runnable onDurable) {}
 
@@ -37,6 +39,11 @@ public final class WriteAheadLog implements ReplicaLog {
   private final AtomicReference<@Nullable Submission> submission = new AtomicReference<>();
   private final Semaphore batchSignal = new Semaphore(0);
   private final Semaphore spareSignal = new Semaphore(1);
+  private volatile PurgeState purgeState;
+
+  /** No later batch has an entry that the bound of {@link #purgeState} rejects. */
+  private volatile long purgeStateClock;
+
   private SegmentWriter writer;
   private long lastClock;
   private final LongAdder flushCount = new LongAdder();
@@ -53,9 +60,11 @@ public final class WriteAheadLog implements ReplicaLog {
     this.marker = marker;
     this.failureListener = failureListener;
     threads = new StorageThreads(failureListener);
+    purgeState = recovered.getState().purgeState();
     LogScan scan = recovered.getScan();
     List<Segment> segments = scan.getSegments();
     lastClock = scan.getLastClock();
+    purgeStateClock = lastClock;
     index =
         new LogIndex(
             segments,
@@ -65,7 +74,7 @@ public final class WriteAheadLog implements ReplicaLog {
                 scan.getLastBatch().oldestPendingClock(),
                 recovered.getState().diskComplete()));
     spares = new SpareSegments(settings.directory(), settings.retentionBytes());
-    retention = new LogRetention(index, spares, rowStore, settings.retentionBytes());
+    retention = new LogRetention(index, spares, rowStore, settings);
     // A new segment leaves a torn tail behind, and never rewrites a block that holds old votes.
     long sequence = segments.isEmpty() ? 0 : segments.getLast().sequence() + 1;
     writer = new SegmentWriter(settings.directory(), sequence, lastClock, null);
@@ -104,6 +113,23 @@ public final class WriteAheadLog implements ReplicaLog {
   /** Flushes the installed rows, so that the next start has nothing to replay. */
   public void writeCheckpoint() throws IOException {
     retention.writeCheckpoint();
+  }
+
+  /** See {@code TombstonePurger.Checkpointer}. */
+  public boolean checkpointPurgeState() throws IOException {
+    long stateClock = purgeStateClock;
+    while (index.getView().installedBatch().clock() < stateClock) {
+      if (!threads.sleepUnlessStopping(MAINTENANCE_INTERVAL_NANOS)) {
+        return false;
+      }
+    }
+    retention.writeCheckpoint();
+    return true;
+  }
+
+  /** Returns the durable state. */
+  public PurgeState getPurgeState() {
+    return purgeState;
   }
 
   public void describeStatus(Map<String, String> status) {
@@ -154,6 +180,7 @@ public final class WriteAheadLog implements ReplicaLog {
       if (writer.isFull() && spares.isReady(writer.getWrittenBytes())) {
         startSegment();
       }
+      writePurgeState(batch);
       writer.writeBatch(batch);
       flushRecords();
     } catch (IOException error) {
@@ -164,6 +191,15 @@ public final class WriteAheadLog implements ReplicaLog {
     index.noteBatchDurable(BatchHeader.fromBatch(batch), writer.getWrittenBytes());
     flushCount.increment();
     flushNanos.add(System.nanoTime() - startNanos);
+  }
+
+  private void writePurgeState(LogBatch batch) throws IOException {
+    PurgeState mergedState = purgeState.mergeState(batch.purgeState());
+    if (!mergedState.equals(purgeState)) {
+      PurgeStateFile.writeState(PurgeStateFile.resolvePath(settings.directory()), mergedState);
+      purgeStateClock = batch.clock();
+      purgeState = mergedState;
+    }
   }
 
   private void flushRecords() throws IOException {
@@ -202,7 +238,7 @@ public final class WriteAheadLog implements ReplicaLog {
 
   private void runRetentionLoop() throws IOException {
     while (threads.sleepUnlessStopping(MAINTENANCE_INTERVAL_NANOS)) {
-      retention.trimLog();
+      retention.trimLog(purgeState.bound());
     }
   }
 }

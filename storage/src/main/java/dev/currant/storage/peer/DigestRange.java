@@ -8,10 +8,13 @@ import java.nio.ByteBuffer;
  * The rows that one step of drift repair compares.
  *
  * @param settledClock a key with a higher version on either replica is left out
+ * @param purgeBound tombstones up to it are left out
  */
-record DigestRange(long startPosition, long endPosition, long settledClock, long hashSeed) {
+record DigestRange(
+    long startPosition, long endPosition, long settledClock, long hashSeed, long purgeBound) {
   static DigestRange readRange(ByteBuffer source) {
-    return new DigestRange(source.getLong(), source.getLong(), source.getLong(), source.getLong());
+    return new DigestRange(
+        source.getLong(), source.getLong(), source.getLong(), source.getLong(), source.getLong());
   }
 
   /** A digest is the sum of these over its rows. */
@@ -21,11 +24,12 @@ record DigestRange(long startPosition, long endPosition, long settledClock, long
 
   /** Returns a frame that starts with this range and has room for {@code numberCount} more. */
   ByteBuffer startFrame(int numberCount) {
-    return FrameConnection.allocateFrame((4 + numberCount) * Long.BYTES)
+    return FrameConnection.allocateFrame((5 + numberCount) * Long.BYTES)
         .putLong(startPosition)
         .putLong(endPosition)
         .putLong(settledClock)
-        .putLong(hashSeed);
+        .putLong(hashSeed)
+        .putLong(purgeBound);
   }
 
   boolean isSettled(long version) {

@@ -80,11 +80,13 @@ final class Donor {
     boolean resumes = request.getLong() == resumeId;
     long resumeClock = request.getLong();
     boolean acceptsFasterSnapshot = request.getLong() != 0;
+    long readerClock = request.getLong();
     long startClock = resumes ? Math.max(sinceClock, resumeClock) : sinceClock;
     LogReplay replay = log.openReplay();
     // A log that was replaced after damage starts later than any snapshot of this disk reaches.
     long logFloor = Math.min(replay.getDeletedThrough(), replay.getVisibleThrough());
-    long requiredClock = Math.max(logFloor, importProgress.getMinimumClock());
+    long requiredClock =
+        Math.max(Math.max(logFloor, readerClock), importProgress.getMinimumClock());
     RowDatabase database = rowStore.getDatabase();
     long storeBytes = database.getSizeBytes();
     long maxReplayBytes = Math.max(MIN_SNAPSHOT_REPLAY_BYTES, storeBytes / SNAPSHOT_SPEED_RATIO);
@@ -152,6 +154,9 @@ final class Donor {
         range,
         row -> {
           long keyHash = row.hashKey(range.hashSeed());
+          if (row.isPurgedBy(range.purgeBound())) {
+            return true;
+          }
           if (!range.isSettled(row.getVersion())) {
             unsettledKeys.add(keyHash);
           } else if (!excludedKeys.contains(keyHash)) {
@@ -173,11 +178,13 @@ final class Donor {
       peerVersions.put(request.getLong(), request.getLong());
     }
     RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES);
+    sender.setCompletedClock(log.getInstalledThrough());
     visitRange(
         range,
         row -> {
           long version = row.getVersion();
           if (range.isSettled(version)
+              && !row.isPurgedBy(range.purgeBound())
               && version > peerVersions.get(row.hashKey(range.hashSeed()))) {
             Entry entry = row.toEntry();
             EntryCodec.writeEntry(entry, sender.reserveRow(EntryCodec.computeSize(List.of(entry))));

@@ -165,7 +165,8 @@ final class DriftRepair implements AutoCloseable {
           int rowCount = delivery.entries().size();
           LOG.warn("Repairing {} rows of which replica {} has newer versions", rowCount, peerIndex);
           repairedRowCount.add(rowCount);
-          replica.repairRows(delivery.entries(), delivery.donorClock(), onAccepted);
+          replica.repairRows(
+              delivery.entries(), delivery.donorClock(), delivery.completedClock(), onAccepted);
         });
   }
 
@@ -200,11 +201,13 @@ final class DriftRepair implements AutoCloseable {
   private final class LocalRange {
     private final Long2LongMap versions = new Long2LongOpenHashMap();
     private final DigestRange range;
+    private long rowCount;
     private long sizeBytes;
 
     LocalRange(long startPosition, int rowLimit) throws IOException {
       long settledClock = log.getInstalledThrough() - SETTLING_NANOS;
       long hashSeed = ThreadLocalRandom.current().nextLong();
+      long purgeBound = replica.getPurgeBound();
       long endPosition =
           scanner.visitPage(
               startPosition,
@@ -212,14 +215,17 @@ final class DriftRepair implements AutoCloseable {
               rowLimit,
               MAX_RANGE_BYTES,
               row -> {
-                versions.put(row.hashKey(hashSeed), row.getVersion());
+                if (!row.isPurgedBy(purgeBound)) {
+                  versions.put(row.hashKey(hashSeed), row.getVersion());
+                }
+                rowCount++;
                 sizeBytes += row.getSizeBytes();
               });
-      range = new DigestRange(startPosition, endPosition, settledClock, hashSeed);
+      range = new DigestRange(startPosition, endPosition, settledClock, hashSeed, purgeBound);
     }
 
     long getPacedRowCount() {
-      return Math.max(versions.size(), sizeBytes / BYTES_PER_PACED_ROW);
+      return Math.max(rowCount, sizeBytes / BYTES_PER_PACED_ROW);
     }
   }
 }

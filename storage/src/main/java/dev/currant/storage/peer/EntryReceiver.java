@@ -21,7 +21,11 @@ final class EntryReceiver {
   record Delivery(List<Entry> entries, long donorClock, long completedClock, int sizeBytes) {}
 
   /** The payload of the stream's last frame. */
-  record StreamEnd(long donorClock, long visibleThrough) {}
+  record StreamEnd(long donorClock, long visibleThrough, long purgeBound) {
+    static StreamEnd readEnd(ByteBuffer payload) {
+      return new StreamEnd(payload.getLong(), payload.getLong(), payload.getLong());
+    }
+  }
 
   private static final int MAX_UNACCEPTED_FRAME_COUNT = 8;
   private static final int CANCELLATION_CHECK_MILLIS = 50;
@@ -44,7 +48,7 @@ final class EntryReceiver {
           new Delivery(entries, donorClock, completedClock, payload.limit()), permits::release);
     }
     acquirePermits(permits, MAX_UNACCEPTED_FRAME_COUNT, owner);
-    return new StreamEnd(frame.payload().getLong(), frame.payload().getLong());
+    return StreamEnd.readEnd(frame.payload());
   }
 
   private static void acquirePermits(Semaphore permits, int count, OpenConnections owner)

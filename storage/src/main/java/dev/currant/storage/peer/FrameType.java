@@ -8,7 +8,10 @@ enum FrameType {
   /** Donor: a UTF-8 reason; the connection ends. */
   ERROR,
 
-  /** Since clock, resume id, resume clock, and whether a faster snapshot is acceptable. */
+  /**
+   * Since clock, resume id, resume clock, whether a faster snapshot is acceptable, and the clock
+   * below which a snapshot is required.
+   */
   REPLAY_REQUEST,
 
   /** Donor: resume id, approximate size. {@link #ENTRIES} and {@link #END} follow. */
@@ -32,13 +35,16 @@ enum FrameType {
   /** A {@link DigestRange}, then key hashes with versions. {@link #ENTRIES} answer it. */
   REPAIR_REQUEST,
 
-  /** Donor: its clock, the last batch sent in full, and encoded entries. */
+  /**
+   * Donor: its clock, the last batch sent in full or, in a repair, its {@code visibleThrough}, and
+   * encoded entries.
+   */
   ENTRIES,
 
-  /** Donor: its clock and stored rows. */
+  /** Donor: its clock, its purge bound and stored rows. */
   ROWS,
 
-  /** Donor: its clock and, after a replay, its {@code visibleThrough}. */
+  /** Donor: its clock, its {@code visibleThrough} after a replay or else 0, and its purge bound. */
   END,
 
   /** A staging id and the rows of a batch. It has no answer. */

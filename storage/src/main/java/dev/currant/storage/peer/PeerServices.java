@@ -36,7 +36,8 @@ public final class PeerServices implements AutoCloseable {
     DurableFiles.deleteDirectory(importDirectory);
     ImportProgress importProgress = new ImportProgress(rowStore.getDatabase());
     target =
-        new SnapshotImport.Target(rowStore, importProgress, importDirectory, new CatchUpProgress());
+        new SnapshotImport.Target(
+            rowStore, importProgress, importDirectory, new CatchUpProgress(), log::getPurgeState);
   }
 
   public synchronized CatchUpSource createCatchUpSource(PeerNetwork network) {

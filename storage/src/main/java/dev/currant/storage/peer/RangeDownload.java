@@ -1,5 +1,6 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.spi.PurgeState;
 import dev.currant.storage.peer.FrameConnection.Frame;
 import dev.currant.storage.peer.SnapshotPlan.SlotRange;
 import dev.currant.storage.rows.RowCodec;
@@ -11,6 +12,7 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one slot range of a snapshot to sorted files of whole slots. One thread owns it. */
@@ -20,7 +22,12 @@ final class RangeDownload implements AutoCloseable {
    *
    * @param file null if the slots have no rows
    */
-  record Chunk(@Nullable Path file, SlotRange slots, long visibleThrough, long donorClock) {}
+  record Chunk(
+      @Nullable Path file,
+      SlotRange slots,
+      long visibleThrough,
+      long donorClock,
+      long purgeBound) {}
 
   /** What the downloads of one snapshot share. */
   record Destination(
@@ -28,6 +35,7 @@ final class RangeDownload implements AutoCloseable {
       Path directory,
       SnapshotPlan plan,
       CatchUpProgress progress,
+      Supplier<PurgeState> purgeState,
       Consumer<Chunk> chunkConsumer) {}
 
   private static final long MIN_FILE_BYTES = 64L << 20;
@@ -44,6 +52,7 @@ final class RangeDownload implements AutoCloseable {
   private int currentSlot;
   private long visibleThrough;
   private long donorClock;
+  private long purgeBound;
 
   RangeDownload(Destination destination, SlotRange range) {
     this.destination = destination;
@@ -52,14 +61,24 @@ final class RangeDownload implements AutoCloseable {
     currentSlot = range.firstSlot();
   }
 
+  static void requireAcceptedRows(PurgeState state, long visibleThrough, long purgeBound)
+      throws IOException {
+    if (!state.acceptsRowsOf(visibleThrough, purgeBound)) {
+      throw new IOException("a purge lies between the donor's rows and the local ones");
+    }
+  }
+
   void downloadRange(FrameConnection connection) throws IOException {
     connection.sendNumbers(FrameType.SNAPSHOT_REQUEST, range.firstSlot(), range.endSlot());
     visibleThrough = connection.receiveFrame().requireType(FrameType.SNAPSHOT_START).getLong();
+    requireAcceptedRows(destination.purgeState().get(), visibleThrough, purgeBound);
     Frame frame = connection.receiveFrame();
     for (; frame.type() != FrameType.END; frame = connection.receiveFrame()) {
       writeRows(frame.requireType(FrameType.ROWS));
     }
-    donorClock = Math.max(donorClock, frame.payload().getLong());
+    EntryReceiver.StreamEnd end = EntryReceiver.StreamEnd.readEnd(frame.payload());
+    donorClock = Math.max(donorClock, end.donorClock());
+    purgeBound = end.purgeBound();
     finishChunk(range.endSlot());
     reportProgress(currentSlot, range.endSlot(), 0, 0);
   }
@@ -74,6 +93,7 @@ final class RangeDownload implements AutoCloseable {
 
   private void writeRows(ByteBuffer payload) throws IOException {
     donorClock = Math.max(donorClock, payload.getLong());
+    purgeBound = payload.getLong();
     long fullFileBytes = Math.max(MIN_FILE_BYTES, destination.plan().sizeBytes() / MAX_FILE_COUNT);
     int startSlot = currentSlot;
     int rowCount = 0;
@@ -101,7 +121,9 @@ final class RangeDownload implements AutoCloseable {
     Path file = writer == null ? null : writer.finishFile();
     close();
     SlotRange slots = new SlotRange(chunkFirstSlot, endSlot);
-    destination.chunkConsumer().accept(new Chunk(file, slots, visibleThrough, donorClock));
+    destination
+        .chunkConsumer()
+        .accept(new Chunk(file, slots, visibleThrough, donorClock, purgeBound));
     chunkFirstSlot = endSlot;
     fileBytes = 0;
   }

@@ -9,6 +9,9 @@ public interface ReplicaAccess {
   /** Returns the replica's hybrid clock, which covers every installed row. */
   long getClock();
 
+  /** See {@code Replica.getPurgeBound}. */
+  long getPurgeBound();
+
   boolean isServing();
 
   /** While this is true, bulk transfers to peers run at a fraction of their speed. */
@@ -18,7 +21,7 @@ public interface ReplicaAccess {
   boolean isSaturated();
 
   /** Passes the arguments to {@code Replica.repairRows} on the replica thread. */
-  void repairRows(List<Entry> rows, long donorClock, Runnable onAccepted);
+  void repairRows(List<Entry> rows, long donorClock, long donorVisibleThrough, Runnable onAccepted);
 
   /** Passes the arguments to {@code Replica.stageBatch}. */
   void stageBatch(long stagingId, RowBatch rows);

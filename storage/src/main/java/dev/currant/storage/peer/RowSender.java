@@ -24,7 +24,7 @@ final class RowSender {
     this.connection = connection;
     this.replica = replica;
     this.type = type;
-    rowsStart = payloadStart + (type == FrameType.ENTRIES ? 2 : 1) * Long.BYTES;
+    rowsStart = payloadStart + (type == FrameType.HOT_KEYS ? 1 : 2) * Long.BYTES;
     frame.position(rowsStart);
   }
 
@@ -49,9 +49,15 @@ final class RowSender {
     completedClock = clock;
   }
 
+  /** Sets the clock that each further frame of entries carries. */
+  void setCompletedClock(long clock) {
+    completedClock = clock;
+  }
+
   void finishRows(long visibleThrough) throws IOException {
     sendRows();
-    connection.sendNumbers(FrameType.END, replica.getClock(), visibleThrough);
+    connection.sendNumbers(
+        FrameType.END, replica.getClock(), visibleThrough, replica.getPurgeBound());
   }
 
   private void sendRows() throws IOException {
@@ -61,6 +67,8 @@ final class RowSender {
     frame.putLong(payloadStart, replica.getClock());
     if (type == FrameType.ENTRIES) {
       frame.putLong(payloadStart + Long.BYTES, completedClock);
+    } else if (type == FrameType.ROWS) {
+      frame.putLong(payloadStart + Long.BYTES, replica.getPurgeBound());
     }
     connection.sendFrame(type, frame);
     frame.position(rowsStart);

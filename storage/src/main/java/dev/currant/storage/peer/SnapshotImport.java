@@ -1,5 +1,6 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.spi.PurgeState;
 import dev.currant.protocol.Slots;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.StorageThreads;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +34,8 @@ final class SnapshotImport {
       CachedRowStore rowStore,
       ImportProgress importProgress,
       Path directory,
-      CatchUpProgress progress) {}
+      CatchUpProgress progress,
+      Supplier<PurgeState> purgeState) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotImport.class);
 
@@ -79,9 +82,9 @@ final class SnapshotImport {
     try {
       startDownloads(plan);
       while (threads.sleepUnlessStopping(IMPORT_INTERVAL_NANOS)) {
-        importFinishedChunks();
+        target.rowStore().runWithoutPurge(this::importFinishedChunks);
       }
-      importFinishedChunks();
+      target.rowStore().runWithoutPurge(this::importFinishedChunks);
     } catch (IOException | RuntimeException error) {
       connections.close();
       throw error;
@@ -102,6 +105,7 @@ final class SnapshotImport {
             target.directory(),
             plan,
             target.progress(),
+            target.purgeState(),
             finishedChunks::add);
     int threadCount =
         Math.min(
@@ -146,6 +150,8 @@ final class SnapshotImport {
     long[] clocks = new long[Slots.SLOT_COUNT];
     long donorClock = 0;
     for (Chunk chunk; (chunk = finishedChunks.poll()) != null; ) {
+      RangeDownload.requireAcceptedRows(
+          target.purgeState().get(), chunk.visibleThrough(), chunk.purgeBound());
       SlotRange range = chunk.slots();
       slots.set(range.firstSlot(), range.endSlot());
       Arrays.fill(clocks, range.firstSlot(), range.endSlot(), chunk.visibleThrough());

@@ -58,11 +58,11 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
 
   private void runFetch(
       OpenConnections connections, int donorIndex, long sinceClock, Listener listener) {
-    long visibleThrough;
+    EntryReceiver.StreamEnd end;
     try (connections) {
       synchronized (fetchLock) {
         try {
-          visibleThrough = fetchRows(connections, donorIndex, sinceClock, listener);
+          end = fetchRows(connections, donorIndex, sinceClock, listener);
         } finally {
           target.progress().finishFetch();
         }
@@ -74,11 +74,10 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
     } finally {
       runningFetches.remove(connections);
     }
-    listener.completeFetch(visibleThrough);
+    listener.completeFetch(end.visibleThrough(), end.purgeBound());
   }
 
-  /** Returns the donor's {@code visibleThrough}. */
-  private long fetchRows(
+  private EntryReceiver.StreamEnd fetchRows(
       OpenConnections connections, int donorIndex, long sinceClock, Listener listener)
       throws IOException {
     for (int snapshotCount = 0; snapshotCount <= MAX_SNAPSHOT_COUNT; snapshotCount++) {
@@ -91,7 +90,8 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
             startClock,
             resumePoint.resumeId(),
             resumePoint.sinceClock() <= startClock ? resumePoint.lastClock() : 0,
-            snapshotCount == 0 ? 1 : 0);
+            snapshotCount == 0 ? 1 : 0,
+            target.purgeState().get().readerClock());
         Frame reply = connection.receiveFrame();
         if (reply.type() != FrameType.SNAPSHOT_REQUIRED) {
           ByteBuffer payload = reply.requireType(FrameType.REPLAY_START);
@@ -102,7 +102,7 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
                   connection, connections, createReplayConsumer(donorIndex, start, listener));
           listener.observeDonorClock(end.donorClock());
           warmCacheIfNeeded(donorIndex);
-          return end.visibleThrough();
+          return end;
         }
         plan = SnapshotPlan.readPlan(reply.payload());
       }

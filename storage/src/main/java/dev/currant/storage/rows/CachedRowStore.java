@@ -3,6 +3,7 @@ package dev.currant.storage.rows;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.spi.RowStore;
@@ -32,6 +33,8 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   private final RowLoader loader;
   private final RowScanner scanner;
   private final CacheWarmer warmer;
+  private final TombstonePurger purger;
+  private final Consumer<PurgeState> diskDiscarder;
   private final Object importLock = new Object();
 
   /** Refreshed in the background, because the query takes a mutex of RocksDB. */
@@ -39,7 +42,11 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
 
   /** The caller stops {@code threads} and closes {@code database}. */
   public CachedRowStore(
-      RowDatabase database, long cacheBytes, boolean hugePages, StorageThreads threads)
+      RowDatabase database,
+      long cacheBytes,
+      boolean hugePages,
+      StorageThreads threads,
+      Consumer<PurgeState> diskDiscarder)
       throws IOException {
     this.database = database;
     this.cacheBytes = cacheBytes;
@@ -50,6 +57,8 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     loader = new RowLoader(cache, unwrittenRows, database);
     scanner = new RowScanner(database, unwrittenRows);
     warmer = new CacheWarmer(cache, cacheBytes, loader, scanner, threads);
+    purger = new TombstonePurger(database, cache, scanner, importLock, threads);
+    this.diskDiscarder = diskDiscarder;
     unwrittenRows.startWriters(threads);
     threads.startThread(
         "cache-pages",
@@ -122,9 +131,51 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     cache.writeReadMark(row, readMark);
   }
 
-  /** Returns the visible row without adding it to the cache. Waits for the disk. */
+  @Override
+  public long getOldestTombstoneVersion() {
+    return purger.getOldestVersion();
+  }
+
+  @Override
+  public void purgeTombstones(PurgeState state) {
+    purger.requestPurge(state);
+  }
+
+  @Override
+  public void setPurgeBlocked(boolean blocked) {
+    purger.setBlocked(blocked);
+  }
+
+  @Override
+  public void discardDisk(PurgeState state) {
+    diskDiscarder.accept(state);
+  }
+
+  public TombstonePurger getPurger() {
+    return purger;
+  }
+
+  /** Removes no tombstone while {@code task} runs. */
+  public void runWithoutPurge(StorageThreads.Task task) throws IOException {
+    synchronized (importLock) {
+      task.runTask();
+    }
+  }
+
+  /**
+   * Returns the visible row without adding it to the cache. Waits for the disk. A key without a
+   * value has at least the bound up to which tombstones are removed here as its version.
+   */
   public Entry peekRow(byte[] key) throws IOException {
-    return loader.peekRow(key);
+    while (true) {
+      long bound = purger.getAppliedState().bound();
+      Entry row = loader.peekRow(key);
+      if (bound == purger.getAppliedState().bound()) {
+        return row.getValue() == null && row.getVersion() < bound
+            ? new Entry(key, null, bound)
+            : row;
+      }
+    }
   }
 
   public RowPrefetcher createPrefetcher() {
@@ -159,6 +210,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     synchronized (importLock) {
       warmer.stopPass();
       database.raiseNumber(Metadata.MAX_VERSION, maxVersion);
+      purger.noteImport(slots);
       database.flushMemtables();
       cache.beginImport(maxVersion);
       try {
@@ -197,6 +249,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     status.put("cache_disk_reads", Long.toString(loader.getDiskReadCount()));
     status.put("store_rows", Long.toString(estimatedRowCount));
     status.put("store_unwritten_bytes", Long.toString(unwrittenRows.getSizeBytes()));
+    purger.describeStatus(status);
   }
 
   @Override

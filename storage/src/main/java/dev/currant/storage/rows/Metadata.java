@@ -18,7 +18,13 @@ public enum Metadata {
   CHECKPOINT_VISIBLE_THROUGH,
 
   /** For each slot, the donor's {@code visibleThrough} at its last snapshot import. */
-  IMPORTED_THROUGH;
+  IMPORTED_THROUGH,
+  /** The purge state up to whose bound tombstones may have been removed. */
+  PURGE_STATE,
+  /** The slots with tombstones that {@link TombstoneIndex} lacks; all if this is absent. */
+  UNINDEXED_SLOTS,
+  /** The tombstones removed since the last full compaction. */
+  UNCOMPACTED_PURGE_COUNT;
 
   byte[] getStoredKey() {
     byte[] nameBytes = name().getBytes(StandardCharsets.US_ASCII);

@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -33,9 +36,19 @@ public final class RowDatabase implements AutoCloseable {
     boolean visitRow(StoredRow row) throws IOException;
   }
 
+  private interface KeyVisitor {
+    /** Returns false to stop. */
+    boolean visitKey(RocksIterator iterator) throws IOException;
+  }
+
   /** A use of native handles. */
   interface Operation {
     void runOperation() throws RocksDBException, IOException;
+  }
+
+  /** Adds writes to a batch. */
+  interface BatchFiller {
+    void fillBatch(WriteBatch batch) throws RocksDBException;
   }
 
   private static final String LEVEL_0_FILES_PROPERTY = "rocksdb.num-files-at-level0";
@@ -45,6 +58,7 @@ public final class RowDatabase implements AutoCloseable {
   private final RocksDB database;
   private final Consumer<IOException> failureListener;
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private final ReentrantReadWriteLock rowLock = new ReentrantReadWriteLock();
   private volatile boolean closing;
 
   private RowDatabase(
@@ -99,9 +113,56 @@ public final class RowDatabase implements AutoCloseable {
     return settings;
   }
 
-  /** Call it within {@link #runOperation}. */
-  void writeBatch(WriteBatch batch) throws RocksDBException {
-    database.write(settings.getWriteOptions(), batch);
+  void writeBatch(BatchFiller filler) throws IOException {
+    runOperation(
+        () -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            filler.fillBatch(batch);
+            runRowWrite(() -> database.write(settings.getWriteOptions(), batch));
+          }
+        });
+  }
+
+  /** Returns the lock that keeps other threads from writing or ingesting rows. */
+  Lock getDeletionLock() {
+    return rowLock.writeLock();
+  }
+
+  private void runRowWrite(Operation write) throws RocksDBException, IOException {
+    rowLock.readLock().lock();
+    try {
+      write.runOperation();
+    } finally {
+      rowLock.readLock().unlock();
+    }
+  }
+
+  /** Returns null for each absent key. */
+  List<byte @Nullable []> readValues(List<byte[]> storedKeys) throws IOException {
+    List<byte @Nullable []> values = new ArrayList<>();
+    runOperation(() -> values.addAll(database.multiGetAsList(storedKeys)));
+    return values;
+  }
+
+  /** Returns the first keys from {@code startKey} to before {@code endKey}. */
+  List<byte[]> listKeys(byte[] startKey, byte[] endKey, int maxCount) throws IOException {
+    List<byte[]> keys = new ArrayList<>();
+    iterateRange(startKey, endKey, iterator -> keys.add(iterator.key()) && keys.size() < maxCount);
+    return keys;
+  }
+
+  /** Rewrites every table file without its deleted and overwritten rows. */
+  void compactAllFiles() throws IOException {
+    runOperation(
+        () -> {
+          try (CompactRangeOptions options = new CompactRangeOptions()) {
+            options
+                .setExclusiveManualCompaction(false)
+                .setBottommostLevelCompaction(
+                    CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+            database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+          }
+        });
   }
 
   void setOptions(MutableColumnFamilyOptions options) throws IOException {
@@ -120,20 +181,27 @@ public final class RowDatabase implements AutoCloseable {
    */
   public void visitRows(long startPosition, long endPosition, RowVisitor visitor)
       throws IOException {
+    StoredRow row = new StoredRow();
+    iterateRange(
+        RowCodec.encodePosition(startPosition),
+        RowCodec.encodePosition(endPosition),
+        iterator -> {
+          row.copyFrom(iterator);
+          return visitor.visitRow(row);
+        });
+  }
+
+  private void iterateRange(byte[] startKey, byte[] endKey, KeyVisitor visitor) throws IOException {
     runOperation(
         () -> {
-          try (Slice upperBound = new Slice(RowCodec.encodePosition(endPosition));
+          try (Slice upperBound = new Slice(endKey);
               ReadOptions options = new ReadOptions();
               RocksIterator iterator =
                   database.newIterator(
                       options.setFillCache(false).setIterateUpperBound(upperBound))) {
-            StoredRow row = new StoredRow();
-            for (iterator.seek(RowCodec.encodePosition(startPosition));
-                iterator.isValid();
-                iterator.next()) {
+            for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
               requireOpen();
-              row.copyFrom(iterator);
-              if (!visitor.visitRow(row)) {
+              if (!visitor.visitKey(iterator)) {
                 return;
               }
             }
@@ -210,8 +278,10 @@ public final class RowDatabase implements AutoCloseable {
     runOperation(
         () -> {
           try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
-            database.ingestExternalFile(
-                files.stream().map(Path::toString).toList(), options.setMoveFiles(true));
+            runRowWrite(
+                () ->
+                    database.ingestExternalFile(
+                        files.stream().map(Path::toString).toList(), options.setMoveFiles(true)));
           }
         });
   }

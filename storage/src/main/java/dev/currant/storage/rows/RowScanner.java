@@ -94,15 +94,20 @@ public final class RowScanner {
     return new ScanPage(rows, nextCursor);
   }
 
-  /** Returns the row count and a hash of all keys, versions and values, tombstones included. */
-  public String computeDigest() throws IOException {
+  /**
+   * Returns the row count and a hash of all keys, versions and values, with the tombstones above
+   * {@code purgeBound}.
+   */
+  public String computeDigest(long purgeBound) throws IOException {
     long[] countAndSum = {0, 0};
     visitRows(
         0,
         RowCodec.END_POSITION,
         row -> {
-          countAndSum[0]++;
-          countAndSum[1] += row.hashRow(DIGEST_SEED);
+          if (!row.isPurgedBy(purgeBound)) {
+            countAndSum[0]++;
+            countAndSum[1] += row.hashRow(DIGEST_SEED);
+          }
           return true;
         });
     return countAndSum[0] + ":" + HexFormat.of().toHexDigits(countAndSum[1]);

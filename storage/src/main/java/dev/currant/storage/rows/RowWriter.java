@@ -4,11 +4,12 @@ import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
-import org.rocksdb.WriteBatch;
 
 /**
  * Writes a buffer to the database: a small one into the memtable, and a large one as a sorted file,
@@ -41,7 +42,7 @@ final class RowWriter {
 
   void writeRows(RowBuffer rows) throws IOException {
     if (rows.getSizeBytes() < MIN_FILE_BYTES) {
-      database.runOperation(() -> writeMemtable(rows));
+      database.writeBatch(batch -> visitStoredKeys(rows, batch::merge));
       return;
     }
     Path path = database.getDirectory().resolve(fileCount.getAndIncrement() + FILE_SUFFIX);
@@ -68,26 +69,31 @@ final class RowWriter {
         (loading || compactionBehind) && database.getLevel0FileCount() > MAX_LEVEL_0_FILE_COUNT;
   }
 
-  private void writeMemtable(RowBuffer rows) throws RocksDBException {
-    try (WriteBatch batch = new WriteBatch()) {
-      visitRowsAndMaxVersion(rows, batch::merge);
-      database.writeBatch(batch);
-    }
-  }
-
   private void writeFile(RowBuffer rows, Path path) throws RocksDBException {
     try (SstFileWriter writer = database.getSettings().createFileWriter()) {
       writer.open(path.toString());
-      visitRowsAndMaxVersion(rows, writer::merge);
+      visitStoredKeys(rows, writer::merge);
       writer.finish();
     }
   }
 
-  /** The metadata sorts after every row, and so becomes durable together with them. */
-  private static void visitRowsAndMaxVersion(RowBuffer rows, RowBuffer.RowSink sink)
+  /** The metadata and the index sort after every row, and so become durable together with them. */
+  private static void visitStoredKeys(RowBuffer rows, RowBuffer.RowSink sink)
       throws RocksDBException {
-    rows.visitSortedRows(sink);
+    List<byte[]> indexEntries = new ArrayList<>();
+    rows.visitSortedRows(
+        (storedKey, storedValue) -> {
+          sink.acceptRow(storedKey, storedValue);
+          if (storedValue.length == Long.BYTES) {
+            indexEntries.add(
+                TombstoneIndex.encodeEntry(RowCodec.decodeVersion(storedValue), storedKey));
+          }
+        });
     sink.acceptRow(
         Metadata.MAX_VERSION.getStoredKey(), RowDatabase.encodeLong(rows.getMaxVersion()));
+    indexEntries.sort(Arrays::compareUnsigned);
+    for (byte[] entry : indexEntries) {
+      sink.acceptRow(entry, TombstoneIndex.ENTRY_VALUE);
+    }
   }
 }

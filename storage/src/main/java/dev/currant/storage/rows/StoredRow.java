@@ -31,6 +31,11 @@ public final class StoredRow {
     return valueLength == Long.BYTES;
   }
 
+  /** Returns whether a replica may have removed this row already. */
+  public boolean isPurgedBy(long purgeBound) {
+    return isTombstone() && getVersion() <= purgeBound;
+  }
+
   public int getSizeBytes() {
     return LENGTHS_BYTES + keyLength + valueLength;
   }

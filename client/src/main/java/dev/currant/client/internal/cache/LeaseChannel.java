@@ -46,13 +46,12 @@ public final class LeaseChannel {
         new Lease(
             request.sentNanos, request.sentWallMillis, grant.durationNanos(), grant.coveredClock());
     LeaseRequest.Reply previous = grant.continuous() ? latestReply : null;
-    LeaseRequest.Reply reply =
-        new LeaseRequest.Reply(
-            grant, lease, previous == null ? new Renewal(lease) : previous.renewal);
+    LeaseRequest.Reply reply = new LeaseRequest.Reply(grant, lease, previous);
     if (previous != null) {
       endRenewals(grant.changedHashes(), previous);
       endRenewals(grant.excludedHashes(), previous);
-      previous.renewal.lease = lease;
+      reply.renewal.lease = lease;
+      reply.nilRenewal.lease = lease;
       previous.next = reply;
     }
     request.reply = reply;
@@ -62,7 +61,8 @@ public final class LeaseChannel {
   private void endRenewals(long[] hashes, LeaseRequest.Reply previous) {
     for (long hash : hashes) {
       CachedRow row = cache.rows.getRow(hash);
-      if (row != null && row.renewal.equals(previous.renewal)) {
+      if (row != null
+          && (row.renewal.equals(previous.renewal) || row.renewal.equals(previous.nilRenewal))) {
         row.endRenewal(previous.lease);
       }
     }

@@ -22,12 +22,20 @@ public final class LeaseRequest {
     final LeaseGrant grant;
     final Lease lease;
     final Renewal renewal;
+
+    /** For rows without a value. A purge raises all their versions, and so ends it. */
+    final Renewal nilRenewal;
+
     @Nullable Reply next;
 
-    Reply(LeaseGrant grant, Lease lease, Renewal renewal) {
+    Reply(LeaseGrant grant, Lease lease, @Nullable Reply previous) {
       this.grant = grant;
       this.lease = lease;
-      this.renewal = renewal;
+      this.renewal = previous == null ? new Renewal(lease) : previous.renewal;
+      this.nilRenewal =
+          previous == null || previous.grant.purgeBound() != grant.purgeBound()
+              ? new Renewal(lease)
+              : previous.nilRenewal;
     }
   }
 
@@ -42,7 +50,8 @@ public final class LeaseRequest {
     if (last == null || containsHash(last.grant.excludedHashes(), hash)) {
       return null;
     }
-    CachedRow row = new CachedRow(key, hash, value, version, last.renewal);
+    CachedRow row =
+        new CachedRow(key, hash, value, version, value == null ? last.nilRenewal : last.renewal);
     // The grants that overtook this read have already been applied to the cached rows.
     int grantCount = 0;
     for (Reply later = last.next; later != null; later = later.next) {

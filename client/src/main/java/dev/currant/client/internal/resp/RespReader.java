@@ -112,13 +112,14 @@ public final class RespReader {
   }
 
   public LeaseGrant readLeaseGrant() throws ProtocolException {
-    expectArray(5);
+    expectArray(6);
     return new LeaseGrant(
         readInteger() != 0,
         readInteger(),
         readVersion(),
         LeaseGrant.decodeHashes(readBytes()),
-        LeaseGrant.decodeHashes(readBytes()));
+        LeaseGrant.decodeHashes(readBytes()),
+        readVersion());
   }
 
   /** Reads a session token and merges it into {@code token}. */

@@ -118,7 +118,7 @@ class NearCacheTest {
   private void receiveGrant(long... changedHashes) {
     if (channel.startRequestIfDue(nowMillis * MILLISECOND, nowMillis)) {
       channel.receiveGrant(
-          new LeaseGrant(true, LEASE_MILLIS * MILLISECOND, 0, changedHashes, new long[0]));
+          new LeaseGrant(true, LEASE_MILLIS * MILLISECOND, 0, changedHashes, new long[0], 0));
     }
   }
 

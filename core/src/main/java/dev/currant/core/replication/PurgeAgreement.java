@@ -1,0 +1,260 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.api.PurgePolicy;
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.purge.PurgeBound;
+import dev.currant.core.spi.PurgeState;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.PacketHeader;
+import dev.currant.core.wire.PurgeStep;
+import dev.currant.protocol.Versions;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Agrees on the next purge bound. Voter 0 proposes it once a tombstone is due, and all N voters
+ * confirm each {@link PurgeStep.Phase} in turn. A new incarnation ends the round, since its disk
+ * may bring an old entry back. Owned by the replica thread. See journal/tombstone-purge.md.
+ */
+public final class PurgeAgreement {
+  private static final int PROPOSER_INDEX = 0;
+  private static final int ROUNDS_PER_RETENTION = 4;
+  private static final long MAX_ROUND_INTERVAL_NANOS = 300 * Times.SECOND;
+  private static final long MAX_STEP_TIMEOUT_NANOS = 10 * Times.SECOND;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final EntryTable table;
+  private final GroupCommit commit;
+  private final PurgeGossip gossip;
+  private final PurgeBound purgeBound;
+  private final PurgePolicy policy;
+  private final boolean isProposer;
+
+  private @Nullable PurgeStep request;
+  private @Nullable PurgeStep confirmation;
+  private long requestEndNanos;
+  private long purgedBound;
+
+  // The proposer's state.
+  private final long[] retentionNanosByVoter;
+  private long nextRoundNanos = Times.DISTANT_PAST;
+  private int confirmedMask;
+  private long readerClock;
+
+  public PurgeAgreement(
+      LocalReplica local, PeerSet peers, EntryTable table, GroupCommit commit, PurgeGossip gossip) {
+    this.local = local;
+    this.peers = peers;
+    this.table = table;
+    this.commit = commit;
+    this.gossip = gossip;
+    this.purgeBound = local.purgeBound;
+    this.policy = local.config.purgePolicy();
+    this.retentionNanosByVoter = new long[local.config.replicaCount()];
+    Arrays.fill(retentionNanosByVoter, policy.retentionNanos());
+    this.isProposer = local.config.replicaIndex() == PROPOSER_INDEX;
+  }
+
+  public void pollAgreement(long nowNanos) {
+    local.installHistory.closeIntervalIfDue(local.clock.getLastClock());
+    gossip.countVotes();
+    purgeTombstonesIfDue();
+    if (request != null && (nowNanos >= requestEndNanos || isBlocked())) {
+      abandonRound();
+    }
+    if (isProposer && request == null && nowNanos >= nextRoundNanos) {
+      startRoundIfDue(nowNanos);
+    }
+    if (request != null) {
+      confirmation = tryCompleteStep(request, nowNanos);
+      if (isProposer && confirmation != null) {
+        countConfirmation(PROPOSER_INDEX, confirmation, nowNanos);
+      }
+    }
+  }
+
+  public void receiveStep(Peer peer, PacketHeader header, PurgeStep step, long nowNanos) {
+    if (peer.isReadReplica() || !Arrays.equals(header.incarnations, local.incarnations)) {
+      return;
+    }
+    if (isProposer) {
+      countConfirmation(peer.index, step, nowNanos);
+    } else if (request == null || isLater(step, request)) {
+      setRequest(step, nowNanos);
+    }
+  }
+
+  /** Adds this voter's part of a round in progress to a heartbeat. */
+  public void writeStep(Peer peer) {
+    PurgeStep step = isProposer ? request : confirmation;
+    if (step != null && (isProposer ? !peer.isReadReplica() : peer.index == PROPOSER_INDEX)) {
+      step.writeTo(peer.writer);
+    }
+  }
+
+  public void abandonRound() {
+    request = null;
+    confirmation = null;
+  }
+
+  /** Says why this member keeps the next purge from starting, or returns {@code nothing}. */
+  public String describeWait(long nowNanos) {
+    return Objects.requireNonNullElse(findObstacle(computeCandidate(), nowNanos), "nothing");
+  }
+
+  /** Returns by how much the oldest tombstone above the bound has outlived the retention, or 0. */
+  public long getOverdueNanos() {
+    long version = local.environment.rowStore().getOldestTombstoneVersion();
+    return purgeBound.coversVersion(version) ? 0 : Math.max(0, computeCandidate() - version);
+  }
+
+  private boolean isBlocked() {
+    return !policy.enabled();
+  }
+
+  private @Nullable String findObstacle(long candidate, long nowNanos) {
+    if (isBlocked()) {
+      return "suspension";
+    }
+    if (purgeBound.getLastBackfillStamp() > candidate) {
+      return "backfill";
+    }
+    if (local.getState() != ReplicaState.SERVING
+        || peers.countPeers(peer -> !peer.isReachableVoter(nowNanos)) > 0) {
+      return "voter";
+    }
+    // Otherwise each purge could restart a rebuild that takes longer than their interval.
+    for (Peer peer : peers.getReadReplicas()) {
+      if (peer.isReachable(nowNanos) && !peer.isServing()) {
+        return "read_replica";
+      }
+    }
+    return null;
+  }
+
+  private long computeCandidate() {
+    return Versions.computePurgeBound(local.clock.getLastClock() - getLongestRetentionNanos());
+  }
+
+  private long getLongestRetentionNanos() {
+    return Arrays.stream(retentionNanosByVoter).max().orElseThrow();
+  }
+
+  private void purgeTombstonesIfDue() {
+    PurgeState state = purgeBound.getDurableState();
+    if (state.bound() > purgedBound
+        && state.boundSaved()
+        && purgeBound.getDurableVisibleThrough() >= state.voterClock()) {
+      purgedBound = state.bound();
+      local.environment.rowStore().purgeTombstones(state);
+    }
+  }
+
+  private void startRoundIfDue(long nowNanos) {
+    long candidate = computeCandidate();
+    PurgeState state = purgeBound.getState();
+    if (state.boundSaved()
+        && candidate > state.sealedClock()
+        && getOverdueNanos() > 0
+        && findObstacle(candidate, nowNanos) == null) {
+      setRequest(new PurgeStep(PurgeStep.Phase.SEAL, candidate, 0), nowNanos);
+    } else {
+      nextRoundNanos = nowNanos + Math.min(Times.SECOND, getRoundIntervalNanos());
+    }
+  }
+
+  private long getRoundIntervalNanos() {
+    return Math.min(MAX_ROUND_INTERVAL_NANOS, policy.retentionNanos() / ROUNDS_PER_RETENTION);
+  }
+
+  private static boolean isLater(PurgeStep step, PurgeStep other) {
+    return step.candidate() == other.candidate()
+        ? step.phase().compareTo(other.phase()) > 0
+        : step.candidate() > other.candidate();
+  }
+
+  private void setRequest(PurgeStep step, long nowNanos) {
+    request = step;
+    confirmation = null;
+    requestEndNanos =
+        nowNanos + Math.min(MAX_STEP_TIMEOUT_NANOS, Times.SECOND + policy.retentionNanos());
+    confirmedMask = 0;
+    readerClock = step.clock();
+  }
+
+  /** Returns this voter's confirmation, or null if it cannot give one now. */
+  private @Nullable PurgeStep tryCompleteStep(PurgeStep step, long nowNanos) {
+    long candidate = step.candidate();
+    if (step.phase() == PurgeStep.Phase.SEAL
+        && !purgeBound.isSealed(candidate)
+        && table.getLowestPendingStamp() > candidate
+        && findObstacle(candidate, nowNanos) == null
+        && !table.hasPendingBackfill()) {
+      purgeBound.sealCandidate(candidate);
+    }
+    if (!purgeBound.isSealed(candidate)) {
+      return null;
+    }
+    return switch (step.phase()) {
+      case SEAL -> new PurgeStep(step.phase(), candidate, policy.retentionNanos());
+      case HOLD -> tryCompleteHold(step);
+      case PREPARE -> purgeBound.getDurableState().sealedClock() >= candidate ? step : null;
+    };
+  }
+
+  private @Nullable PurgeStep tryCompleteHold(PurgeStep step) {
+    if (purgeBound.getDurableVisibleThrough() < step.clock()) {
+      commit.requestBatch();
+      return null;
+    }
+    long lastInstallClock =
+        local.installHistory.findLastInstallClock(step.candidate(), step.clock());
+    return new PurgeStep(
+        step.phase(), step.candidate(), Math.max(step.candidate(), lastInstallClock));
+  }
+
+  private void countConfirmation(int voterIndex, PurgeStep step, long nowNanos) {
+    PurgeStep completed = request;
+    if (completed == null || !step.confirmsRequest(completed)) {
+      return;
+    }
+    if (step.phase() == PurgeStep.Phase.SEAL) {
+      boolean isCandidateTooRecent = step.clock() > getLongestRetentionNanos();
+      retentionNanosByVoter[voterIndex] = step.clock();
+      if (isCandidateTooRecent) {
+        abandonRound();
+        return;
+      }
+    }
+    confirmedMask |= 1 << voterIndex;
+    // Each voter holds every entry up to the candidate, so any one knows by when they were saved.
+    readerClock = Math.min(readerClock, step.clock());
+    if (Integer.bitCount(confirmedMask) == local.config.replicaCount()) {
+      finishStep(completed, nowNanos);
+    }
+  }
+
+  private void finishStep(PurgeStep step, long nowNanos) {
+    long candidate = step.candidate();
+    switch (step.phase()) {
+      case SEAL -> {
+        long voterClock = local.clock.advanceClock(nowNanos, 0);
+        setRequest(new PurgeStep(PurgeStep.Phase.HOLD, candidate, voterClock), nowNanos);
+      }
+      case HOLD -> {
+        gossip.adoptState(new PurgeState(candidate, step.clock(), readerClock, 0, true));
+        setRequest(new PurgeStep(PurgeStep.Phase.PREPARE, candidate, 0), nowNanos);
+      }
+      case PREPARE -> {
+        gossip.adoptState(purgeBound.getState().replaceBound(candidate, false));
+        nextRoundNanos = nowNanos + getRoundIntervalNanos();
+        abandonRound();
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.purge.PurgeBound;
+import dev.currant.core.spi.PurgeState;
+import dev.currant.core.wire.PacketHeader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adopts the {@link PurgeState} of each packet, and counts the disks that hold a pending bound.
+ * Owned by the replica thread.
+ */
+public final class PurgeGossip {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PurgeGossip.class);
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final Replicator replicator;
+  private final PurgeBound purgeBound;
+
+  /** One bit per peer whose current incarnation holds the pending bound on its disk. */
+  private int voterMask;
+
+  public PurgeGossip(LocalReplica local, PeerSet peers, Replicator replicator) {
+    this.local = local;
+    this.peers = peers;
+    this.replicator = replicator;
+    this.purgeBound = local.purgeBound;
+  }
+
+  /**
+   * Call this before anything else in the packet counts.
+   *
+   * @return false if the disk is behind a purge and is being discarded, so the replica must stop
+   */
+  public boolean receiveHeader(Peer peer, PacketHeader header) {
+    PurgeState peerState = header.purgeState;
+    if (!peerState.equals(purgeBound.getState())) {
+      if (!isBehind(peerState)) {
+        adoptState(peerState);
+      } else if (!peer.isReadReplica()) {
+        // Only a voter's word counts, since a read replica could not give the rows back.
+        LOGGER.info("The disk is older than the shard's last purge, and is rebuilt from the peers");
+        local.environment.rowStore().discardDisk(purgeBound.getState().mergeState(peerState));
+        return false;
+      }
+    }
+    if (header.votesForPurgeBound && peerState.bound() == purgeBound.getState().bound()) {
+      voterMask |= 1 << peer.index;
+    }
+    return true;
+  }
+
+  public void voidVote(int voterIndex) {
+    voterMask &= ~(1 << voterIndex);
+  }
+
+  public void countVotes() {
+    PurgeState state = purgeBound.getState();
+    if (!state.boundSaved()) {
+      int localMask = local.votesForPurgeBound() ? 1 << local.config.replicaIndex() : 0;
+      if (peers.isWriteQuorum(voterMask | localMask)) {
+        adoptState(state.replaceBound(state.bound(), true));
+      }
+    }
+  }
+
+  void adoptState(PurgeState newState) {
+    boolean raisesBound = newState.bound() > purgeBound.getState().bound();
+    PurgeState mergedState = purgeBound.getState().mergeState(newState);
+    if (mergedState.equals(purgeBound.getState())) {
+      return;
+    }
+    purgeBound.setState(mergedState);
+    if (raisesBound) {
+      voterMask = 0;
+    }
+    replicator.applyPurgeState();
+  }
+
+  /** A voter had confirmed the voter clock, so an older disk is one of the W-1 that may be lost. */
+  private boolean isBehind(PurgeState peerState) {
+    long requiredClock =
+        local.config.isReadReplica() ? peerState.readerClock() : peerState.voterClock();
+    return peerState.sealedClock() > purgeBound.getState().sealedClock()
+        && local.getVisibleThrough() < requiredClock;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.currant.core.spi;
+
+import java.nio.ByteBuffer;
+
+/**
+ * What a member knows about its shard's purges. Every packet and every log batch carries it, and no
+ * component decreases. See journal/tombstone-purge.md.
+ *
+ * @param sealedClock no further entry with a version up to this is introduced, which includes every
+ *     backfill
+ * @param voterClock every voter has had a durable {@code visibleThrough} of at least this
+ * @param readerClock every entry up to {@code sealedClock} was saved by this clock
+ * @param bound entries up to this version are ignored; at most {@code sealedClock}
+ * @param boundSaved whether {@code bound} is on W disks, so that reads report it and the tombstones
+ *     up to it may be removed
+ */
+public record PurgeState(
+    long sealedClock, long voterClock, long readerClock, long bound, boolean boundSaved) {
+  public static final PurgeState NONE = new PurgeState(0, 0, 0, 0, true);
+  public static final int ENCODED_BYTES = 4 * Long.BYTES + 1;
+
+  public PurgeState mergeState(PurgeState other) {
+    long highestBound = Math.max(bound, other.bound);
+    return new PurgeState(
+        Math.max(sealedClock, other.sealedClock),
+        Math.max(voterClock, other.voterClock),
+        Math.max(readerClock, other.readerClock),
+        highestBound,
+        (bound == highestBound && boundSaved) || (other.bound == highestBound && other.boundSaved));
+  }
+
+  public PurgeState replaceBound(long newBound, boolean saved) {
+    return new PurgeState(sealedClock, voterClock, readerClock, newBound, saved);
+  }
+
+  /**
+   * Returns whether a donor's rows may be merged with the local ones. An older copy can hold rows
+   * whose tombstones are gone here, and a newer one can lack tombstones that are needed here.
+   *
+   * @param donorVisibleThrough noted before the rows were read
+   * @param donorBound noted after the rows were read
+   */
+  public boolean acceptsRowsOf(long donorVisibleThrough, long donorBound) {
+    return donorVisibleThrough >= readerClock && donorBound <= sealedClock;
+  }
+
+  public ByteBuffer encodeTo(ByteBuffer buffer) {
+    buffer.putLong(sealedClock).putLong(voterClock).putLong(readerClock);
+    return buffer.putLong(bound).put((byte) (boundSaved ? 1 : 0));
+  }
+
+  public static PurgeState decodeFrom(ByteBuffer buffer) {
+    return new PurgeState(
+        buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.get() != 0);
+  }
+}
