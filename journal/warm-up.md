@@ -24,7 +24,7 @@ three still missed 10 ms in that second. The cause was not isolated; the row cac
 The warm-up runs 1.5 s of reads and writes through a temporary three-node shard in the same JVM, while
 the real replica catches up and votes. Traffic against the real replica would have put synthetic keys
 into its cache, counters and estimator, and could not include writes. A stub replica would have
-compiled the call sites for the wrong classes. The TLS of forwarding is warmed up before the node listens; see [finding 5](promise-check.md#each-scenario-alone).
+compiled the call sites for the wrong classes. [Forwarding](#forwarding) is part of it.
 
 A fixed 1.5 s was too short on a busy machine: nodes ran 157 to 9,827 requests in it, and answered `PONG` with interpreted code. The traffic now goes on until 20,000 requests, for at
 most 6 s ([later 20](promise-check.md#starved-starts-finding-6)), on four sockets, since a group of readable sockets takes other code than one. It took 2.6 s in all on idle cores, and 7.4 s beside a loaded cluster on six.
@@ -59,6 +59,17 @@ Region `c`'s read p99 in ms, in the half seconds after the one in which its read
 
 The node also serves sooner, after 3.8 to 4.2 s against 4.2 to 4.7, since the TLS warm-up now runs beside the other one. Most of the earlier 67 to 155 ms was the busy machine:
 idle, the old commit missed only in its first half second. The gains of the last two changes were not measured apart.
+
+## Forwarding
+
+The promise check's `secure` scenario failed up to 1.1% of its writes in the first 2.5 s, with the compilers on 3.5 of 8 cores. Its clients send most requests to a node of the other shard, and the warm-up
+had one shard: only the cipher was warm, from `TlsWarmUp` ([finding 5](promise-check.md#each-scenario-alone); last held by e0a5a26). Six nodes on 8 idle cores, `--phase none`, three runs each:
+
+| warm-up | failed writes of about 4,000 | its duration, s |
+| --- | --- | --- |
+| One shard and `TlsWarmUp` | 20, 31, 2 | 13, 13, 13 |
+| And a fourth node without slots, which forwards; alternating with the first row | 2, 10, 1 | 21, 23, 20 |
+| **That node's commands count toward the 20,000, and `TlsWarmUp` is gone** | 3, 0, 3 | 17, 16, 17 |
 
 ## The first sale
 

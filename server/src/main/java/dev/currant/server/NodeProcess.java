@@ -41,9 +41,9 @@ public final class NodeProcess {
       // The replica catches up meanwhile. A refused connection sends a client to another node,
       // which is faster than an answer from interpreted code.
       if (config.getSettings().getBoolean(Setting.WARM_UP)) {
-        CompletableFuture<Long> tlsWarmUp = CompletableFuture.supplyAsync(TlsWarmUp::runWarmUp);
+        
         WarmUp.runWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")));
-        tlsWarmUp.get();
+        
       }
       node.startListener();
       LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());

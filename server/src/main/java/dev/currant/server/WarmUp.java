@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads and compiles the request paths by running traffic through a temporary three-node shard in
+ * Loads and compiles the request paths by running traffic through a temporary three-node shard and a forwarding node in
  * this JVM, on loopback. It shares only code with the real node. See journal/warm-up.md.
  */
 final class WarmUp {
@@ -53,11 +53,13 @@ final class WarmUp {
     Credentials credentials = Credentials.createRandomCredentials();
     List<Node> nodes = new ArrayList<>();
     try {
-      for (Topology.Node entry : topology.nodes()) {
+      for (Topology.Node entry : topology.nodes().subList(0, REGIONS.size() + 1)) {
         NodeConfig nodeConfig = new NodeConfig(createSettings(config, entry, directory), topology);
         nodes.add(new Node(nodeConfig, credentials));
         nodes.getLast().startListener();
-        nodes.getLast().startReplica();
+        if (entry.shard() == 0) {
+nodes.getLast().startReplica();
+}
       }
       return new WarmUpTraffic(topology).sendTraffic();
     } finally {
@@ -70,12 +72,13 @@ final class WarmUp {
     List<Topology.Node> entries = new ArrayList<>();
     List<ServerSocket> sockets = new ArrayList<>();
     try {
-      for (String region : REGIONS) {
+      for (int index = 0; index < 2 * REGIONS.size(); index++) {
+        String region = REGIONS.get(index % REGIONS.size());
         entries.add(
             new Topology.Node(
-                "warm-up-" + region,
+                "warm-up-" + index,
                 region,
-                0,
+                index / REGIONS.size(),
                 Map.of(region, reserveAddress(sockets)),
                 Map.of(region, reserveAddress(sockets))));
       }
@@ -84,7 +87,9 @@ final class WarmUp {
         socket.close();
       }
     }
-    return new Topology("warm-up", 0, REGIONS, Topology.createEvenShards(1), entries);
+    List<Topology.Shard> shards =
+        List.of(Topology.createEvenShards(1).getFirst(), new Topology.Shard(List.of(), 0));
+    return new Topology("warm-up", 0, REGIONS, shards, entries);
   }
 
   private static Address reserveAddress(List<ServerSocket> sockets) throws IOException {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 
-/** Sends a mix of all read and write commands to the first node of a topology. */
+/** Sends a mix of all read and write commands to the first node of shard 0, and through that of shard 1. */
 final class WarmUpTraffic {
   private static final long START_TIMEOUT_NANOS = 30_000_000_000L;
   private static final long MIN_TRAFFIC_NANOS = 1_500_000_000;
@@ -41,6 +41,7 @@ final class WarmUpTraffic {
   private static final byte END_MARK = '!';
 
   private final Address address;
+  private final Address forwarderAddress;
   private final String token;
   private final SplittableRandom random = new SplittableRandom(1);
   private final RespWriter writer = new RespWriter();
@@ -50,6 +51,7 @@ final class WarmUpTraffic {
   WarmUpTraffic(Topology topology) {
     Topology.Node node = topology.nodes().getFirst();
     address = node.getAddress(node.region());
+    forwarderAddress = topology.listMembers(1).getFirst().getAddress(node.region());
     byte[] tokenText =
         new SessionToken(topology.clusterId(), topology.regions().size()).encodeText();
     token = new String(tokenText, StandardCharsets.US_ASCII);
@@ -58,7 +60,9 @@ final class WarmUpTraffic {
   /** Returns the number of commands that were sent while the node was serving. */
   long sendTraffic() throws IOException {
     List<Socket> sockets = new ArrayList<>();
-    try (Socket writeSocket = new Socket(address.host(), address.port())) {
+    try (Socket writeSocket = new Socket(address.host(), address.port());
+ Socket forwarderSocket = new Socket(forwarderAddress.host(), forwarderAddress.port())) {
+ forwarderSocket.setTcpNoDelay(true);
       while (sockets.size() < CONNECTION_COUNT) {
         sockets.add(new Socket(address.host(), address.port()));
         sockets.getLast().setTcpNoDelay(true);
@@ -69,7 +73,12 @@ final class WarmUpTraffic {
       long startNanos = System.nanoTime();
       while (needsMoreTraffic(commandCount, System.nanoTime() - startNanos)) {
         commandCount += runRound(sockets.subList(0, 1 + random.nextInt(CONNECTION_COUNT)));
-        sendUntaggedWrite(writeSocket);
+        addCommand(List.of("SET", createKey(), createValue()));
+        sendWithoutWaiting(writeSocket);
+        for (int count = random.nextInt(1, 4); count > 0; count--, commandCount++) {
+          addCommand(createCommand().stream().filter(argument -> !argument.equals("LOCAL")).toList());
+        }
+        sendWithoutWaiting(forwarderSocket);
       }
       return commandCount;
     } finally {
@@ -84,9 +93,8 @@ final class WarmUpTraffic {
         < (commandCount < MIN_COMMAND_COUNT ? MAX_TRAFFIC_NANOS : MIN_TRAFFIC_NANOS);
   }
 
-  /** Does not wait for the reply, which would delay the next round. */
-  private void sendUntaggedWrite(Socket socket) throws IOException {
-    addCommand(List.of("SET", createKey(), createValue()));
+  /** Waiting for the replies would delay the next round. */
+  private void sendWithoutWaiting(Socket socket) throws IOException {
     socket.getOutputStream().write(writer.removeBytes(0));
     socket.getInputStream().skipNBytes(socket.getInputStream().available());
   }
