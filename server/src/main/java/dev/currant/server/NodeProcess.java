@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +40,8 @@ public final class NodeProcess {
       // The replica catches up meanwhile. A refused connection sends a client to another node,
       // which is faster than an answer from interpreted code.
       if (config.getSettings().getBoolean(Setting.WARM_UP)) {
-        
+
         WarmUp.runWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")));
-        
       }
       node.startListener();
       LOG.info("node {} listens on {}", config.getNode().id(), config.getClientListenAddress());

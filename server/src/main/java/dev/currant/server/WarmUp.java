@@ -20,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads and compiles the request paths by running traffic through a temporary three-node shard and a forwarding node in
- * this JVM, on loopback. It shares only code with the real node. See journal/warm-up.md.
+ * Loads and compiles the request paths by running traffic through a temporary three-node shard and
+ * a forwarding node in this JVM, on loopback. It shares only code with the real node. See
+ * journal/warm-up.md.
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -58,8 +59,8 @@ final class WarmUp {
         nodes.add(new Node(nodeConfig, credentials));
         nodes.getLast().startListener();
         if (entry.shard() == 0) {
-nodes.getLast().startReplica();
-}
+          nodes.getLast().startReplica();
+        }
       }
       return new WarmUpTraffic(topology).sendTraffic();
     } finally {

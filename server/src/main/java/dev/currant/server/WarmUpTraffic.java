@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 
-/** Sends a mix of all read and write commands to the first node of shard 0, and through that of shard 1. */
+/**
+ * Sends a mix of all read and write commands to the first node of shard 0, and through that of
+ * shard 1.
+ */
 final class WarmUpTraffic {
   private static final long START_TIMEOUT_NANOS = 30_000_000_000L;
   private static final long MIN_TRAFFIC_NANOS = 1_500_000_000;
@@ -61,8 +64,8 @@ final class WarmUpTraffic {
   long sendTraffic() throws IOException {
     List<Socket> sockets = new ArrayList<>();
     try (Socket writeSocket = new Socket(address.host(), address.port());
- Socket forwarderSocket = new Socket(forwarderAddress.host(), forwarderAddress.port())) {
- forwarderSocket.setTcpNoDelay(true);
+        Socket forwarderSocket = new Socket(forwarderAddress.host(), forwarderAddress.port())) {
+      forwarderSocket.setTcpNoDelay(true);
       while (sockets.size() < CONNECTION_COUNT) {
         sockets.add(new Socket(address.host(), address.port()));
         sockets.getLast().setTcpNoDelay(true);
@@ -76,7 +79,8 @@ final class WarmUpTraffic {
         addCommand(List.of("SET", createKey(), createValue()));
         sendWithoutWaiting(writeSocket);
         for (int count = random.nextInt(1, 4); count > 0; count--, commandCount++) {
-          addCommand(createCommand().stream().filter(argument -> !argument.equals("LOCAL")).toList());
+          addCommand(
+              createCommand().stream().filter(argument -> !argument.equals("LOCAL")).toList());
         }
         sendWithoutWaiting(forwarderSocket);
       }

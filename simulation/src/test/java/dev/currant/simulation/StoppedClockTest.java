@@ -5,6 +5,7 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.protocol.ReadPath;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
@@ -183,6 +184,20 @@ class StoppedClockTest {
             FaultKind.PARTITION, startNanos - 3 * MILLISECOND, SECOND, 0, 0, 1 << STOPPED_NODE));
 
     runAndCheck();
+  }
+
+  /** Only a connection whose clock sample is confirmed gets a lease. */
+  @Test
+  void silentPeerDoesNotPreventConfirmation() {
+    scenario.cachedCallsPerSecond = 3000;
+    scenario.confidences = List.of(0.999);
+    scenario.reconnectProbability = 0.002;
+    long healthyHitCount =
+        Simulation.runScenario(scenario, null).getDynamicReadCount(ReadPath.LEASE);
+    scenario.faults.add(new Fault(FaultKind.PARTITION, SECOND, 7 * SECOND, 0, 0, 1));
+
+    assertThat(Simulation.runScenario(scenario, null).getDynamicReadCount(ReadPath.LEASE))
+        .isGreaterThan(healthyHitCount / 2);
   }
 
   private void stopClockFor(long durationNanos) {

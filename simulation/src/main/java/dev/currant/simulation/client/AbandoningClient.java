@@ -11,7 +11,9 @@ import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -28,8 +30,6 @@ public final class AbandoningClient {
   /** A probe corrects a wrong estimate of the shard's clock within this time. */
   private static final long MAX_WRONG_ESTIMATE_NANOS = Durations.SECOND;
 
-  private static final long NO_EXPIRY = Long.MAX_VALUE;
-
   private final Shard shard;
   private final Scenario scenario;
   private final SimulationContext context;
@@ -41,8 +41,10 @@ public final class AbandoningClient {
   /** Only a process that answered its last probe gets writes. */
   private final Set<NodeProcess> healthyProcesses = new HashSet<>();
 
-  /** When the first write without a stall expired, among those since the last saved one. */
-  private long firstExpiryNanos = NO_EXPIRY;
+  /**
+   * By node: when the first write without a stall expired, among those since the last saved one.
+   */
+  private final Map<Integer, Long> firstExpiryNanos = new HashMap<>();
 
   public AbandoningClient(Shard shard, Clients clients, int regionIndex) {
     this.shard = shard;
@@ -151,7 +153,7 @@ public final class AbandoningClient {
     @Override
     public void replyToWrite(long version, long sessionClock) {
       if (acceptReply()) {
-        firstExpiryNanos = NO_EXPIRY;
+        firstExpiryNanos.remove(call.nodeIndex);
         call.replyToWrite(version, sessionClock);
       }
     }
@@ -177,8 +179,8 @@ public final class AbandoningClient {
      */
     private boolean isExemptFromAvailability(String message) {
       if (stallNanos == 0 && message.startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
-        firstExpiryNanos = Math.min(firstExpiryNanos, context.getNowNanos());
-        return call.sentNanos - firstExpiryNanos < MAX_WRONG_ESTIMATE_NANOS;
+        long firstNanos = firstExpiryNanos.merge(call.nodeIndex, context.getNowNanos(), Math::min);
+        return call.sentNanos - firstNanos < MAX_WRONG_ESTIMATE_NANOS;
       }
       return stallNanos > 0 || (call.nodeIndex != regionIndex && message.endsWith("AFTER"));
     }
