@@ -1,19 +1,24 @@
 package dev.currant.client.internal.cache;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One key in the {@link NearCache}. Thread-safe. */
 public final class CachedRow {
-  /** This object, the arrays' headers and padding, and its share of the table's slots. */
-  private static final int OVERHEAD_BYTES = 136;
+  /** This object, the array's header and padding, and its share of the table's slots. */
+  private static final int OVERHEAD_BYTES = 120;
 
   private static final int MAX_USE_COUNT = 7;
 
   final long hash;
   final int sizeBytes;
-  final byte[] key;
   final Renewal renewal;
-  private final byte @Nullable [] value;
+
+  /** The key and then the value: a second array would cost a hit another load from memory. */
+  private final byte[] bytes;
+
+  private final int keyLength;
+  private final boolean hasValue;
   private final long version;
 
   /**
@@ -27,16 +32,28 @@ public final class CachedRow {
 
   CachedRow(byte[] key, long hash, byte @Nullable [] value, long version, Renewal renewal) {
     this.hash = hash;
-    this.sizeBytes = OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
-    this.key = key.clone();
-    this.value = value == null ? null : value.clone();
+    this.keyLength = key.length;
+    this.hasValue = value != null;
+    this.bytes = Arrays.copyOf(key, key.length + (value == null ? 0 : value.length));
+    if (value != null) {
+      System.arraycopy(value, 0, bytes, key.length, value.length);
+    }
+    this.sizeBytes = OVERHEAD_BYTES + bytes.length;
     this.version = version;
     this.renewal = renewal;
   }
 
   /** Returns null for a missing or deleted key. */
   public byte @Nullable [] copyValue() {
-    return value == null ? null : value.clone();
+    return hasValue ? Arrays.copyOfRange(bytes, keyLength, bytes.length) : null;
+  }
+
+  byte[] copyKey() {
+    return Arrays.copyOf(bytes, keyLength);
+  }
+
+  boolean hasKey(byte[] key) {
+    return Arrays.equals(bytes, 0, keyLength, key, 0, key.length);
   }
 
   public long getVersion() {

@@ -1,7 +1,6 @@
 package dev.currant.client.internal.cache;
 
 import dev.currant.protocol.LeaseGrant;
-import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +21,12 @@ public final class NearCache {
    * that the row answers began.
    *
    * @param sessionClock see {@link VersionTracker#getRequiredClock}
-   * @param refresher gets a key that must be read in the background, and must not modify it
+   * @param refresher gets a key that must be read in the background
    */
   public @Nullable CachedRow findRow(
       byte[] key, long sessionClock, long nowNanos, long wallMillis, Consumer<byte[]> refresher) {
     CachedRow row = rows.peekRow(LeaseGrant.hashKey(key));
-    if (row == null || !Arrays.equals(row.key, key)) {
+    if (row == null || !row.hasKey(key)) {
       return null;
     }
     row.countUse();
@@ -39,7 +38,7 @@ public final class NearCache {
       return null;
     }
     if (lease.countHit(nowNanos)) {
-      refresher.accept(row.key);
+      refresher.accept(row.copyKey());
     }
     hitCount.increment();
     return row;

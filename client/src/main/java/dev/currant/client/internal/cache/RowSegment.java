@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One part of a {@link RowTable}: linear probing at a load of at most one half, and eviction of the
- * least used row of a sample. Thread-safe.
+ * least used row of a sample. A new key evicts a row only when it is offered a second time, since
+ * most misses are of keys that are not read again, and the garbage collector would copy each of
+ * their rows. Thread-safe.
  */
 final class RowSegment {
   private static final int MAX_SLOTS_PER_ROW = 8;
@@ -20,24 +22,45 @@ final class RowSegment {
   /** Random, because the key hash is public and an application's users may choose its keys. */
   private final long indexSeed = random.nextLong();
 
-  private volatile AtomicReferenceArray<@Nullable CachedRow> slots =
-      new AtomicReferenceArray<>(MAX_SLOTS_PER_ROW);
+  private volatile Slots slots = new Slots(MAX_SLOTS_PER_ROW);
   private int rowCount;
   private long sizeBytes;
+
+  private static final class Slots {
+    final int mask;
+    final AtomicReferenceArray<@Nullable CachedRow> rows;
+
+    /** A byte of each row's hash, or 0, so that the lookup of an absent key loads no row. */
+    final byte[] tags;
+
+    /** By home index, the tag of the last key that was not admitted. */
+    final byte[] rejectedTags;
+
+    Slots(int slotCount) {
+      mask = slotCount - 1;
+      rows = new AtomicReferenceArray<>(slotCount);
+      tags = new byte[slotCount];
+      rejectedTags = new byte[slotCount];
+    }
+
+    @Nullable CachedRow getRow(int index) {
+      return tags[index & mask] == 0 ? null : rows.get(index & mask);
+    }
+
+    void setRow(int index, @Nullable CachedRow row) {
+      tags[index & mask] = row == null ? 0 : computeTag(row.hash);
+      rows.set(index & mask, row);
+    }
+  }
 
   RowSegment(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
   @Nullable CachedRow peekRow(long hash) {
-    AtomicReferenceArray<@Nullable CachedRow> currentSlots = slots;
-    int mask = currentSlots.length() - 1;
-    for (int index = computeHomeIndex(hash); ; index++) {
-      CachedRow row = currentSlots.get(index & mask);
-      if (row == null || row.hash == hash) {
-        return row;
-      }
-    }
+    Slots currentSlots = slots;
+    CachedRow row = currentSlots.getRow(findIndex(currentSlots, hash));
+    return row != null && row.hash == hash ? row : null;
   }
 
   synchronized @Nullable CachedRow getRow(long hash) {
@@ -50,6 +73,9 @@ final class RowSegment {
       return;
     }
     CachedRow oldRow = peekRow(row.hash);
+    if (oldRow == null && sizeBytes + row.sizeBytes > maxBytes && !admitKey(row.hash)) {
+      return;
+    }
     while (sizeBytes + row.sizeBytes - (oldRow == null ? 0 : oldRow.sizeBytes) > maxBytes) {
       removeSlot(chooseEvictionIndex());
       oldRow = peekRow(row.hash);
@@ -58,9 +84,9 @@ final class RowSegment {
       row.useCount = oldRow.useCount;
       releaseRow(oldRow);
     }
-    slots.set(findIndex(slots, row.hash), row);
+    slots.setRow(findIndex(slots, row.hash), row);
     sizeBytes += row.sizeBytes;
-    if (2 * ++rowCount > slots.length() || MAX_SLOTS_PER_ROW * (long) rowCount < slots.length()) {
+    if (2 * ++rowCount > slots.tags.length || MAX_SLOTS_PER_ROW * (long) rowCount < slots.tags.length) {
       resizeSlots();
     }
   }
@@ -69,22 +95,28 @@ final class RowSegment {
     removeSlot(findIndex(slots, hash));
   }
 
+  private boolean admitKey(long hash) {
+    int index = computeHomeIndex(hash) & slots.mask;
+    boolean wasRejected = slots.rejectedTags[index] == computeTag(hash);
+    slots.rejectedTags[index] = computeTag(hash);
+    return wasRejected;
+  }
+
   /** Moves later rows back, so that no probe sequence has a gap. */
   private void removeSlot(int removedIndex) {
-    CachedRow row = slots.get(removedIndex);
+    CachedRow row = slots.getRow(removedIndex);
     if (row == null) {
       return;
     }
     releaseRow(row);
-    int mask = slots.length() - 1;
     int gapIndex = removedIndex;
-    for (int index = gapIndex + 1; (row = slots.get(index & mask)) != null; index++) {
-      if (((index - computeHomeIndex(row.hash)) & mask) >= index - gapIndex) {
-        slots.set(gapIndex & mask, row);
+    for (int index = gapIndex + 1; (row = slots.getRow(index)) != null; index++) {
+      if (((index - computeHomeIndex(row.hash)) & slots.mask) >= index - gapIndex) {
+        slots.setRow(gapIndex, row);
         gapIndex = index;
       }
     }
-    slots.set(gapIndex & mask, null);
+    slots.setRow(gapIndex, null);
   }
 
   private void releaseRow(CachedRow row) {
@@ -95,20 +127,19 @@ final class RowSegment {
 
   /** Also decrements use counts, so that keys which are no longer read are evicted. */
   private int chooseEvictionIndex() {
-    int mask = slots.length() - 1;
     int evictionIndex = 0;
     int lowestUseCount = Integer.MAX_VALUE;
     int sampleCount = 0;
     for (int index = random.nextInt();
         sampleCount < EVICTION_SAMPLE_SIZE && lowestUseCount > 0;
         index = random.nextInt()) {
-      CachedRow row = slots.get(index & mask);
+      CachedRow row = slots.getRow(index);
       if (row == null) {
         continue;
       }
       if (row.useCount < lowestUseCount) {
         lowestUseCount = row.useCount;
-        evictionIndex = index & mask;
+        evictionIndex = index & slots.mask;
       }
       if (sampleCount++ == 0 && row.useCount > 0 && random.nextInt(EVICTIONS_PER_DECREMENT) == 0) {
         row.useCount--;
@@ -118,26 +149,31 @@ final class RowSegment {
   }
 
   private void resizeSlots() {
-    AtomicReferenceArray<@Nullable CachedRow> newSlots =
-        new AtomicReferenceArray<>(4 * Integer.highestOneBit(rowCount));
-    for (int index = 0; index < slots.length(); index++) {
-      CachedRow row = slots.get(index);
+    Slots newSlots = new Slots(4 * Integer.highestOneBit(rowCount));
+    for (int index = 0; index <= slots.mask; index++) {
+      CachedRow row = slots.getRow(index);
       if (row != null) {
-        newSlots.setPlain(findIndex(newSlots, row.hash), row);
+        newSlots.setRow(findIndex(newSlots, row.hash), row);
       }
     }
     slots = newSlots;
   }
 
   /** Returns the index of the row with {@code hash}, or else of the empty slot for it. */
-  private int findIndex(AtomicReferenceArray<@Nullable CachedRow> targetSlots, long hash) {
-    int mask = targetSlots.length() - 1;
-    int index = computeHomeIndex(hash);
-    CachedRow row;
-    while ((row = targetSlots.get(index & mask)) != null && row.hash != hash) {
-      index++;
+  private int findIndex(Slots targetSlots, long hash) {
+    byte tag = computeTag(hash);
+    int index = computeHomeIndex(hash) & targetSlots.mask;
+    for (; targetSlots.tags[index] != 0; index = (index + 1) & targetSlots.mask) {
+      CachedRow row = targetSlots.tags[index] == tag ? targetSlots.rows.get(index) : null;
+      if (row != null && row.hash == hash) {
+        break;
+      }
     }
-    return index & mask;
+    return index;
+  }
+
+  private static byte computeTag(long hash) {
+    return (byte) hash == 0 ? 1 : (byte) hash;
   }
 
   private int computeHomeIndex(long hash) {

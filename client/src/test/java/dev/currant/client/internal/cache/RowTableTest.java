@@ -55,11 +55,21 @@ class RowTableTest {
     LongStream.range(0, 100).forEach(hash -> putRow(hash, 100));
     for (long hash = 100; hash < 20_000; hash++) {
       putRow(hash, 100);
+      putRow(hash, 100);
       listRows(hash % 100, hash % 100 + 1).forEach(CachedRow::countUse);
     }
     assertThat(listRows(0, 100).count()).isGreaterThan(90);
-    LongStream.range(20_000, 1_000_000).forEach(hash -> putRow(hash, 100));
+    LongStream.range(40_000, 2_000_000).forEach(index -> putRow(index / 2, 100));
     assertThat(listRows(0, 100)).isEmpty();
+  }
+
+  @Test
+  void fullTableAdmitsAKeyAtItsSecondOffer() {
+    LongStream.range(0, 2_000).forEach(hash -> putRow(2 * hash + 1, 100));
+    putRow(2, 100);
+    assertThat(table.getRow(2)).isNull();
+    CachedRow row = putRow(2, 100);
+    assertThat(table.getRow(2)).isSameAs(row);
   }
 
   @Test
