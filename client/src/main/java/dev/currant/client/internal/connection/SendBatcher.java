@@ -49,9 +49,9 @@ public final class SendBatcher {
   }
 
   /**
-   * A standing queue lengthens the interval up to 34 ms, on a distant link too: a small node with
-   * many clients runs out of CPU from packets long before it does from reads. See
-   * journal/thousand-nodes.md.
+   * With many shards, a standing queue lengthens the interval up to 34 ms, on a distant link too: a
+   * small node with many clients runs out of CPU from packets long before it does from reads. With
+   * few, that would only delay reads and let leases lapse. See journal/thousand-nodes.md.
    */
   void recordSend(long shortestRoundTripNanos, long standingDelayNanos, long nowNanos) {
     long intervalNanos = DISTANT_INTERVAL_NANOS;
@@ -59,9 +59,6 @@ public final class SendBatcher {
       intervalNanos =
           Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1))
               * (hasManyShards ? 2 : 1);
-    }
-    if (standingDelayNanos >= MIN_CONGESTED_DELAY_NANOS) {
-      intervalNanos = Math.max(intervalNanos, Long.highestOneBit(2 * standingDelayNanos));
     }
     long unalignedIntervalNanos =
         Math.min(

@@ -8,7 +8,9 @@ package dev.currant.client.internal.loop;
  */
 final class IterationPacer {
   static final int MIN_REQUESTS_PER_INTERVAL = 2;
-  static final int INTERVALS_PER_SAMPLE = 16;
+
+  /** Spans the usual stalls, which finish no request: they must not cause a packet per request. */
+  static final int INTERVALS_PER_SAMPLE = 512;
 
   private final long intervalNanos;
   private long sampleStartNanos;

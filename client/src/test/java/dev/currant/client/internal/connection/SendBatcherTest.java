@@ -41,12 +41,11 @@ class SendBatcherTest {
     assertThat(other.getHoldEndNanos()).isEqualTo(batcher.getHoldEndNanos());
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 21", "1500000, 21", "3000000, 22", "5000000, 23", "20000000, 25"})
-  void standingDelayLengthensTheInterval(long standingDelayNanos, int expectedIntervalBits) {
-    batcher.recordSend(1_500_000, standingDelayNanos, 0);
+  @Test
+  void standingDelayKeepsTheIntervalWithFewShards() {
+    batcher.recordSend(1_500_000, 20_000_000, 0);
     assertThat(batcher.holdRequests(0)).isTrue();
-    assertThat(batcher.getHoldEndNanos()).isEqualTo((1L << expectedIntervalBits) - 1);
+    assertThat(batcher.getHoldEndNanos()).isEqualTo(SendBatcher.MAX_INTERVAL_NANOS - 1);
   }
 
   @ParameterizedTest

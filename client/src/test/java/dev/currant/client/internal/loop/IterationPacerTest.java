@@ -22,6 +22,14 @@ class IterationPacerTest {
   }
 
   @Test
+  void stallOfTenMillisecondsKeepsPacing() {
+    IterationPacer pacer = new IterationPacer(INTERVAL_NANOS, nowNanos);
+    runSample(pacer, IterationPacer.MIN_REQUESTS_PER_INTERVAL);
+    pacer.recordIteration(nowNanos + 10_000_000);
+    assertThat(pacer.isPacing()).isTrue();
+  }
+
+  @Test
   void burstAfterIdleTimeDoesNotStartPacing() {
     IterationPacer pacer = new IterationPacer(INTERVAL_NANOS, nowNanos);
     for (int count = 0; count < 100; count++) {
