@@ -41,7 +41,7 @@ public final class Node extends TimerWheel.Timer {
   /** Null for a voter, whose address follows the topology. */
   public final @Nullable NodeAddress readReplicaAddress;
 
-  final ReadLatency readLatency = new ReadLatency();
+  final ReadLatency readLatency;
 
   private final ShardRouter router;
   private final EventLoop loop;
@@ -68,6 +68,7 @@ public final class Node extends TimerWheel.Timer {
     this.context = loop.context;
     this.regionIndex = regionIndex;
     this.attemptBit = attemptBit;
+    this.readLatency = new ReadLatency(context.nearCache != null);
   }
 
   /** Returns a node that connects in the next iteration of the router's loop. */

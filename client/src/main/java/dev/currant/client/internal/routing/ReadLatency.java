@@ -13,9 +13,15 @@ final class ReadLatency {
   /** A node with few reads is judged by about this period. */
   private static final double MEMORY_NANOS = 400 * MonotonicClock.NANOS_PER_MILLI;
 
+  private final double minWeight;
   private double meanNanos;
   private long lastTimelyNanos;
   private long lastLateNanos;
+
+  /** With a near cache, a short stall must not move the mean: a change of copy voids its rows. */
+  ReadLatency(boolean hasNearCache) {
+    minWeight = hasNearCache ? 0 : MIN_WEIGHT;
+  }
 
   long getMeanNanos() {
     return (long) meanNanos;
@@ -29,7 +35,7 @@ final class ReadLatency {
     }
     double weight = (nowNanos - Math.max(lastLateNanos, lastTimelyNanos)) / MEMORY_NANOS;
     meanNanos +=
-        Math.min(MAX_WEIGHT, Math.max(MIN_WEIGHT, weight))
+        Math.min(MAX_WEIGHT, Math.max(minWeight, weight))
             * (Math.min(LATE_NANOS, latencyNanos) - meanNanos);
     if (late) {
       lastLateNanos = nowNanos;
