@@ -21,7 +21,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -79,7 +78,7 @@ final class CompareCommand implements Callable<Integer> {
       description = "Each Currant client's near cache. By default 256 in NEAR_CACHE, else 0.")
   private @Nullable Long nearCacheMb;
 
-  @Option(names = "--baseline", description = "Another checkout, to add to CASSANDRA_READS.")
+  @Option(names = "--baseline", description = "Another checkout, for CASSANDRA_READS and CAPACITY.")
   private @Nullable Path baselineCheckout;
 
   @Option(names = "--dir", description = "Keeps the data and logs here, and reuses them.")
@@ -168,18 +167,15 @@ final class CompareCommand implements Callable<Integer> {
         new NearCacheSuite(workspace, schedule, report).runSuite(currant, valkey);
       }
       case CASSANDRA_READS -> {
-        List<CurrantCluster> currants = new ArrayList<>(List.of(currant));
-        if (baselineCheckout != null) {
-          CurrantCluster baseline = new CurrantCluster(workspace, "baseline", baselineCheckout, 0);
-          currants.add(workspace.addStore(baseline).startCluster(basePort + 40));
-        }
+        List<CurrantCluster> currants = startBaseline(workspace, currant);
         CassandraCluster cassandra = startCassandra(workspace, false);
         workspace.prepareDatasets();
         new MixSuite(workspace, schedule, report).runSuite(currants, cassandra);
       }
       case CAPACITY -> {
+        List<CurrantCluster> currants = startBaseline(workspace, currant);
         workspace.prepareDatasets();
-        new MixSuite(workspace, schedule, report).runCapacitySuite(currant);
+        new MixSuite(workspace, schedule, report).runCapacitySuite(currants);
       }
       case CASSANDRA_WRITES -> {
         CassandraCluster cassandra = startCassandra(workspace, true);
@@ -187,6 +183,16 @@ final class CompareCommand implements Callable<Integer> {
         new WriteSuite(workspace, schedule, report).runSuite(currant, cassandra);
       }
     }
+  }
+
+  /** Returns {@code currant}, and then the cluster of {@code --baseline} if that is set. */
+  private List<CurrantCluster> startBaseline(Workspace workspace, CurrantCluster currant)
+      throws IOException, InterruptedException {
+    if (baselineCheckout == null) {
+      return List.of(currant);
+    }
+    CurrantCluster baseline = new CurrantCluster(workspace, "baseline", baselineCheckout, 0);
+    return List.of(currant, workspace.addStore(baseline).startCluster(basePort + 40));
   }
 
   private CassandraCluster startCassandra(Workspace workspace, boolean syncsCommitLog)

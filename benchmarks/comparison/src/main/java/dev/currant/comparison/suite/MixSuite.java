@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The standard mix in the far region: capacity within the latency limit, and latency below it. */
 public final class MixSuite {
@@ -57,16 +58,10 @@ public final class MixSuite {
     }
     for (KeyDistribution distribution : schedule.distributions()) {
       String capacity = CAPACITY_PREFIX + distribution;
-      for (int round = 0; round < schedule.roundCount(); round++) {
-        measureCapacity(capacity, cassandra, distribution);
-        for (Store currant : currants) {
-          measureCapacity(capacity, currant, distribution);
-        }
-      }
+      measureCapacities(
+          capacity, Stream.concat(Stream.of(cassandra), currants.stream()).toList(), distribution);
       report.addRow(capacity, CURRANT, CASSANDRA, "10");
-      currants.stream()
-          .skip(1)
-          .forEach(other -> report.addRow(capacity, CURRANT, other.getName(), ""));
+      compareWithBaselines(capacity, currants);
       double rate =
           LOAD_FRACTION * report.getMedian(capacity, CASSANDRA) * workspace.cores.getCoresPerNode();
       if (rate > 0) {
@@ -75,15 +70,35 @@ public final class MixSuite {
     }
   }
 
-  /** Measures only the capacity of {@code currant}. */
-  public void runCapacitySuite(Store currant) throws InterruptedException {
-    warmStore(currant);
-    for (KeyDistribution distribution : schedule.distributions()) {
-      for (int round = 0; round < schedule.roundCount(); round++) {
-        measureCapacity(CAPACITY_PREFIX + distribution, currant, distribution);
-      }
-      report.addRow(CAPACITY_PREFIX + distribution, CURRANT);
+  /** Measures only the capacity. The first of {@code currants} is compared with the others. */
+  public void runCapacitySuite(List<? extends Store> currants) throws InterruptedException {
+    for (Store currant : currants) {
+      warmStore(currant);
     }
+    for (KeyDistribution distribution : schedule.distributions()) {
+      String capacity = CAPACITY_PREFIX + distribution;
+      measureCapacities(capacity, currants, distribution);
+      if (currants.size() == 1) {
+        report.addRow(capacity, CURRANT);
+      }
+      compareWithBaselines(capacity, currants);
+    }
+  }
+
+  private void measureCapacities(
+      String measure, List<? extends Store> stores, KeyDistribution distribution)
+      throws InterruptedException {
+    for (int round = 0; round < schedule.roundCount(); round++) {
+      for (Store store : stores) {
+        measureCapacity(measure, store, distribution);
+      }
+    }
+  }
+
+  private void compareWithBaselines(String measure, List<? extends Store> currants) {
+    currants.stream()
+        .skip(1)
+        .forEach(other -> report.addRow(measure, CURRANT, other.getName(), ""));
   }
 
   private void compareLatency(

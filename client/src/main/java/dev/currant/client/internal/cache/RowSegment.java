@@ -86,7 +86,8 @@ final class RowSegment {
     }
     slots.setRow(findIndex(slots, row.hash), row);
     sizeBytes += row.sizeBytes;
-    if (2 * ++rowCount > slots.tags.length || MAX_SLOTS_PER_ROW * (long) rowCount < slots.tags.length) {
+    if (2 * ++rowCount > slots.tags.length
+        || MAX_SLOTS_PER_ROW * (long) rowCount < slots.tags.length) {
       resizeSlots();
     }
   }
