@@ -1,5 +1,6 @@
 package dev.currant.client.internal.tls;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** node.p12 holds a self-signed certificate for node_a.test and node-a.test. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class TlsConnectorTest {
   private static SSLContext context;
 
@@ -72,7 +74,8 @@ final class TlsConnectorTest {
       if (usesEngine) {
         InetSocketAddress address =
             InetSocketAddress.createUnresolved(host, listener.getLocalPort());
-        TlsChannel tlsChannel = new TlsChannel(channel, connector.createEngine(address));
+        channel.configureBlocking(false);
+TlsChannel tlsChannel = new TlsChannel(channel, connector.createEngine(address));
         while (!tlsChannel.finishHandshake()) {
           Thread.onSpinWait();
         }
