@@ -113,7 +113,7 @@ public final class ScenarioParser {
 
   private static JsonNode parseYaml(String text) {
     try {
-      return MAPPER.readTree(text);
+      return MAPPER.readTree(text.replace('\u00A0', ' '));
     } catch (JacksonException exception) {
       String line =
           exception.getLocation() == null

@@ -33,6 +33,11 @@ class ScenarioParserTest {
     assertThat(parseText(text)).isEqualTo(parseText("duration_s: 1000\n" + TRAFFIC));
   }
 
+  @Test
+  void readsNoBreakSpacesAsSpaces() {
+    assertThat(parseText(TRAFFIC.replace(' ', '\u00A0'))).isEqualTo(parseText(TRAFFIC));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -13,6 +13,14 @@ public final class ConfigText {
 
   private ConfigText() {}
 
+  /**
+   * As {@link #readText}, but no-break spaces, as in text copied from a web page, become spaces.
+   * Not for secrets.
+   */
+  static String readNormalizedText(Path file) {
+    return readText(file).replace('\u00A0', ' ');
+  }
+
   /** Returns the text without its byte-order mark. */
   public static String readText(Path file) {
     try {

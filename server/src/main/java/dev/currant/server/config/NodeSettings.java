@@ -44,7 +44,7 @@ public final class NodeSettings {
   /** Reads a settings file. Relative paths start at the file's directory. */
   public static NodeSettings readSettings(Path file) {
     Map<Setting, String> values = new EnumMap<>(Setting.class);
-    List<String> lines = ConfigText.readText(file).lines().map(String::strip).toList();
+    List<String> lines = ConfigText.readNormalizedText(file).lines().map(String::strip).toList();
     for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
       try {
         parseLine(values, lines.get(lineIndex));

@@ -35,7 +35,7 @@ public final class TopologyFile {
 
   /** Reads and validates {@code file}, or throws {@link ConfigException}. */
   public static Topology readTopology(Path file) {
-    return parseTopology(ConfigText.readText(file), file.toString());
+    return parseTopology(ConfigText.readNormalizedText(file), file.toString());
   }
 
   /** Validates {@code text}, or throws a {@link ConfigException} that names {@code source}. */

@@ -44,6 +44,13 @@ final class ConfigTest {
   }
 
   @Test
+  void noBreakSpacesAreSpaces() throws IOException {
+    String settings = SETTINGS.replace("=", "=\u00A0").replace("\n", "\u00A0\n");
+    NodeConfig config = readConfig(settings, TOPOLOGY.replace(' ', '\u00A0'));
+    assertThat(config.getStorageOptions().dataDirectory()).isEqualTo(directory.resolve("data"));
+  }
+
+  @Test
   void topologySurvivesARoundTrip() throws IOException {
     Topology topology = readConfig(SETTINGS, TOPOLOGY).getTopology();
     TopologyFile.writeTopology(topology, directory.resolve("copy.json"));

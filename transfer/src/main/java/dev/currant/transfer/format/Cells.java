@@ -85,7 +85,14 @@ public final class Cells {
   }
 
   static boolean matchesName(String fieldName, String expectedName) {
-    return fieldName.strip().equalsIgnoreCase(expectedName.strip());
+    return stripSpaces(fieldName).equalsIgnoreCase(stripSpaces(expectedName));
+  }
+
+  /** Removes leading and trailing white space, including no-break spaces. */
+  static String stripSpaces(String text) {
+    String normalized = text.replace('\u00A0', ' ').stripLeading();
+    int start = text.length() - normalized.length();
+    return text.substring(start, start + normalized.stripTrailing().length());
   }
 
   /** Returns a bounded form of {@code text} without control characters, for messages. */

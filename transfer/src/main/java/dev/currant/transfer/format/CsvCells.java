@@ -88,13 +88,13 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
     }
     int start = offset;
     int end = offset + length;
-    while (!quoted && start < end && isSpace(buffer[start])) {
-      start++;
+    for (int index = start; blank && index < end; index++) {
+      blank = !quoted && isSpace(buffer[index]);
     }
-    while (!quoted && start < end && isSpace(buffer[end - 1])) {
-      end--;
+    if (!quoted) {
+      start = skipLeadingSpaces(buffer, start, end);
+      end = skipTrailingSpaces(buffer, start, end);
     }
-    blank &= start == end;
     if (!trimsCells && end - start < length) {
       paddedIndexes.set(cells.size());
       start = offset;
@@ -133,6 +133,27 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
   @Override
   protected CsvCells buildRecord() {
     return this;
+  }
+
+  private static int skipLeadingSpaces(char[] buffer, int start, int end) {
+    while (start < end
+        && (isSpace(buffer[start]) || (end - start > 1 && isNoBreakSpace(buffer, start)))) {
+      start += isSpace(buffer[start]) ? 1 : 2;
+    }
+    return start;
+  }
+
+  private static int skipTrailingSpaces(char[] buffer, int start, int end) {
+    while (start < end
+        && (isSpace(buffer[end - 1]) || (end - start > 1 && isNoBreakSpace(buffer, end - 2)))) {
+      end -= isSpace(buffer[end - 1]) ? 1 : 2;
+    }
+    return end;
+  }
+
+  /** U+00A0 has two bytes in UTF-8. */
+  private static boolean isNoBreakSpace(char[] buffer, int index) {
+    return buffer[index] == 0xC2 && buffer[index + 1] == 0xA0;
   }
 
   static boolean isSpace(int character) {

@@ -168,7 +168,7 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
               record ->
                   IntStream.range(0, record.cells.size())
                       .mapToObj(record::getText)
-                      .map(String::strip)
+                      .map(Cells::stripSpaces)
                       .toList())
           .orElse(List.of());
     } catch (CsvParseException exception) {

@@ -187,16 +187,25 @@ final class CsvRowReader implements RowReader {
             "cell %d, %s, has no column in the header; quote a value that contains the separator"
                 .formatted(index + 1, Cells.quoteBytes(cell)));
       }
-    } else if (record.isPadded(index) && index == keyIndex) {
+    } else if (isPadded(index) && index == keyIndex) {
       throw new BadRowException(
           "the key "
               + Cells.quoteBytes(cell)
               + " starts or ends with white space; quote it to keep that, or pass --trim");
-    } else if (record.isPadded(index) && !hasReportedPadding) {
+    } else if (isPadded(index) && !hasReportedPadding) {
       hasReportedPadding = true;
       listener.reportWarning(
           getLineNumber(), "white space around a cell is kept, here and below; --trim removes it");
     }
+  }
+
+  /** An export quotes a cell's outer spaces and tabs, but not its no-break spaces. */
+  private boolean isPadded(int index) {
+    byte[] cell = record.cells.get(index);
+    return record.isPadded(index)
+        && (CsvCells.isSpace(cell[0])
+            || CsvCells.isSpace(cell[cell.length - 1])
+            || !header.isExportHeader());
   }
 
   private boolean isNamedColumn(int index) {

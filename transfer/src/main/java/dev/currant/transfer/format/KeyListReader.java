@@ -55,7 +55,7 @@ public final class KeyListReader implements RowReader {
   }
 
   private Row convertLine(String line) throws BadRowException {
-    String key = line.strip();
+    String key = Cells.stripSpaces(line);
     if (!isFormatKnown && TABLE_OR_JSON.matcher(key).find()) {
       throw new IllegalArgumentException(
           "line %d: %s may be CSV or JSON; pass --format, or --lines if each line is a key"

@@ -406,6 +406,19 @@ class TextFormatTest {
     return output.toByteArray();
   }
 
+  @Test
+  void treatsNoBreakSpaceAroundAKeyAsWhiteSpaceExceptInExports() throws IOException {
+    String text = "key\u00a0,value\n\u00a0 a\u00a0,1\nvoilà,2\n";
+    assertThat(readText(FileFormat.CSV, text, new ReadOptions(null, true, null)))
+        .containsExactly("a=1", "voilà=2");
+    assertThat(readText(FileFormat.CSV, "key,value,encoding\na\u00a0,1,\n", DEFAULT_OPTIONS))
+        .containsExactly("a\u00a0=1");
+
+    assertThat(readText(FileFormat.CSV, text, DEFAULT_OPTIONS)).containsExactly("voilà=2");
+    assertThat(readKeyList("a\u00a0\nb\n", true)).containsExactly("b=");
+    assertThat(badRows).hasSize(2).allMatch(message -> message.contains("white space"));
+  }
+
   private List<String> readText(FileFormat format, String text, ReadOptions options)
       throws IOException {
     return readRows(format, text.getBytes(UTF_8), options).stream()

@@ -1,6 +1,5 @@
 package dev.currant.client.internal.tls;
 
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -75,7 +75,7 @@ final class TlsConnectorTest {
         InetSocketAddress address =
             InetSocketAddress.createUnresolved(host, listener.getLocalPort());
         channel.configureBlocking(false);
-TlsChannel tlsChannel = new TlsChannel(channel, connector.createEngine(address));
+        TlsChannel tlsChannel = new TlsChannel(channel, connector.createEngine(address));
         while (!tlsChannel.finishHandshake()) {
           Thread.onSpinWait();
         }
