@@ -27,6 +27,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The HTML report](html-report.md)
 - [Import, export and backup](import.md)
 - [Backfill beside live writes](backfill.md)
+- [Purging tombstones](tombstone-purge.md)
 - [The changes feed](changes-feed.md)
 - [Replacing a node](node-replacement.md)
 - [Read replicas: the protocol](read-replicas.md)

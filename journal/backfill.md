@@ -29,9 +29,6 @@ The node cannot say whether a row lost, since it does not read before it writes.
 
 Neither exists yet.
 
-- **Purging.** A purged tombstone no longer beats a backfill. A coordinator must refuse `BACKFILL` in a slot whose purge bound is above zero, so a cluster
-  that is to be backfilled needs purging suspended before its first purge. "Every entry at or below the bound is rejected" must compare stamps. A backfill
-  that is pending or in flight while a bound is agreed has a stamp above the bound and could revive a purged key, so the agreement must also stop backfills and
-  wait for them. An absent key reports the bound as its version, which is above every backfilled one: a second reason to refuse.
+- **Purging.** A purged tombstone no longer beats a backfill; see [tombstone-purge.md](tombstone-purge.md#backfills).
 - **Moves.** Backfilled rows move with their versions. The destination's clock passes the source's, so later backfills still win. They are unique only
   within a shard, like all versions. A snapshot's highest version says nothing about the stamps of backfilled rows; use the donor's clock.
