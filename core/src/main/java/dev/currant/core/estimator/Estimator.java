@@ -22,21 +22,22 @@ public final class Estimator implements RowStore.HistoryUpdater {
    *
    * @param calibrationNanos the interval between risk tables in steady traffic; one costs a hundred
    *     times the rest of a model
+   * @param samplesPerSecond maintains {@link #SUFFICIENT_READ_COUNT} over {@code memorySeconds}
    */
-  private record Schedule(long rebuildNanos, long calibrationNanos, double memorySeconds) {}
+  private record Schedule(
+      long rebuildNanos, long calibrationNanos, double memorySeconds, int samplesPerSecond) {}
 
   private static final Schedule STATISTICAL_SCHEDULE =
-      new Schedule(20 * MILLISECOND, 200 * MILLISECOND, 30);
+      new Schedule(20 * MILLISECOND, 200 * MILLISECOND, 30, 400);
 
   /** A strict budget keeps the stale bound however late the model reacts. */
   private static final Schedule STRICT_SCHEDULE =
-      new Schedule(125 * MILLISECOND, 500 * MILLISECOND, 120);
+      new Schedule(250 * MILLISECOND, 2_000 * MILLISECOND, 300, 130);
 
   /** With this many reads in the calibration, sampling slows to the rate that maintains them. */
   private static final int SUFFICIENT_READ_COUNT = 20_000;
 
   private static final int INITIAL_SAMPLES_PER_SECOND = 2_000;
-  private static final int STEADY_SAMPLES_PER_SECOND = 400;
 
   /** Up to this count, the lower confidence bound of the replays is not positive. */
   private static final int INSIGNIFICANT_REPLAY_COUNT = 4;
@@ -169,11 +170,13 @@ public final class Estimator implements RowStore.HistoryUpdater {
     samplesPerSecond =
         calibration.countReads() < SUFFICIENT_READ_COUNT
             ? INITIAL_SAMPLES_PER_SECOND
-            : STEADY_SAMPLES_PER_SECOND;
+            : schedule.samplesPerSecond();
   }
 
-  /** Returns 0 after a second without reads, until new evidence has aged the calibration. */
+  /** Returns 0 after a period without reads, until new evidence has aged the calibration. */
   private long computeMaxGap(long nowNanos) {
-    return nowNanos - lastEvidenceNanos > Times.SECOND ? 0 : gapLimit.getMaxGapNanos();
+    return nowNanos - lastEvidenceNanos > Math.max(Times.SECOND, 2 * schedule.calibrationNanos())
+        ? 0
+        : gapLimit.getMaxGapNanos();
   }
 }

@@ -21,8 +21,8 @@ public final class RiskModel {
   /** The gap assumed when a read that needed no estimate is sampled for calibration. */
   static final long MIN_CANDIDATE_GAP_NANOS = 4 * Times.MILLISECOND;
 
-  public static final int SLOT_GROUP_COUNT = 256;
-  private static final int MAX_SAMPLED_GROUP_COUNT = 16;
+  public static final int SLOT_GROUP_COUNT = 1_024;
+  private static final int MAX_SAMPLED_GROUP_COUNT = 64;
 
   /** Refuses every read. */
   static final RiskModel EMPTY = new RiskModel(new Calibration(1).computeRiskTable(), 0, 0, 0, 0);
@@ -33,7 +33,7 @@ public final class RiskModel {
   private final long maxGapNanos;
   private final int sampledGroupCount;
 
-  /** One slot in 16 to 256 is sampled: the smallest share that gives {@code samplesPerSecond}. */
+  /** One slot in 16 to 1,024 is sampled: the smallest share that gives {@code samplesPerSecond}. */
   RiskModel(
       float[] calibratedRisk,
       int samplesPerSecond,

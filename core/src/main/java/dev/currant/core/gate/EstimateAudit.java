@@ -13,7 +13,7 @@ import java.util.ArrayDeque;
  */
 final class EstimateAudit {
   /** A reader without requests returns its reservations after this time. */
-  private static final long TIMER_DELAY_NANOS = 10 * Times.MILLISECOND;
+  private static final long TIMER_DELAY_NANOS = 50 * Times.MILLISECOND;
 
   /** Bounds the queue behind an estimate whose slot has an overdue pending entry. */
   private static final long MAX_PENDING_WAIT_NANOS = 250 * Times.MILLISECOND;

@@ -87,14 +87,14 @@ class EstimatorTest {
   @Test
   void samplesFewerSlotsAtHighReadRatesAndWithSufficientEvidence() {
     runTraffic(SECOND / 2, 0);
-    assertThat(model.getSampledGroupCount()).isEqualTo(16);
+    assertThat(model.getSampledGroupCount()).isEqualTo(64);
     for (int step = 0; step < 250; step++) {
       readCount += 3_000;
       advanceClock(STEP);
     }
-    assertThat(model.getSampledGroupCount()).as("at 150,000 reads/s").isEqualTo(4);
+    assertThat(model.getSampledGroupCount()).as("at 150,000 reads/s").isEqualTo(14);
     runTraffic(10 * SECOND, 0);
-    assertThat(model.getSampledGroupCount()).as("calibrated, at 20,000 reads/s").isEqualTo(6);
+    assertThat(model.getSampledGroupCount()).as("calibrated, at 20,000 reads/s").isEqualTo(21);
   }
 
   @Test
