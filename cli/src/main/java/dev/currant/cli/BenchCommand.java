@@ -194,7 +194,7 @@ final class BenchCommand implements Callable<Integer> {
         measurements = new Hub(plan, deployment, seed, output).mergeRun(hub);
       }
     }
-    BenchmarkResult result = BenchmarkResult.judgeRun(scenario, measurements);
+    BenchmarkResult result = BenchmarkResult.evaluateRun(scenario, measurements);
     new TextReport(result, output).printReport();
     if (jsonFile != null) {
       result.writeJson(jsonFile);

@@ -120,7 +120,7 @@ public final class HistoryChecker {
         List.of(
             durability.buildVerdict(maxUnverifiedKeyCount),
             writtenValues.buildVerdict(),
-            StaleBoundCheck.judgeSeries(staleSeries),
+            StaleBoundCheck.evaluateSeries(staleSeries),
             sessions.buildVerdict(),
             confidence.buildVerdict(),
             certainReads.buildVerdict()),

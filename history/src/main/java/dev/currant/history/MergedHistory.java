@@ -47,7 +47,7 @@ public record MergedHistory(HistoryReport report, List<StaleInterval> staleInter
                 .map(
                     promise ->
                         promise == Promise.STALE_BOUND
-                            ? StaleBoundCheck.judgeSeries(series)
+                            ? StaleBoundCheck.evaluateSeries(series)
                             : sumVerdicts(promise, reports))
                 .toList(),
             series,

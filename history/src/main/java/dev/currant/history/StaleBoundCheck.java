@@ -22,7 +22,7 @@ final class StaleBoundCheck {
     this.windowSize = windowSize;
   }
 
-  static Verdict judgeSeries(List<StaleSeries> allSeries) {
+  static Verdict evaluateSeries(List<StaleSeries> allSeries) {
     VerdictBuilder verdict = new VerdictBuilder(Promise.STALE_BOUND);
     // The longest series is the one over all reads.
     verdict.countChecks(allSeries.stream().mapToLong(StaleSeries::readCount).max().orElse(0));

@@ -11,7 +11,7 @@ import java.util.List;
 /** The outcome of a run, as the JSON result file holds it. */
 public record BenchmarkResult(
     boolean isPassed, Scenario scenario, List<LimitResult> limits, Measurements measurements) {
-  public static BenchmarkResult judgeRun(Scenario scenario, Measurements measurements) {
+  public static BenchmarkResult evaluateRun(Scenario scenario, Measurements measurements) {
     List<LimitResult> limits = LimitChecker.checkLimits(scenario, measurements);
     boolean isPassed =
         measurements.history().findBrokenVerdicts().isEmpty()

@@ -197,7 +197,7 @@ public final class LimitChecker {
   }
 
   /** Returns the time that a row's reads must spend on links: for a failover, and for a token. */
-  private double computeAllowanceMillis(RequestRow row) {
+  private double computeToleranceMillis(RequestRow row) {
     RequestGroup group = row.group();
     boolean importsTokens =
         scenario.traffic().stream()
@@ -214,7 +214,7 @@ public final class LimitChecker {
 
   private Observation observeWorstWindow(RequestRow row) {
     return new Observation(
-        describeRow(row), measurements.findWorstWindowP99Millis(row), computeAllowanceMillis(row));
+        describeRow(row), measurements.findWorstWindowP99Millis(row), computeToleranceMillis(row));
   }
 
   private String describeRow(RequestRow row) {

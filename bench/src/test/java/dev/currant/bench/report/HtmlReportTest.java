@@ -184,7 +184,7 @@ class HtmlReportTest {
         ScenarioParser.parseScenario(
             "traffic: [{kind: standard, reads_per_s: 1}]", new Overrides());
     Path file = directory.resolve("report.html");
-    HtmlReport.writePage(BenchmarkResult.judgeRun(scenario, measurements), MARKUP, file);
+    HtmlReport.writePage(BenchmarkResult.evaluateRun(scenario, measurements), MARKUP, file);
     return file;
   }
 }

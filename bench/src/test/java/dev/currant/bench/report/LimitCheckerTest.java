@@ -104,7 +104,7 @@ class LimitCheckerTest {
             0,
             new TimeSeries(1, List.of(), List.of(), List.of(), List.of()),
             null);
-    BenchmarkResult result = BenchmarkResult.judgeRun(scenario, measurements);
+    BenchmarkResult result = BenchmarkResult.evaluateRun(scenario, measurements);
     List<String> missed =
         result.limits().stream().filter(limit -> !limit.isMet()).map(LimitResult::name).toList();
     assertThat(result.isPassed()).isEqualTo(missed.isEmpty());

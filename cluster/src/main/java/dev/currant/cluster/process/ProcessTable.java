@@ -59,7 +59,7 @@ final class ProcessTable {
       ByteBuffer content = ByteBuffer.allocate(PROC_FILE_PREFIX_BYTES);
       channel.read(content);
       return StandardCharsets.ISO_8859_1.decode(content.flip()).toString();
-    } catch (IOException processIsGone) {
+    } catch (IOException hasProcessExited) {
       return "";
     }
   }

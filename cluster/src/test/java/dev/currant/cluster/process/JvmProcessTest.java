@@ -38,9 +38,9 @@ class JvmProcessTest {
 
   @Test
   void isRunningFromTheSpawnUntilTheKill() throws IOException {
-    Polling.Condition isReadyOrGone =
+    Polling.Condition isReadyOrExited =
         () -> !process.isRunning() || process.readLogTail().endsWith("ready");
-    assertThat(Polling.waitUntil(isReadyOrGone, Duration.ofMinutes(1))).isTrue();
+    assertThat(Polling.waitUntil(isReadyOrExited, Duration.ofMinutes(1))).isTrue();
     assertThat(process.isRunning()).isTrue();
     process.killProcess();
     assertThat(process.isRunning()).isFalse();

@@ -68,9 +68,9 @@ public final class Peer {
   private long statusSendNanos = DISTANT_PAST;
   private long newestSendNanos = DISTANT_PAST;
   private long newestSample = WindowedMaximum.EMPTY;
-  private long lastHeardNanos = DISTANT_PAST;
+  private long lastContactNanos = DISTANT_PAST;
   private long requiredEchoNanos = DISTANT_PAST;
-  private boolean hearsLocalReplica;
+  private boolean isLocalReplicaReachable;
   private boolean serving;
   private long highestPacketNumber;
   private long highestPacketClock;
@@ -123,7 +123,7 @@ public final class Peer {
 
   /** Records a packet, and returns how much time the local clock may have lost, or 0. */
   public long recordPacket(PacketHeader header, long nowNanos) {
-    lastHeardNanos = nowNanos;
+    lastContactNanos = nowNanos;
     receivedPacketCount++;
     highestPacketClock = Math.max(highestPacketClock, header.clock);
     highestPacketNumber = Math.max(highestPacketNumber, header.packetNumber);
@@ -131,7 +131,7 @@ public final class Peer {
       newestSendNanos = header.sendNanos;
       serving = header.serving;
       newestSample = header.sendNanos - nowNanos;
-      hearsLocalReplica = header.clockReport != WindowedMaximum.EMPTY;
+      isLocalReplicaReachable = header.clockReport != WindowedMaximum.EMPTY;
     }
     return clock.recordPacket(header.sendNanos, header.clockReport, nowNanos);
   }
@@ -222,7 +222,7 @@ public final class Peer {
   }
 
   public boolean isReachable(long nowNanos) {
-    return nowNanos - lastHeardNanos < SILENCE_TIMEOUT_NANOS + 2 * local.config.heartbeatNanos();
+    return nowNanos - lastContactNanos < SILENCE_TIMEOUT_NANOS + 2 * local.config.heartbeatNanos();
   }
 
   public boolean isReachableVoter(long nowNanos) {
@@ -232,7 +232,7 @@ public final class Peer {
   /** Is true much sooner than {@link #isReachableVoter} is false, and more often by mistake. */
   boolean isSuspectedVoter(long nowNanos) {
     return !isReachableVoter(nowNanos)
-        || nowNanos - lastHeardNanos
+        || nowNanos - lastContactNanos
             > SUSPICION_TIMEOUT_NANOS
                 + local.config.getIdleExtensionNanos()
                 + local.config.heartbeatNanos();
@@ -287,7 +287,7 @@ public final class Peer {
     long remainingNanos = Math.max(0, peerNanos - newestSendNanos);
     long causalNanos = nowNanos + remainingNanos + Times.computeMaxDrift(remainingNanos);
     // A peer that does not hear this replica cannot report that its own clock stopped.
-    return clock.hasOffset(nowNanos) && hearsLocalReplica
+    return clock.hasOffset(nowNanos) && isLocalReplicaReachable
         ? Math.min(causalNanos, peerNanos - clock.getLowestOffsetAtSample(newestSample, nowNanos))
         : causalNanos;
   }

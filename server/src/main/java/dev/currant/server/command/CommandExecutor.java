@@ -15,8 +15,8 @@ import dev.currant.server.request.KeyOrder;
 import dev.currant.server.request.LocalReplicaView;
 import dev.currant.server.request.RequestSettings;
 import dev.currant.server.resp.Arguments;
-import dev.currant.server.resp.CommandBatch;
 import dev.currant.server.resp.CommandException;
+import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RespWriter;
 import dev.currant.server.security.Role;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the commands of all connections of one I/O thread, which owns it. */
 public final class CommandExecutor {
   private final NodeServices services;
-  private final CommandBatch batch;
+  private final ParsedCommands batch;
   private final Arguments arguments;
   private final RespWriter writer;
   private final Dispatcher dispatcher;
@@ -39,9 +39,9 @@ public final class CommandExecutor {
 
   /** By command index: the command, which for a tagged one is the command after the tag. */
   private final @Nullable CommandType[] types =
-      new @Nullable CommandType[CommandBatch.MAX_COMMAND_COUNT];
+      new @Nullable CommandType[ParsedCommands.MAX_COMMAND_COUNT];
 
-  private final boolean[] taggedFlags = new boolean[CommandBatch.MAX_COMMAND_COUNT];
+  private final boolean[] taggedFlags = new boolean[ParsedCommands.MAX_COMMAND_COUNT];
   private boolean leaving;
   private boolean draining;
 
@@ -93,12 +93,12 @@ public final class CommandExecutor {
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     leaving = services.leaving().getAsBoolean();
     draining = services.draining().getAsBoolean();
-    dispatcher.beginBatch();
+    dispatcher.beginPipeline();
   }
 
   /** Identifies the commands, and prefetches the rows of the single-key reads together. */
   void prepareBatch() {
-    keyCommands.beginBatch();
+    keyCommands.beginPipeline();
     if (batch.getCommandCount() > 1) {
       prefetchRows();
     } else {

@@ -57,8 +57,8 @@ final class KeyCommands {
     this.reads = new ReadCommands(arguments, writer, settings, dispatcher);
   }
 
-  void beginBatch() {
-    optionParser.beginBatch();
+  void beginPipeline() {
+    optionParser.beginPipeline();
   }
 
   /** Returns null if the writer has the whole reply. */

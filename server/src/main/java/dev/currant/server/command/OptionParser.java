@@ -69,12 +69,12 @@ final class OptionParser {
     }
     chargeQueuedTime(write);
     if (settings.tagged) {
-      repeatedOptions.rememberOptions(firstIndex, write, settings);
+      repeatedOptions.cacheOptions(firstIndex, write, settings);
     }
   }
 
-  void beginBatch() {
-    repeatedOptions.forgetOptions();
+  void beginPipeline() {
+    repeatedOptions.invalidateOptions();
   }
 
   /** Forgets the previous command's {@code CLOCK}. */

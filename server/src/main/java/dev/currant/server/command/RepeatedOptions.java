@@ -25,12 +25,12 @@ final class RepeatedOptions {
   }
 
   /** Call this before each batch, since the offsets refer to the last one's buffer. */
-  void forgetOptions() {
+  void invalidateOptions() {
     firstLength = NONE;
   }
 
   /** Keeps {@code settings} as the result of the arguments from {@code firstIndex} on. */
-  void rememberOptions(int firstIndex, boolean write, RequestSettings settings) {
+  void cacheOptions(int firstIndex, boolean write, RequestSettings settings) {
     parsedForWrite = write;
     firstLength = arguments.getLength(firstIndex);
     startOffset = arguments.getOffset(firstIndex);

@@ -1,7 +1,7 @@
 package dev.currant.server.io;
 
 import dev.currant.protocol.ErrorCode;
-import dev.currant.server.resp.CommandBatch;
+import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RequestParser;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.Channel;
@@ -234,7 +234,7 @@ public final class Connection {
     thread.getStallDetector().countStalls(nowNanos);
     writer.setResp3(resp3);
     handler.beginInput(nowNanos);
-    CommandBatch batch = thread.getBatch();
+    ParsedCommands batch = thread.getBatch();
     int position = start;
     while (position < end && canExecute()) {
       int parsedEnd = parser.parseCommands(buffer, position, end, batch);
@@ -262,7 +262,7 @@ public final class Connection {
     return ignoringInput ? end : position;
   }
 
-  private int executeBatch(CommandBatch batch, int parsedEnd) {
+  private int executeBatch(ParsedCommands batch, int parsedEnd) {
     thread.pollPacer.countCommands(batch.getCommandCount());
     handler.prepareBatch();
     for (int index = 0; index < batch.getCommandCount(); index++) {

@@ -1,6 +1,6 @@
 package dev.currant.server.io;
 
-import dev.currant.server.resp.CommandBatch;
+import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.EventLoop;
 import java.util.HashSet;
@@ -24,7 +24,7 @@ public final class IoThread {
   final Set<Connection> connections = new HashSet<>();
 
   private final EventLoop eventLoop;
-  private final CommandBatch batch = new CommandBatch();
+  private final ParsedCommands batch = new ParsedCommands();
   private final RespWriter writer = new RespWriter(RETAINED_OUTPUT_BYTES);
   private final StallDetector stallDetector;
   private final SaturationDetector saturationDetector = new SaturationDetector();
@@ -59,7 +59,7 @@ public final class IoThread {
     return connections.stream().map(Connection::getHandler).toList();
   }
 
-  public CommandBatch getBatch() {
+  public ParsedCommands getBatch() {
     return batch;
   }
 

@@ -36,7 +36,7 @@ final class PacketProtection {
   private final ClusterSecret secret;
   private final long[] overlapEndNanos;
   private final int localIndex;
-  private final AtomicInteger heardPeerMask = new AtomicInteger();
+  private final AtomicInteger contactedPeerMask = new AtomicInteger();
   private volatile int peerMask;
   private List<Topology.Node> voters = List.of();
   private Map<Integer, Topology.Node> peers = Map.of();
@@ -100,7 +100,7 @@ final class PacketProtection {
 
   /** Returns one bit per peer of which no packet arrived since the last call. Thread-safe. */
   int takeSilentPeerMask() {
-    return ~heardPeerMask.getAndSet(0) & peerMask;
+    return ~contactedPeerMask.getAndSet(0) & peerMask;
   }
 
   void sendPacket(int replicaIndex, byte[] packet, int length, SecureLink.Listener listener) {
@@ -138,8 +138,8 @@ final class PacketProtection {
       staleCount++;
     } else if (outcome == SecureLink.Outcome.UNAUTHENTIC) {
       reportUnauthenticDatagram(source);
-    } else if ((heardPeerMask.get() & 1 << senderIndex) == 0) {
-      heardPeerMask.accumulateAndGet(1 << senderIndex, (mask, bit) -> mask | bit);
+    } else if ((contactedPeerMask.get() & 1 << senderIndex) == 0) {
+      contactedPeerMask.accumulateAndGet(1 << senderIndex, (mask, bit) -> mask | bit);
     }
   }
 

@@ -141,7 +141,7 @@ public final class BatchWriteRequest extends KeyRequest {
       dispatcher.executeTask(
           () -> {
             if (code == ErrorCode.UNAVAILABLE) {
-              dispatcher.beginBatch();
+              dispatcher.beginPipeline();
               attemptRowsSingly();
             } else {
               dispatcher.recordWriteFailure(code, Objects.requireNonNull(operation.coordinator));

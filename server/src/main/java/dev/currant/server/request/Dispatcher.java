@@ -87,7 +87,7 @@ public final class Dispatcher {
    * Finds the current replica and reads its gate. Every task that starts reads must call this
    * first, because the storage of an earlier task's replica may have been closed.
    */
-  public void beginBatch() {
+  public void beginPipeline() {
     ReplicaInstance instance = supervisor.getInstance();
     if (instance == null) {
       view = null;
@@ -104,7 +104,7 @@ public final class Dispatcher {
     }
   }
 
-  /** Returns the local replica if it was serving at {@link #beginBatch}. */
+  /** Returns the local replica if it was serving at {@link #beginPipeline}. */
   public @Nullable LocalReplicaView getServingView() {
     return serving ? view : null;
   }
@@ -277,7 +277,7 @@ public final class Dispatcher {
     if (outcome.isValueOmitted()) {
       operation.valueFetcher =
           () -> {
-            beginBatch();
+            beginPipeline();
             startOperation(operation);
           };
     }
@@ -311,7 +311,7 @@ public final class Dispatcher {
         FIRST_RETRY_DELAY_NANOS << Math.min(operation.busyCount++, MAX_RETRY_DOUBLINGS);
     Runnable retry =
         () -> {
-          beginBatch();
+          beginPipeline();
           attemptOperation(operation, System.nanoTime());
         };
     var _ = thread.getEventLoop().schedule(retry, delayNanos, TimeUnit.NANOSECONDS);

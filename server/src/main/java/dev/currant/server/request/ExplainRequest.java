@@ -31,7 +31,7 @@ public final class ExplainRequest extends BarrierReply
   @Override
   protected void startRequest() {
     int slot = Slots.computeSlot(key);
-    dispatcher.beginBatch();
+    dispatcher.beginPipeline();
     LocalReplicaView replica = dispatcher.getServingView();
     if (replica == null || !dispatcher.ownsSlot(slot)) {
       completeError(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));

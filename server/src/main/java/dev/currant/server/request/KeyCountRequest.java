@@ -39,7 +39,7 @@ public final class KeyCountRequest extends BarrierReply {
 
   @Override
   protected void startRequest() {
-    dispatcher.beginBatch();
+    dispatcher.beginPipeline();
     LocalReplicaView replica = dispatcher.getServingView();
     if (replica == null) {
       completeError(ErrorCode.UNAVAILABLE, "this node is not serving from its own copy");

@@ -65,7 +65,7 @@ final class KeyLane {
     first.request.finishOperation();
     if (running.isEmpty() && !waiting.isEmpty()) {
       // The next operation must start after this one has ended.
-      dispatcher.beginBatch();
+      dispatcher.beginPipeline();
       newestRead = null;
     }
     return true;

@@ -39,7 +39,7 @@ abstract class KeyRequest extends PendingReply {
   }
 
   /** Returns the outcome to keep: {@code outcome}, or a failure if it does not fit in memory. */
-  Outcome admitOutcome(Outcome outcome, int prepaidBytes) {
+  Outcome admitOutcome(Outcome outcome, int preallocatedBytes) {
     return outcome;
   }
 

@@ -44,7 +44,7 @@ final class Operation {
   @Nullable Runnable valueFetcher;
 
   /** The memory that the request was charged in advance for the omitted value. */
-  int prepaidBytes;
+  int preallocatedBytes;
 
   @Nullable Outcome outcome;
 
@@ -71,7 +71,7 @@ final class Operation {
     if (request.deferOutcome(this, result)) {
       return;
     }
-    outcome = request.admitOutcome(result, prepaidBytes);
+    outcome = request.admitOutcome(result, preallocatedBytes);
     if (lane == null) {
       request.finishOperation();
     } else {

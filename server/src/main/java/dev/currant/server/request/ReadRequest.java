@@ -75,7 +75,7 @@ public final class ReadRequest extends KeyRequest {
   boolean deferOutcome(Operation operation, Outcome outcome) {
     boolean deferred = format.hasValues() && outcome.isValueOmitted() && !exceedsMaxValue(outcome);
     if (deferred) {
-      operation.prepaidBytes = outcome.valueLength;
+      operation.preallocatedBytes = outcome.valueLength;
       omittedValueBytes += outcome.valueLength;
       readsWithoutValues.add(operation);
     }
@@ -106,7 +106,7 @@ public final class ReadRequest extends KeyRequest {
           abandoned
               ? Outcome.createFailure(
                   ErrorCode.DEADLINE, "the deadline passed before the value could be sent")
-              : chargeValue(read.prepaidBytes);
+              : chargeValue(read.preallocatedBytes);
       if (failure == null) {
         Objects.requireNonNull(read.valueFetcher).run();
       } else {
@@ -116,11 +116,11 @@ public final class ReadRequest extends KeyRequest {
   }
 
   @Override
-  Outcome admitOutcome(Outcome outcome, int prepaidBytes) {
+  Outcome admitOutcome(Outcome outcome, int preallocatedBytes) {
     Outcome failure =
-        outcome.value == null || outcome.valueLength <= prepaidBytes
+        outcome.value == null || outcome.valueLength <= preallocatedBytes
             ? null
-            : chargeValue(outcome.valueLength - prepaidBytes);
+            : chargeValue(outcome.valueLength - preallocatedBytes);
     return failure == null ? outcome : failure;
   }
 

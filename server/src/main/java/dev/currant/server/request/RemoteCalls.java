@@ -157,7 +157,7 @@ final class RemoteCalls {
     }
     return read.request.operations.size() == 1 && read.request.isOnlyRequest()
         ? Limits.MAX_VALUE_BYTES
-        : Math.max(MAX_EAGER_VALUE_BYTES, 2 * read.prepaidBytes);
+        : Math.max(MAX_EAGER_VALUE_BYTES, 2 * read.preallocatedBytes);
   }
 
   private void addReadOptions(Operation read) {

@@ -47,7 +47,7 @@ abstract class ShardPageRequest extends BarrierReply {
   protected void startRequest() {
     long nowNanos = System.nanoTime();
     deadlineNanos = settings.computeDeadlineNanos(nowNanos);
-    dispatcher.beginBatch();
+    dispatcher.beginPipeline();
     LocalReplicaView replica = dispatcher.getServingView();
     if (replica == null || !dispatcher.ownsSlot(slot)) {
       handleFailure(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));

@@ -4,18 +4,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * A view of one command of a {@link CommandBatch}; index 0 is the command's name. The bytes are
+ * A view of one command of a {@link ParsedCommands}; index 0 is the command's name. The bytes are
  * valid only until the batch is reset.
  */
 public final class Arguments {
   private static final int MAX_QUOTED_BYTES = 64;
   private static final int MAX_INTEGER_DIGITS = 19;
 
-  private final CommandBatch batch;
+  private final ParsedCommands batch;
   private int first;
   private int count;
 
-  public Arguments(CommandBatch batch) {
+  public Arguments(ParsedCommands batch) {
     this.batch = batch;
   }
 

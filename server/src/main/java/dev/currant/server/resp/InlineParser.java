@@ -10,12 +10,12 @@ import java.util.HexFormat;
 final class InlineParser {
   static final int MAX_LINE_BYTES = 64 << 10;
 
-  private final CommandBatch batch;
+  private final ParsedCommands batch;
   private final byte[] buffer;
   private final int end;
   private int position;
 
-  private InlineParser(CommandBatch batch, int start, int end) {
+  private InlineParser(ParsedCommands batch, int start, int end) {
     this.batch = batch;
     this.buffer = batch.buffer;
     this.position = start;
@@ -23,7 +23,7 @@ final class InlineParser {
   }
 
   /** Adds the line before the line feed at {@code lineEnd} to {@code batch}, unless it is blank. */
-  static void parseLine(CommandBatch batch, int start, int lineEnd) {
+  static void parseLine(ParsedCommands batch, int start, int lineEnd) {
     batch.argumentCount = 0;
     if (!new InlineParser(batch, start, lineEnd).parseArguments()) {
       batch.rejectCommand(lineEnd + 1, new CommandException("unbalanced quotes in inline command"));

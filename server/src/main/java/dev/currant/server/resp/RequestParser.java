@@ -61,14 +61,14 @@ public final class RequestParser {
   }
 
   /** Fills {@code batch} from {@code input} and returns the position after the consumed bytes. */
-  public int parseCommands(byte[] input, int start, int limit, CommandBatch batch) {
+  public int parseCommands(byte[] input, int start, int limit, ParsedCommands batch) {
     batch.resetBatch(input);
     buffer = input;
     position = start;
     end = limit;
     if (!failed && discardInput(batch) && mayBeComplete()) {
       while (position < end
-          && batch.getCommandCount() < CommandBatch.MAX_COMMAND_COUNT
+          && batch.getCommandCount() < ParsedCommands.MAX_COMMAND_COUNT
           && (buffer[position] == '*' ? parseArray(batch) : parseInline(batch))) {
         checkedByteCount = 0;
       }
@@ -79,7 +79,7 @@ public final class RequestParser {
   }
 
   /** Returns true if another command may follow in the same batch. */
-  private boolean parseArray(CommandBatch batch) {
+  private boolean parseArray(ParsedCommands batch) {
     int start = position;
     long argumentCount = parseHeader('*');
     if (argumentCount > MAX_COMMAND_BYTES) {
@@ -119,7 +119,7 @@ public final class RequestParser {
     return true;
   }
 
-  private boolean parseInline(CommandBatch batch) {
+  private boolean parseInline(ParsedCommands batch) {
     if (batch.getCommandCount() > 0) {
       return false;
     }
@@ -144,7 +144,7 @@ public final class RequestParser {
   }
 
   /** Handles a command that is incomplete or malformed at {@link #position}. */
-  private boolean stopCommand(CommandBatch batch, int start, long reason, long remainingCount) {
+  private boolean stopCommand(ParsedCommands batch, int start, long reason, long remainingCount) {
     if (batch.getCommandCount() == 0) {
       if (reason == MALFORMED) {
         failFraming(batch, "invalid header or length at command byte " + (position - start));
@@ -163,7 +163,7 @@ public final class RequestParser {
   }
 
   private boolean rejectCommand(
-      CommandBatch batch, int start, long remainingCount, CommandException reason) {
+      ParsedCommands batch, int start, long remainingCount, CommandException reason) {
     if (batch.getCommandCount() > 0) {
       position = start;
     } else {
@@ -173,7 +173,7 @@ public final class RequestParser {
     return false;
   }
 
-  private void failFraming(CommandBatch batch, String reason) {
+  private void failFraming(ParsedCommands batch, String reason) {
     failed = true;
     batch.argumentCount = 0;
     batch.rejectCommand(end, new CommandException("Protocol error: " + reason));
@@ -223,7 +223,7 @@ public final class RequestParser {
   }
 
   /** Consumes the remainder of a rejected command; returns true once it has ended. */
-  private boolean discardInput(CommandBatch batch) {
+  private boolean discardInput(ParsedCommands batch) {
     while (discardByteCount > 0 || discardArgumentCount > 0) {
       int discardedCount = (int) Math.min(discardByteCount, end - position);
       position += discardedCount;

@@ -95,7 +95,7 @@ final class EncodingTest {
 
   private static @Nullable TimeUnit findName(
       NameTable<TimeUnit> table, String name, String padding) {
-    CommandBatch batch = new CommandBatch();
+    ParsedCommands batch = new ParsedCommands();
     batch.resetBatch((name + padding).getBytes(US_ASCII));
     batch.addArgument(0, name.length());
     batch.endCommand(name.length());

@@ -79,7 +79,7 @@ final class RequestParserTest {
   private List<List<String>> parseInput(String input, Random random, int maxChunkBytes) {
     byte[] bytes = input.getBytes(ISO_8859_1);
     RequestParser parser = new RequestParser();
-    CommandBatch batch = new CommandBatch();
+    ParsedCommands batch = new ParsedCommands();
     List<List<String>> commands = new ArrayList<>();
     int position = 0;
     for (int end = 0; end < bytes.length; ) {
@@ -102,7 +102,7 @@ final class RequestParserTest {
     return commands;
   }
 
-  private static List<String> describeCommand(CommandBatch batch, int commandIndex) {
+  private static List<String> describeCommand(ParsedCommands batch, int commandIndex) {
     Arguments arguments = new Arguments(batch);
     batch.selectCommand(commandIndex, arguments);
     List<String> words = new ArrayList<>();

@@ -26,7 +26,7 @@ final class NodeOutages {
     for (int index = 0; index < REGION_COUNT; index++) {
       plan.scenario.addReadReplica(index);
     }
-    plan.addSale(0, MEASURED_SECONDS, 5000, plan.drawCalmKey());
+    plan.addSale(0, MEASURED_SECONDS, 5000, plan.drawLowRateKey());
     return new NodeOutages(plan);
   }
 

@@ -134,7 +134,7 @@ final class TrafficPlan {
   }
 
   /** Returns a key that the standard mix reads and writes, but not often. */
-  int drawCalmKey() {
+  int drawLowRateKey() {
     return random.nextInt(10_000, 100_000);
   }
 

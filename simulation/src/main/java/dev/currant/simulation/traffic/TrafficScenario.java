@@ -107,8 +107,8 @@ public enum TrafficScenario {
   void addEvent(TrafficPlan plan) {
     switch (this) {
       case CALM -> {}
-      case SALE -> addCalmKeySale(plan).regionCount = 1;
-      case SALE_ALL_REGIONS -> addCalmKeySale(plan);
+      case SALE -> addLowRateKeySale(plan).regionCount = 1;
+      case SALE_ALL_REGIONS -> addLowRateKeySale(plan);
       case SALE_NEW_KEY -> plan.addSale(0, 10, 5000, plan.getUnusedKey()).regionCount = 1;
       case SALE_20000 -> {
         plan.addSale(0, 5, 5000, plan.getUnusedKey());
@@ -151,7 +151,7 @@ public enum TrafficScenario {
       case BURST_LOSS -> addBurstLoss(plan);
       case SALE_DURING_FREEZE -> {
         plan.addFault(FaultKind.FREEZE, 0, 8, FAR_REGION, 0);
-        plan.addSale(7.5, 15, 5000, plan.drawCalmKey()).regionCount = FAR_REGION;
+        plan.addSale(7.5, 15, 5000, plan.drawLowRateKey()).regionCount = FAR_REGION;
       }
       case READ_REPLICAS -> addReadReplicasAndSale(plan);
       case VOTER_FROZEN -> addReadReplicasAndSale(plan).addVoterFault(FaultKind.FREEZE);
@@ -165,13 +165,13 @@ public enum TrafficScenario {
       case MIXED_CONFIDENCE -> {
         plan.standardReads.confidences =
             () -> MIXED_CONFIDENCES[plan.random.nextInt(MIXED_CONFIDENCES.length)];
-        addCalmKeySale(plan);
+        addLowRateKeySale(plan);
       }
     }
   }
 
-  private static Flow addCalmKeySale(TrafficPlan plan) {
-    return plan.addSale(0, 10, 5000, plan.drawCalmKey());
+  private static Flow addLowRateKeySale(TrafficPlan plan) {
+    return plan.addSale(0, 10, 5000, plan.drawLowRateKey());
   }
 
   private static void addSaleBursts(TrafficPlan plan) {
@@ -251,7 +251,7 @@ public enum TrafficScenario {
   }
 
   private static void addSlowLinks(TrafficPlan plan) {
-    addCalmKeySale(plan);
+    addLowRateKeySale(plan);
     for (int region = 0; region < FAR_REGION; region++) {
       long extraNanos = 9 * plan.scenario.delayNanos[region][FAR_REGION];
       plan.addFault(FaultKind.SLOW_LINK, 2, 10, region, extraNanos);
@@ -259,7 +259,7 @@ public enum TrafficScenario {
   }
 
   private static void addBurstLoss(TrafficPlan plan) {
-    addCalmKeySale(plan);
+    addLowRateKeySale(plan);
     NetworkProfile usual = plan.scenario.networkProfile;
     plan.scenario.networkProfile =
         new NetworkProfile(

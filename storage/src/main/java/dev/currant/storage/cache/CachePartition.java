@@ -114,7 +114,7 @@ final class CachePartition {
       if (!uncachedKeys.isNewerThanAll(entry.getVersion())
           || !(mayEvict || policy.hasRoom())
           || !addRow(hash, entry, history)) {
-        uncachedKeys.noteChange(hash, entry.getVersion());
+        uncachedKeys.recordChange(hash, entry.getVersion());
       }
     } else if (entry.getVersion() > records.getVersion(getRecord(position))) {
       diskWriter.accept(entry);
@@ -275,7 +275,7 @@ final class CachePartition {
     }
     if (!policy.canHold(sizeBytes)) {
       policy.evictRow(position);
-      uncachedKeys.noteChange(hash, entry.getVersion());
+      uncachedKeys.recordChange(hash, entry.getVersion());
       return;
     }
     long record = policy.allocateRecord(sizeBytes, policy.isAdmitted(oldRecord));

@@ -99,7 +99,7 @@ final class EvictionPolicy {
   void evictRow(int position) {
     long cell = index.getCell(position);
     long record = CacheIndex.getRecord(cell);
-    uncachedKeys.noteChange(CacheIndex.getHash(cell), records.getVersion(record));
+    uncachedKeys.recordChange(CacheIndex.getHash(cell), records.getVersion(record));
     releaseRecord(record);
     index.removeCell(position);
   }

@@ -31,7 +31,7 @@ final class UncachedKeys {
   }
 
   /** Records that a key was evicted, or was written without entering the cache. */
-  void noteChange(int hash, long version) {
+  void recordChange(int hash, long version) {
     versionBound = Math.max(versionBound, version);
     lastChangeByGroup[hash & (GROUP_COUNT - 1)] = changeSequence.incrementAndGet();
   }

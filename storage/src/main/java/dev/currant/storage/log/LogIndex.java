@@ -52,11 +52,11 @@ final class LogIndex {
   }
 
   /** The submission of a batch shows that the saved entries of the previous one are installed. */
-  synchronized void noteBatchSubmitted() {
+  synchronized void recordBatchSubmitted() {
     installedBatch = durableBatch;
   }
 
-  synchronized void noteBatchDurable(BatchHeader batch, long activeSegmentBytes) {
+  synchronized void recordBatchDurable(BatchHeader batch, long activeSegmentBytes) {
     durableBatch = batch;
     segments.set(
         segments.size() - 1, new SizedSegment(segments.getLast().segment(), activeSegmentBytes));

@@ -33,10 +33,10 @@ final class LogScan {
       try (SegmentReader reader =
           new SegmentReader(
               path,
-              error -> noteDamage(path + " has an unreadable block: " + error.getMessage()))) {
+              error -> recordDamage(path + " has an unreadable block: " + error.getMessage()))) {
         Segment segment = reader.readHeader(path);
         if (segment == null) {
-          noteDamage(path + " has a damaged header");
+          recordDamage(path + " has a damaged header");
         } else {
           scanSegment(segment, reader);
         }
@@ -45,7 +45,7 @@ final class LogScan {
     try {
       purgeState = PurgeStateFile.readState(PurgeStateFile.resolvePath(directory));
     } catch (IOException error) {
-      noteDamage("the purge state is unreadable: " + error.getMessage());
+      recordDamage("the purge state is unreadable: " + error.getMessage());
     }
   }
 
@@ -119,7 +119,7 @@ final class LogScan {
         && (segments.size() <= skippedCount
             ? segment.sequence() != segments.getLast().sequence() + 1
             : segment.previousClock() != lastClock)) {
-      noteDamage("batches are missing before " + segment.path());
+      recordDamage("batches are missing before " + segment.path());
     }
     segments.add(segment);
     lastClock = Math.max(lastClock, segment.previousClock());
@@ -130,7 +130,7 @@ final class LogScan {
         if (record == null) {
           return;
         }
-        noteDamage(segment.path() + " has a damaged record after clock " + lastClock);
+        recordDamage(segment.path() + " has a damaged record after clock " + lastClock);
       }
       lastBatch = record.getHeader();
       previousClock = lastClock;
@@ -141,7 +141,7 @@ final class LogScan {
     }
   }
 
-  private void noteDamage(String description) {
+  private void recordDamage(String description) {
     if (damage == null) {
       damage = description;
     }

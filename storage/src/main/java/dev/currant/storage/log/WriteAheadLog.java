@@ -92,7 +92,7 @@ public final class WriteAheadLog implements ReplicaLog {
     if (!submission.compareAndSet(null, new Submission(batch, onDurable))) {
       throw new IllegalStateException("batch " + batch.clock() + " overlaps a batch in flight");
     }
-    index.noteBatchSubmitted();
+    index.recordBatchSubmitted();
     batchSignal.release();
   }
 
@@ -188,7 +188,7 @@ public final class WriteAheadLog implements ReplicaLog {
     }
     lastClock = batch.clock();
     marker.recordClock(lastClock);
-    index.noteBatchDurable(BatchHeader.fromBatch(batch), writer.getWrittenBytes());
+    index.recordBatchDurable(BatchHeader.fromBatch(batch), writer.getWrittenBytes());
     flushCount.increment();
     flushNanos.add(System.nanoTime() - startNanos);
   }

@@ -70,7 +70,7 @@ final class DriverThread implements AutoCloseable {
   private final class Connection {
     private final SocketChannel channel;
     private final SelectionKey key;
-    private final CommandBatch batch;
+    private final CommandPipeline batch;
     private final ByteBuffer input;
     private ByteBuffer output = ByteBuffer.allocate(0);
     private long sendNanos;
@@ -79,7 +79,7 @@ final class DriverThread implements AutoCloseable {
       this.channel = channel;
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
       key = channel.register(selector, SelectionKey.OP_READ, this);
-      batch = new CommandBatch(dataset, workload);
+      batch = new CommandPipeline(dataset, workload);
       input = ByteBuffer.allocate(MIN_INPUT_BYTES + dataset.getMaxValueBytes());
     }
 

@@ -37,7 +37,7 @@ public final class Connection {
   public final FailureDetector detector = new FailureDetector();
   public final InFlightTable inFlight;
   public final RequestSender sender;
-  public final SendBatcher batcher;
+  public final SendCoalescer coalescer;
 
   private final Node node;
   private final @Nullable LeaseChannel leases;
@@ -64,7 +64,7 @@ public final class Connection {
     NearCache cache = loop.context.nearCache;
     this.leases = cache != null && node.isInClientRegion() ? new LeaseChannel(cache) : null;
     this.refresher = loop.context.refresher;
-    this.batcher = new SendBatcher(refresher.getTopology().shards.size());
+    this.coalescer = new SendCoalescer(refresher.getTopology().shards.size());
     this.address = address;
     this.clock = loop.context.clock;
     this.openedNanos = clock.getNanos();
@@ -147,13 +147,13 @@ public final class Connection {
     // A caller that waits for each reply has nothing in flight, and a hold would only slow it.
     boolean isCongested =
         inFlight.hasReads()
-            && detector.delay.getStandingNanos() >= SendBatcher.MIN_CONGESTED_DELAY_NANOS;
+            && detector.delay.getStandingNanos() >= SendCoalescer.MIN_CONGESTED_DELAY_NANOS;
     if (!(isThreadBusy || isCongested) || !sender.hasQueuedRequests()) {
       flushCommands();
       return;
     }
     long nowNanos = clock.getNanos();
-    if (batcher.holdRequests(nowNanos)) {
+    if (coalescer.holdRequests(nowNanos)) {
       return;
     }
     if (detector.needsDelaySample(nowNanos)) {
@@ -164,7 +164,7 @@ public final class Connection {
   }
 
   void flushCommands() throws IOException {
-    batcher.endHold();
+    coalescer.endHold();
     refuseOverdueRequests();
     boolean hasRequests = sender.hasQueuedRequests();
     if (!writeBlocked) {
@@ -175,7 +175,7 @@ public final class Connection {
     long nowNanos = clock.getNanos();
     if (hasRequests) {
       detector.recordRequestSent(nowNanos);
-      batcher.recordSend(
+      coalescer.recordSend(
           detector.getShortestRoundTripNanos(), detector.delay.getStandingNanos(), nowNanos);
     }
     sender.updateBacklog(nowNanos);

@@ -275,7 +275,7 @@ public final class Node extends TimerWheel.Timer {
         throw new IOException("the node's address changed");
       }
     }
-    if (nowNanos >= current.batcher.getHoldEndNanos()) {
+    if (nowNanos >= current.coalescer.getHoldEndNanos()) {
       requestFlush();
     }
     if (current.isEstablished() && nowNanos >= detector.getProbeDueNanos()) {
@@ -296,7 +296,7 @@ public final class Node extends TimerWheel.Timer {
     long dueNanos = Math.min(getCloseDueNanos(current), detector.getSuspicionDueNanos());
     if (current.isEstablished()) {
       dueNanos = Math.min(dueNanos, detector.getProbeDueNanos());
-      dueNanos = Math.min(dueNanos, current.batcher.getHoldEndNanos());
+      dueNanos = Math.min(dueNanos, current.coalescer.getHoldEndNanos());
     }
     loop.timers.advanceTimer(this, dueNanos);
     if (healthy != detector.isHealthy() || degraded != detector.isDegraded()) {

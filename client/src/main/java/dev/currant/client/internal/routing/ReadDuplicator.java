@@ -2,7 +2,7 @@ package dev.currant.client.internal.routing;
 
 import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
 
-import dev.currant.client.internal.connection.SendBatcher;
+import dev.currant.client.internal.connection.SendCoalescer;
 import dev.currant.client.internal.loop.TimerWheel;
 import dev.currant.client.internal.request.Request;
 import dev.currant.protocol.Limits;
@@ -86,7 +86,7 @@ public final class ReadDuplicator extends TimerWheel.Timer {
 
   private static boolean needsDuplicates(Node target) {
     return target.getInFlightCount() >= MIN_IN_FLIGHT_COUNT
-        && target.getRoundTripNanos() >= SendBatcher.MAX_ROUND_TRIP_NANOS
+        && target.getRoundTripNanos() >= SendCoalescer.MAX_ROUND_TRIP_NANOS
         && hasCapacity(target);
   }
 

@@ -37,7 +37,7 @@ public final class ShardRouter {
   /** Added to the round trip that a quorum read takes, so that such a read is not hedged. */
   private static final long HEDGE_MARGIN_NANOS = 10 * NANOS_PER_MILLI;
 
-  private static final double MAX_HEDGE_CREDIT = 20;
+  private static final double MAX_HEDGE_TOKEN_COUNT = 20;
 
   /** How long writes wait for a suspected local node. Unlike reads, they cannot race. */
   private static final long WRITE_GRACE_NANOS = 20 * NANOS_PER_MILLI;
@@ -87,7 +87,7 @@ public final class ShardRouter {
   private final ReadDuplicator duplicator = new ReadDuplicator(this);
   private @Nullable Request oldestRequest;
   private @Nullable Request newestRequest;
-  private double hedgeCredit;
+  private double hedgeTokenCount;
   private long lastLocalAttemptNanos;
 
   /** The backlog at the node that new requests go to, or null. */
@@ -174,7 +174,8 @@ public final class ShardRouter {
     }
     newestRequest = request;
     if (request.isRead()) {
-      hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + context.settings.hedgeBudgetRatio());
+      hedgeTokenCount =
+          Math.min(MAX_HEDGE_TOKEN_COUNT, hedgeTokenCount + context.settings.hedgeBudgetRatio());
     }
     if (request instanceof WriteRequest write) {
       writeOrder.addWrite(write);
@@ -393,10 +394,10 @@ public final class ShardRouter {
   private boolean hedgeRead(Request request) {
     Node node = selectNode(request, request.attemptMask | request.refusedMask);
     request.hedgeDecided |= node != null;
-    if (node == null || hedgeCredit < 1) {
+    if (node == null || hedgeTokenCount < 1) {
       return false;
     }
-    hedgeCredit--;
+    hedgeTokenCount--;
     context.hedgedReadCount.increment();
     node.enqueueRequest(request);
     return true;

@@ -67,7 +67,7 @@ public final class WriteOrder {
       return nowNanos + 1;
     }
     long startNanos =
-        isOvertaken(write, lane) ? NEVER : findStartNanos(write, lane, node, nowNanos);
+        isSuperseded(write, lane) ? NEVER : findStartNanos(write, lane, node, nowNanos);
     if (startNanos <= nowNanos
         && !Objects.requireNonNull(write.routes).tryOrderAfterFormerOwners(write.slot)) {
       startNanos = nowNanos + NANOS_PER_MILLI;
@@ -124,7 +124,7 @@ public final class WriteOrder {
     }
   }
 
-  private static boolean isOvertaken(WriteRequest write, Lane lane) {
+  private static boolean isSuperseded(WriteRequest write, Lane lane) {
     return write.sequence < lane.highestAttemptedSequence
         && lane
             .writesBySequence

@@ -10,9 +10,9 @@ import dev.currant.client.Session;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.bulk.BulkBatcher;
 import dev.currant.client.internal.loop.Blocking;
-import dev.currant.client.internal.request.BatchRequest;
 import dev.currant.client.internal.request.BulkRequest;
 import dev.currant.client.internal.request.ChangesRequest;
+import dev.currant.client.internal.request.MultiGetRequest;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.ScanRequest;
 import dev.currant.client.internal.request.SingleKeyRequest;
@@ -71,7 +71,7 @@ public final class ClientSession implements Session {
     if (keys.length == 0) {
       return CompletableFuture.completedFuture(new BatchResult(new Object[0]));
     }
-    BatchRequest.Batch batch = new BatchRequest.Batch(keys);
+    MultiGetRequest.Batch batch = new MultiGetRequest.Batch(keys);
     // Sorting (shard index, key index) pairs groups the keys at a cost independent of shard count.
     long[] pairs = new long[keys.length];
     int pairCount = 0;
@@ -108,7 +108,7 @@ public final class ClientSession implements Session {
       int[] keyIndexes = new int[end - start];
       Arrays.setAll(keyIndexes, index -> (int) pairs[start + index]);
       ShardRouter router = routes.routers.get(shardIndex);
-      BatchRequest request = new BatchRequest(router, tokens, options, batch, keyIndexes);
+      MultiGetRequest request = new MultiGetRequest(router, tokens, options, batch, keyIndexes);
       request.routes = routes;
       router.loop.submitRequest(request);
     }

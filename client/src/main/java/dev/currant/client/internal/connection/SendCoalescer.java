@@ -10,7 +10,7 @@ import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
  * costs the host less, and a batch waits once rather than for its latest connection. It does no I/O
  * and is handed the time. Owned by one I/O thread. See journal/scale.md.
  */
-public final class SendBatcher {
+public final class SendCoalescer {
   static final long MAX_INTERVAL_NANOS = 1 << 21;
   static final long MIN_CONGESTED_DELAY_NANOS = 1 << 20;
 
@@ -34,7 +34,7 @@ public final class SendBatcher {
   private long nextSendNanos;
   private boolean holding;
 
-  SendBatcher(int shardCount) {
+  SendCoalescer(int shardCount) {
     hasManyShards = shardCount > MAX_SHORT_INTERVAL_SHARD_COUNT;
   }
 

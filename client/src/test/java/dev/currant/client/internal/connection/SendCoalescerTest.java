@@ -7,51 +7,51 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class SendBatcherTest {
+class SendCoalescerTest {
   private static final long SEND_NANOS = (1 << 30) - 1;
 
-  private final SendBatcher batcher = new SendBatcher(1);
+  private final SendCoalescer coalescer = new SendCoalescer(1);
 
   @ParameterizedTest
   @CsvSource({"100000, 262144", "1500000, 2097152"})
   void holdsForIntervalOfShortestRoundTrip(long roundTripNanos, long expectedHoldNanos) {
-    batcher.recordSend(roundTripNanos, 0, SEND_NANOS);
-    assertThat(batcher.holdRequests(SEND_NANOS + expectedHoldNanos - 1)).isTrue();
-    assertThat(batcher.getHoldEndNanos()).isEqualTo(SEND_NANOS + expectedHoldNanos);
-    assertThat(batcher.holdRequests(SEND_NANOS + expectedHoldNanos)).isFalse();
-    assertThat(batcher.getHoldEndNanos()).isEqualTo(MonotonicClock.NEVER);
+    coalescer.recordSend(roundTripNanos, 0, SEND_NANOS);
+    assertThat(coalescer.holdRequests(SEND_NANOS + expectedHoldNanos - 1)).isTrue();
+    assertThat(coalescer.getHoldEndNanos()).isEqualTo(SEND_NANOS + expectedHoldNanos);
+    assertThat(coalescer.holdRequests(SEND_NANOS + expectedHoldNanos)).isFalse();
+    assertThat(coalescer.getHoldEndNanos()).isEqualTo(MonotonicClock.NEVER);
   }
 
   @Test
   void doublesIntervalForManyShards() {
-    SendBatcher wideBatcher = new SendBatcher(SendBatcher.MAX_SHORT_INTERVAL_SHARD_COUNT + 1);
+    SendCoalescer wideBatcher = new SendCoalescer(SendCoalescer.MAX_SHORT_INTERVAL_SHARD_COUNT + 1);
     wideBatcher.recordSend(800_000, 0, SEND_NANOS);
     assertThat(wideBatcher.holdRequests(SEND_NANOS)).isTrue();
     assertThat(wideBatcher.getHoldEndNanos())
-        .isEqualTo(SEND_NANOS + 2 * SendBatcher.MAX_INTERVAL_NANOS);
+        .isEqualTo(SEND_NANOS + 2 * SendCoalescer.MAX_INTERVAL_NANOS);
   }
 
   @Test
   void endsHoldsOfAllConnectionsTogether() {
-    SendBatcher other = new SendBatcher(1);
-    batcher.recordSend(800_000, 0, SEND_NANOS + 100_000);
+    SendCoalescer other = new SendCoalescer(1);
+    coalescer.recordSend(800_000, 0, SEND_NANOS + 100_000);
     other.recordSend(1_300_000, 0, SEND_NANOS + 900_000);
-    assertThat(batcher.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
+    assertThat(coalescer.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
     assertThat(other.holdRequests(SEND_NANOS + 1_000_000)).isTrue();
-    assertThat(other.getHoldEndNanos()).isEqualTo(batcher.getHoldEndNanos());
+    assertThat(other.getHoldEndNanos()).isEqualTo(coalescer.getHoldEndNanos());
   }
 
   @Test
   void standingDelayKeepsTheIntervalWithFewShards() {
-    batcher.recordSend(1_500_000, 20_000_000, 0);
-    assertThat(batcher.holdRequests(0)).isTrue();
-    assertThat(batcher.getHoldEndNanos()).isEqualTo(SendBatcher.MAX_INTERVAL_NANOS - 1);
+    coalescer.recordSend(1_500_000, 20_000_000, 0);
+    assertThat(coalescer.holdRequests(0)).isTrue();
+    assertThat(coalescer.getHoldEndNanos()).isEqualTo(SendCoalescer.MAX_INTERVAL_NANOS - 1);
   }
 
   @ParameterizedTest
   @CsvSource({"3000000, 3194303", "5000000, 16000000", "20000000, 33554432"})
   void longQueueWithManyShardsEndsTheAlignment(long standingDelayNanos, long expectedHoldNanos) {
-    SendBatcher wideBatcher = new SendBatcher(313);
+    SendCoalescer wideBatcher = new SendCoalescer(313);
     wideBatcher.recordSend(1_500_000, standingDelayNanos, 1_000_000);
     assertThat(wideBatcher.holdRequests(1_000_000)).isTrue();
     assertThat(wideBatcher.getHoldEndNanos()).isEqualTo(1_000_000 + expectedHoldNanos);
@@ -59,8 +59,8 @@ class SendBatcherTest {
 
   @Test
   void holdsForOneMillisecondOnDistantLink() {
-    batcher.recordSend(SendBatcher.MAX_ROUND_TRIP_NANOS, 0, SEND_NANOS);
-    assertThat(batcher.holdRequests(SEND_NANOS)).isTrue();
-    assertThat(batcher.getHoldEndNanos()).isEqualTo(SEND_NANOS + (1 << 20));
+    coalescer.recordSend(SendCoalescer.MAX_ROUND_TRIP_NANOS, 0, SEND_NANOS);
+    assertThat(coalescer.holdRequests(SEND_NANOS)).isTrue();
+    assertThat(coalescer.getHoldEndNanos()).isEqualTo(SEND_NANOS + (1 << 20));
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-class CommandBatchTest {
+class CommandPipelineTest {
   private final Dataset dataset = new Dataset(10, 20, 20);
 
   @Test
@@ -19,7 +19,7 @@ class CommandBatchTest {
     String first = "*2\r\n$1\r\n0\r\n*2\r\n*2\r\n" + encodeItem(0) + encodeItem(1) + "$1\r\nT\r\n";
     String replies = second + first;
     for (int splitIndex = 0; splitIndex < replies.length(); splitIndex++) {
-      CommandBatch batch = startBatch(RespCommand.CMGET);
+      CommandPipeline batch = startBatch(RespCommand.CMGET);
       int checkedBytes = checkReplies(batch, replies.substring(0, splitIndex));
       assertThat(batch.isComplete()).isFalse();
       checkReplies(batch, replies.substring(checkedBytes));
@@ -41,13 +41,14 @@ class CommandBatchTest {
   }
 
   /** Returns two commands, whose keys count up from 0. */
-  private CommandBatch startBatch(RespCommand command) {
-    CommandBatch batch = new CommandBatch(dataset, new RespWorkload(command, 2, 2, 1, List.of()));
+  private CommandPipeline startBatch(RespCommand command) {
+    CommandPipeline batch =
+        new CommandPipeline(dataset, new RespWorkload(command, 2, 2, 1, List.of()));
     batch.encodeCommands(new AtomicInteger()::getAndIncrement);
     return batch;
   }
 
-  private static int checkReplies(CommandBatch batch, String replies) {
+  private static int checkReplies(CommandPipeline batch, String replies) {
     return batch.checkReplies(replies.getBytes(ISO_8859_1), replies.length());
   }
 

@@ -11,7 +11,7 @@ import java.util.function.IntSupplier;
  * One connection's pipeline of commands: encodes them, and checks their replies as the bytes
  * arrive. It does no I/O. Owned by one thread.
  */
-final class CommandBatch {
+final class CommandPipeline {
   /** Value, version, confidence and path. */
   private static final int STRINGS_PER_TAGGED_ITEM = 4;
 
@@ -39,7 +39,7 @@ final class CommandBatch {
   private int itemCount;
   private String lastError = "";
 
-  CommandBatch(Dataset dataset, RespWorkload workload) {
+  CommandPipeline(Dataset dataset, RespWorkload workload) {
     this.dataset = dataset;
     this.workload = workload;
     this.command = workload.command();

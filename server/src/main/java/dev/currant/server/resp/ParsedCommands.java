@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Parsed commands, as ranges of the buffer that they arrived in. Reused by one I/O thread. */
-public final class CommandBatch {
+public final class ParsedCommands {
   /** As many keys as are worth prefetching together. */
   public static final int MAX_COMMAND_COUNT = 32;
 

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A CMGET for the keys of a batch that belong to one shard. */
-public final class BatchRequest extends Request {
+public final class MultiGetRequest extends Request {
   private static final byte[] CMGET = RespWriter.encodeArguments("CMGET");
 
   /** The state that a batch's requests share. Each item's outcome has one writing thread. */
@@ -66,7 +66,7 @@ public final class BatchRequest extends Request {
   private final Batch batch;
   private final int[] keyIndexes;
 
-  public BatchRequest(
+  public MultiGetRequest(
       ShardRouter router,
       SessionTokens session,
       RequestOptions options,
