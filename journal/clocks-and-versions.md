@@ -89,7 +89,7 @@ going on behind a backlog is seen that much later.
 Seed 30203085, one of 100,000 at ea3b363, gave stale reads at confidence 1. A voter and its read replica stopped with their clocks, while links
 became slower by the length of the stop. The two confirmed each other, the connections adopted the new client offset, and a third peer's delayed watermarks seemed timely.
 
-A first fix (628f23e, not on main) let each such watermark delay the confirmation. It could wait forever, and halved the watermark reads on lossy links. Its script
+A first fix let each such watermark delay the confirmation. It could wait forever, and halved the watermark reads on lossy links. Its script
 also passed without it: with two of three voters stopped, nothing is acknowledged, so nothing can be stale. With five voters the script fails every time.
 
 | option | verdict |

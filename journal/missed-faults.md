@@ -29,6 +29,8 @@ Only five of the twenty were within the seeds' reach. The others are in code tha
 | The Java client failed at another cluster's node | No client | It has its own client, and one cluster per port range. | `FailoverTest.nodeOfAnotherClusterGetsNoRequests` |
 | A dead replica caused `BUSY` for 500 ms | Writes almost never filled 512 KiB of a stream, and 1% may fail. | Its ordinary writes are too few, its bulk writes wait for 10 s, and 1% may fail. | `WriteOverloadTest.deadReplicaCausesNoRefusal` |
 
+The tests of the late write, the four faults of the tools and the foreign node were copied into 72d2396, with only their calls of newer constructors adapted, and fail there at their assertions or calls.
+
 Three causes recur. Traffic was drawn independently of faults, though the worst case is traffic that is timed by one. Clients behaved well. And each size stayed far below its documented limit.
 
 ## The seeds
