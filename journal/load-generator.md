@@ -38,3 +38,7 @@ The three ways to read run at once on one cluster, so they meet the same writes,
 | 32, shared | 12,000 | Without the hold, first-replica reads had 2,880 stale in the worst window and dynamic reads none. Each run had one burst of errors, whose cause was not found. 128 s in all. |
 
 An overloaded run would teach the wrong lesson, so the demo then says that it was overloaded and omits its conclusions.
+
+## One generator
+`bench` and the comparison each had a Poisson loop, a page mix and Zipf samplers. Both now use `bench.mix`. Their datasets and recorders stay apart: `bench` puts a write id in
+each value and records a history, while the comparison's fixed value per key lets any store be checked, and a load be repeated.

@@ -22,9 +22,14 @@ apart. In redis-py 7.4, `CLUSTER SLOTS` goes over a connection of its own, and t
 | --- | --- |
 | Scan the node's shard only | Standalone programs that follow the released docs silently miss keys. |
 | Guess from an earlier `CLUSTER SLOTS` of the same host | The same, on any host with both kinds. |
-| Advertise a second port | Every firewall and topology file changes. |
+| Guess from the connection's own `CLUSTER` command | redis-py 7.4 and 8.1 send none on the connections that scan. |
+| Advertise a second port | Every firewall and topology file changes. Cluster-mode programs that scan one node, as the released docs say, miss keys. |
+| Advertise one node as the owner of all slots | Exact for both kinds, but all of a client's traffic passes through that node, which forwards all but one shard's. |
 | A node setting | Wrong for one kind whenever both are in use. |
 | **A connection name that ends in `@shard`** | The default still returns duplicates, which `SCAN` permits. |
+
+A second search, with the commands of redis-py 8.1 recorded in both modes, found no better default. While a cluster client sees several nodes, equal requests need different replies,
+and of the two possible errors, duplicates lose no key.
 
 ## Long pipelines
 
