@@ -6,6 +6,9 @@ import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.move.MoveEnvironment;
+import dev.currant.core.move.SlotAccess;
+import dev.currant.core.move.SlotMove;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RecoveredState;
@@ -31,8 +34,11 @@ public final class ReplicaNode implements Replica {
   private volatile boolean isolated;
 
   public ReplicaNode(
-      ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
-    this.parts = new ReplicaParts(config, environment, recovered);
+      ReplicaConfig config,
+      ReplicaEnvironment environment,
+      RecoveredState recovered,
+      MoveEnvironment moves) {
+    this.parts = new ReplicaParts(config, environment, recovered, moves);
     this.local = parts.local;
     this.receiver = new PacketReceiver(parts, this::stopReplica);
     this.sender = new PacketSender(parts);
@@ -83,7 +89,8 @@ public final class ReplicaNode implements Replica {
     parts.catchUp.startFetchIfNeeded(nowNanos);
     parts.purgeAgreement.pollAgreement(nowNanos);
     stepListener.run();
-    long nextWriteNanos = parts.writes.pollWrites(nowNanos);
+    long nextMoveNanos = parts.mover.advanceMove(nowNanos);
+    long nextWriteNanos = Math.min(nextMoveNanos, parts.writes.pollWrites(nowNanos));
     stepListener.run();
     parts.replicator.pollReplication(nowNanos);
     if (local.config.isReadReplica()) {
@@ -109,9 +116,25 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public void setActiveMove(@Nullable SlotMove move) {
+    parts.mover.setActiveMove(move);
+  }
+
+  @Override
+  public void receiveMoveMessage(byte[] message) {
+    parts.mover.receiveMessage(message);
+  }
+
+  @Override
+  public SlotAccess getSlotAccess() {
+    return local.slots;
+  }
+
+  @Override
   public void stopReplica() {
     local.setState(ReplicaState.STOPPED);
     parts.catchUp.cancelFetch();
+    parts.mover.cancelFetch();
     parts.writes.refuseUnstampedWrites(STOPPED_MESSAGE);
     parts.replicator.abandonWrites(STOPPED_MESSAGE);
     parts.reads.failAllReads();

@@ -8,12 +8,15 @@ import dev.currant.core.gate.QuorumReads;
 import dev.currant.core.gate.QuorumResponder;
 import dev.currant.core.gate.ReadCoordinator;
 import dev.currant.core.gate.ReaderFactory;
+import dev.currant.core.handoff.SlotMover;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.hold.VoteHold;
+import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.BulkPacer;
 import dev.currant.core.replication.CatchUp;
+import dev.currant.core.replication.ControlEntries;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.GroupCommit;
 import dev.currant.core.replication.OverdueRelay;
@@ -44,6 +47,7 @@ final class ReplicaParts {
 
   final CatchUp catchUp;
   final Recovery recovery;
+  final SlotMover mover;
   final PurgeGossip purgeGossip;
   final PurgeAgreement purgeAgreement;
   final QuorumReads quorumReads;
@@ -54,8 +58,12 @@ final class ReplicaParts {
   final ReaderFactory readers;
   final HeartbeatPolicy heartbeats;
 
-  ReplicaParts(ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
-    local = new LocalReplica(config, environment, recovered);
+  ReplicaParts(
+      ReplicaConfig config,
+      ReplicaEnvironment environment,
+      RecoveredState recovered,
+      MoveEnvironment moves) {
+    local = new LocalReplica(config, environment, recovered, moves);
     peers = new PeerSet(local);
     table = new EntryTable(config.replicaCount(), config.writeQuorum());
     estimator = new Estimator(config);
@@ -72,6 +80,13 @@ final class ReplicaParts {
 
     catchUp = new CatchUp(local, peers, replicator, publisher);
     recovery = new Recovery(local, peers, commit, replicator);
+    mover =
+        new SlotMover(
+            local,
+            peers,
+            new ControlEntries(local, peers, table, commit, replicator),
+            catchUp,
+            estimator);
     purgeGossip = new PurgeGossip(local, peers, replicator);
     purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip);
     quorumReads = new QuorumReads(local, peers, table, replicator);

@@ -54,6 +54,7 @@ final class StatusReport {
         "purge_overdue_seconds",
         Long.toString(parts.purgeAgreement.getOverdueNanos() / Times.SECOND));
     status.put("purge_waiting_for", parts.purgeAgreement.describeWait(nowNanos));
+    parts.mover.describeStatus(status);
     status.put("catch_up_donor_index", Integer.toString(parts.catchUp.getDonorIndex()));
     for (Peer peer : parts.peers.getAllPeers()) {
       status.put(

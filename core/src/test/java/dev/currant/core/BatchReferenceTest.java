@@ -24,7 +24,8 @@ class BatchReferenceTest {
         new ReplicaParts(
             TestReplicas.createConfig(),
             TestReplicas.createEnvironment(null),
-            TestReplicas.EMPTY_STATE);
+            TestReplicas.EMPTY_STATE,
+            TestReplicas.createMoves());
     EntryTable tableAfterExpiry = new EntryTable(3, 2);
     StagedBatches batches =
         new StagedBatches(parts.local, parts.peers, tableAfterExpiry, parts.replicator);

@@ -51,6 +51,7 @@ class CatchUpBoundTest {
     return new ReplicaParts(
         TestReplicas.createConfig(),
         TestReplicas.createEnvironment(source),
-        TestReplicas.EMPTY_STATE);
+        TestReplicas.EMPTY_STATE,
+        TestReplicas.createMoves());
   }
 }

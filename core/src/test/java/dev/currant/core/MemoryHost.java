@@ -67,7 +67,12 @@ final class MemoryHost implements RowStore, CatchUpSource {
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
             clock, random, tasks::add, transport, (_, _, _) -> {}, this::appendBatch, this, this);
-    replica = new ReplicaNode(config, environment, new RecoveredState(0, 0, true, List.of()));
+    replica =
+        new ReplicaNode(
+            config,
+            environment,
+            new RecoveredState(0, 0, true, List.of()),
+            TestReplicas.createMoves());
     reader = replica.createReader(tasks::add);
   }
 
@@ -201,7 +206,4 @@ final class MemoryHost implements RowStore, CatchUpSource {
   public void discardDisk(PurgeState state) {
     throw new AssertionError("the disk is behind " + state);
   }
-
-  @Override
-  public void setPurgeBlocked(boolean blocked) {}
 }

@@ -2,10 +2,15 @@ package dev.currant.core;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.move.MoveEnvironment;
+import dev.currant.core.move.SlotCopies;
+import dev.currant.core.move.SlotManifest;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.protocol.Slots;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 
@@ -17,6 +22,13 @@ public final class TestReplicas {
 
   public static ReplicaConfig createConfig() {
     return ReplicaConfig.createDefault(0, AckHold.ALWAYS);
+  }
+
+  /** Describes a shard that owns every slot. */
+  public static MoveEnvironment createMoves() {
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.SLOT_COUNT);
+    return new MoveEnvironment(0, slots, new SlotCopies(SlotManifest.EMPTY, null, null), null);
   }
 
   public static ReplicaEnvironment createEnvironment(CatchUpSource source) {

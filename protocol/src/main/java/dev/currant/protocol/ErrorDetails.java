@@ -8,6 +8,9 @@ public final class ErrorDetails {
   /** Starts the {@code UNAVAILABLE} detail of an expired write. The clock follows in decimal. */
   public static final String EXPIRED_WRITE_PREFIX = "BEFORE has passed; the shard's clock is ";
 
+  /** Follows {@code UNAVAILABLE} if the slot is moving, or has moved. Nothing was written. */
+  public static final String SLOT_NOT_SERVED = "this replica does not serve the slot now";
+
   public static final String FOREIGN_TOKEN = "session token belongs to another cluster";
 
   /** Follows {@code UNAVAILABLE} in one replica's reply to {@code CHANGES}. */

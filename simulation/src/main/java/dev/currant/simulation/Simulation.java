@@ -15,7 +15,9 @@ import dev.currant.simulation.client.CachingWorkload;
 import dev.currant.simulation.client.Clients;
 import dev.currant.simulation.client.FinalProbes;
 import dev.currant.simulation.client.Workload;
+import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.FaultInjector;
+import dev.currant.simulation.node.MoveFaultInjector;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Shard;
@@ -50,7 +52,9 @@ public final class Simulation {
   private final Scenario scenario;
   private final EventQueue events = new EventQueue();
   private final Trace trace;
+  private final Cluster cluster;
   private final Shard shard;
+  private final MoveFaultInjector moveFaults;
   private final DiskCopyCheck diskCopyCheck;
   private final AvailabilityCheck availabilityCheck;
   private final Clients clients;
@@ -60,9 +64,11 @@ public final class Simulation {
   private Simulation(Scenario scenario, @Nullable Consumer<String> traceConsumer) {
     this.scenario = scenario;
     trace = new Trace(events, traceConsumer);
-    shard =
-        new Shard(
+    cluster =
+        new Cluster(
             new SimulationContext(events, new SplittableRandom(scenario.seed), trace), scenario);
+    shard = cluster.getShard(0);
+    moveFaults = new MoveFaultInjector(cluster, this::sampleShard);
     diskCopyCheck = new DiskCopyCheck(shard);
     availabilityCheck = new AvailabilityCheck(shard);
     clients = new Clients(shard, diskCopyCheck, availabilityCheck);
@@ -105,7 +111,9 @@ public final class Simulation {
     FinalProbes probes = new FinalProbes(shard, clients);
     List<Stage> stages =
         List.of(
+            new Stage("MOVES", () -> {}, this::findUnfinishedMove),
             new Stage("RECOVERY", () -> {}, this::findUnfinishedWork),
+            new Stage("LEFTOVER_ROWS", () -> {}, () -> ConvergenceCheck.findLeftoverRow(cluster)),
             new Stage("RECOVERY", probes::probeEveryNode, probes::findOpenProbes),
             new Stage("PURGE", () -> {}, () -> ConvergenceCheck.findTombstone(shard)),
             new Stage(
@@ -143,17 +151,26 @@ public final class Simulation {
     Optional<String> obstacle = stage.obstacleFinder().get();
     if (obstacle.isEmpty()) {
       startStage(remainingStages.subList(1, remainingStages.size()));
-    } else if (events.getNowNanos() < deadlineNanos) {
+    } else if (events.getNowNanos()
+        < Math.max(deadlineNanos, moveFaults.getFaultsEndNanos() + STAGE_TIMEOUT_NANOS)) {
       events.scheduleAfter(SAMPLE_INTERVAL_NANOS, () -> awaitStage(remainingStages, deadlineNanos));
     } else {
       throw new Violation(stage.checkName(), obstacle.get());
     }
   }
 
+  private Optional<String> findUnfinishedMove() {
+    int completedCount = cluster.getCompletedMoveCount();
+    return completedCount == scenario.moves.size()
+            && events.getNowNanos() > moveFaults.getFaultsEndNanos()
+        ? Optional.empty()
+        : Optional.of("move " + (completedCount + 1) + " does not complete");
+  }
+
   private Optional<String> findUnfinishedWork() {
-    for (Node node : shard.getNodes()) {
+    for (Node node : cluster.listNodes()) {
       if (!node.isServing()) {
-        return Optional.of("node " + node.getIndex() + " does not serve");
+        return Optional.of(node + " does not serve");
       }
     }
     int openCallCount = clients.getOpenCallCount();
@@ -184,10 +201,10 @@ public final class Simulation {
   }
 
   private SimulationResult buildResult() {
-    for (Node node : shard.getNodes()) {
+    for (Node node : cluster.listNodes()) {
       NodeProcess process = node.getProcess();
       if (process != null && trace.isLogging()) {
-        trace.logLine("node " + node.getIndex() + ": " + process.getReplica().describeStatus());
+        trace.logLine(node + ": " + process.getReplica().describeStatus());
       }
     }
     Map<ReadPath, Long> readCounts = new EnumMap<>(ReadPath.class);

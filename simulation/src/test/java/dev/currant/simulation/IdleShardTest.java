@@ -10,6 +10,7 @@ import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.client.Clients;
 import dev.currant.simulation.client.Workload;
+import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.FaultInjector;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.EventQueue;
@@ -89,7 +90,7 @@ class IdleShardTest {
 
   private Shard startShard() {
     var context = new SimulationContext(events, new SplittableRandom(1), new Trace(events, null));
-    Shard shard = new Shard(context, scenario);
+    Shard shard = new Cluster(context, scenario).getShard(0);
     new FaultInjector(shard).scheduleFaults(() -> {});
     Clients clients = new Clients(shard, new DiskCopyCheck(shard), new AvailabilityCheck(shard));
     new Workload(shard, clients).scheduleTraffic();

@@ -13,6 +13,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.simulation.network.Link;
 import dev.currant.simulation.network.NetworkProfile;
+import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.FaultInjector;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.Shard;
@@ -59,9 +60,10 @@ class ReadReplicaTest {
 
     IntStream.range(0, VOTER_COUNT).forEach(scenario::addReadReplica);
     shard =
-        new Shard(
-            new SimulationContext(events, new SplittableRandom(1), new Trace(events, null)),
-            scenario);
+        new Cluster(
+                new SimulationContext(events, new SplittableRandom(1), new Trace(events, null)),
+                scenario)
+            .getShard(0);
   }
 
   @Test

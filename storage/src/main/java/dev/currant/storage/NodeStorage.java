@@ -1,5 +1,7 @@
 package dev.currant.storage;
 
+import dev.currant.core.move.MoveTransport;
+import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.BatchTransport;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.PurgeState;
@@ -29,6 +31,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -152,6 +155,16 @@ public final class NodeStorage implements AutoCloseable {
 
   public CatchUpSource createCatchUpSource(PeerNetwork network) {
     return peerServices.createCatchUpSource(network);
+  }
+
+  public SlotCopies getSlotCopies() {
+    return rowStore.getSlotCopies();
+  }
+
+  /** See {@link PeerServices#createMoveTransport}. */
+  public MoveTransport createMoveTransport(
+      PeerNetwork network, IntFunction<PeerNetwork> shardNetworks) {
+    return peerServices.createMoveTransport(network, shardNetworks);
   }
 
   public BatchTransport createBatchTransport(PeerNetwork network) {

@@ -3,6 +3,7 @@ package dev.currant.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.move.SlotAccess;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
@@ -262,6 +263,16 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   @Override
   public boolean isReadLatencyHigh() {
     return false;
+  }
+
+  @Override
+  public SlotAccess getSlotAccess() {
+    throw new UnsupportedOperationException("a test node moves no slots");
+  }
+
+  @Override
+  public void receiveMoveMessage(byte[] message) {
+    throw new UnsupportedOperationException("a test node moves no slots");
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.currant.core.api;
 
+import dev.currant.core.move.SlotAccess;
+import dev.currant.core.move.SlotMove;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.RowBatch;
@@ -30,6 +32,15 @@ public interface Replica {
    * any other. Voters need not agree on them. Has no effect on a read replica.
    */
   void setReadReplicaIds(Set<Integer> memberIds);
+
+  /** Sets the move from or to this shard that has been chosen and is not complete, or null. */
+  void setActiveMove(@Nullable SlotMove move);
+
+  /** Receives what a member of another shard passed to its {@code MoveTransport}. Thread-safe. */
+  void receiveMoveMessage(byte[] message);
+
+  /** Returns a live view. A request for another slot gets {@code SLOT_NOT_SERVED}. Thread-safe. */
+  SlotAccess getSlotAccess();
 
   /** Fails all requests in progress and moves to {@link ReplicaState#STOPPED}. */
   void stopReplica();

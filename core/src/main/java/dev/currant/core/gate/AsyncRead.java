@@ -7,6 +7,7 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ReadPath;
 
 /** One read that needs the disk or more replicas. Every method runs on the reader's thread. */
@@ -64,9 +65,25 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     callback.onFailure(code, message);
   }
 
+  /** Another shard answers this read, so it counts as no failure. */
+  void refuseSlot() {
+    context.asyncReadCount--;
+    callback.onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);
+  }
+
+  private void retryOrRefuseSlot() {
+    if (check.isSlotViewCurrent()) {
+      context.executor.execute(this::refuseSlot);
+    } else {
+      awaitPermit(getInitialToleratedGap());
+    }
+  }
+
   private void scoreFirstAnswer(Row row) {
     result.row = row;
-    if (check.awaitsPurgeBound(row)) {
+    if (!check.isSlotServed(row)) {
+      retryOrRefuseSlot();
+    } else if (check.awaitsPurgeBound(row)) {
       awaitPurgeBound();
     } else if (context.scorer.tryAccept(result, check)) {
       context.executor.execute(() -> onSuccess(result));
@@ -93,7 +110,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   }
 
   private void usePermit(WaitingRead.Permit permit) {
-    check.notePurgeBound();
+    check.beginRowRead();
     context.readRow(key, result.row, row -> scoreAgain(row, permit), this);
   }
 
@@ -102,7 +119,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     check.nowNanos = context.shared.local.getNowNanos();
     check.snapshot = context.shared.gate.getSnapshot();
     check.gapNanos = permit.gapNanos();
-    if (check.awaitsPurgeBound(row)) {
+    if (!check.isSlotServed(row)) {
+      retryOrRefuseSlot();
+    } else if (check.awaitsPurgeBound(row)) {
       awaitPurgeBound();
     } else if (permit.gapNanos() == 0) {
       context.scorer.acceptAfterWait(

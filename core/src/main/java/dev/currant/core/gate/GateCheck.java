@@ -1,6 +1,9 @@
 package dev.currant.core.gate;
 
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.move.LocalSlots;
+import dev.currant.core.move.SlotView;
+import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.spi.Row;
@@ -44,13 +47,18 @@ final class GateCheck {
   /** The saved purge bound before the row was read. */
   private long savedPurgeBound;
 
+  private SlotView slotView;
+
   private final PurgeBound purgeBound;
+  private final LocalSlots slots;
   private final Gate gate;
   private final EntryTable table;
   private final boolean holdsAdaptive;
 
-  GateCheck(Gate gate, EntryTable table, PurgeBound purgeBound) {
-    this.purgeBound = purgeBound;
+  GateCheck(Gate gate, EntryTable table, LocalReplica local) {
+    this.purgeBound = local.purgeBound;
+    this.slots = local.slots;
+    this.slotView = slots.getView();
     this.gate = gate;
     this.table = table;
     this.holdsAdaptive = gate.heldKeys.isEnabled();
@@ -73,7 +81,7 @@ final class GateCheck {
     this.unheldBucket = NO_BUCKET;
     this.keyHeld = false;
     this.refusedForRisk = false;
-    notePurgeBound();
+    beginRowRead();
     this.startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();
     if (gapNanos > 0 && options.provenByEcho) {
@@ -120,8 +128,24 @@ final class GateCheck {
   }
 
   /** Call this before the row is read. A later bound may lie above a row that the read missed. */
-  void notePurgeBound() {
+  void beginRowRead() {
     savedPurgeBound = purgeBound.getSavedBound();
+    if (!isSlotViewCurrent()) {
+      slotView = slots.getView();
+    }
+  }
+
+  /** Returns false if a move has taken a step since {@link #beginRowRead}. */
+  boolean isSlotViewCurrent() {
+    return slotView.equals(slots.getView());
+  }
+
+  /** Returns whether the slot's ownership lets this replica return {@code row}. */
+  boolean isSlotServed(Row row) {
+    return isSlotViewCurrent()
+        && slotView.canRead(slot)
+        && !(row.valueLength == Row.NO_VALUE
+            && slotView.awaitsOpening(slot, row.version, savedPurgeBound));
   }
 
   /** Returns whether the row must be read again once the highest purge bound is saved. */
@@ -133,7 +157,7 @@ final class GateCheck {
   /** Makes the version independent of whether this replica has removed the tombstone yet. */
   void reportPurgeBound(Row row) {
     if (row.valueLength == Row.NO_VALUE) {
-      row.version = Math.max(row.version, savedPurgeBound);
+      row.version = Math.max(row.version, slotView.getPurgeBound(slot, savedPurgeBound));
     }
   }
 

@@ -61,6 +61,7 @@ final class GatedReader implements ReplicaReader {
         && lazy
         && check.mayAnswer()
         && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row)
+        && check.isSlotServed(result.row)
         && context.scorer.tryAccept(result, check);
   }
 
@@ -70,6 +71,8 @@ final class GatedReader implements ReplicaReader {
     AsyncRead read = new AsyncRead(context, key, options, checkGate(key, slot, options), callback);
     if (!serving) {
       context.executor.execute(() -> read.onFailure(ErrorCode.UNAVAILABLE, NOT_SERVING_MESSAGE));
+    } else if (!local.slots.canRead(slot)) {
+      context.executor.execute(read::refuseSlot);
     } else if (context.asyncReadCount > MAX_ASYNC_READS) {
       context.executor.execute(() -> read.onFailure(ErrorCode.BUSY, "too many reads are waiting"));
     } else {

@@ -13,6 +13,7 @@ import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.Section;
+import dev.currant.protocol.Slots;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -155,9 +156,11 @@ public final class QuorumReads {
     for (Peer peer : peers) {
       if ((read.answeredPeerMask & (1 << peer.index)) == 0 && peer.isReachableVoter(nowNanos)) {
         peer.writer
-            .beginSection(Section.QUORUM_REQUEST, 2 * Long.BYTES + Integer.BYTES + read.key.length)
+            .beginSection(
+                Section.QUORUM_REQUEST, 2 * Long.BYTES + 2 * Integer.BYTES + read.key.length)
             .putLong(read.id)
             .putLong(read.knownVersion)
+            .putInt(local.slots.getEpoch(Slots.computeSlot(read.key)))
             .putInt(read.key.length)
             .put(read.key);
       }

@@ -12,6 +12,7 @@ import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.Section;
+import dev.currant.protocol.Slots;
 
 /**
  * Answers a peer's quorum read with the highest visible or pending version of the key. Owned by the
@@ -52,8 +53,10 @@ public final class QuorumResponder {
           if (record.version() <= knownVersion || record.getEncodedBytes() > MAX_RECORD_BYTES) {
             record = record.dropPayload();
           }
+          // A peer that has missed a move of the slot must first learn of it from the streams.
+          boolean knowsOwner = request.slotEpoch() >= local.slots.getEpoch(Slots.computeSlot(key));
           // The id means nothing to a later incarnation of the peer.
-          if (peers.getPeer(peer.index).equals(peer)) {
+          if (peers.getPeer(peer.index).equals(peer) && knowsOwner) {
             record.encodeTo(
                 peer.writer
                     .beginSection(Section.QUORUM_REPLY, Long.BYTES + record.getEncodedBytes())

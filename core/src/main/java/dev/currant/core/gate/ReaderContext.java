@@ -31,7 +31,7 @@ final class ReaderContext {
   }
 
   GateCheck createCheck() {
-    return new GateCheck(shared.gate, shared.table, shared.local.purgeBound);
+    return new GateCheck(shared.gate, shared.table, shared.local);
   }
 
   /** Runs {@code task} on this thread after {@code delayNanos}, unless the replica stops first. */

@@ -38,6 +38,18 @@ public interface SlotAccess {
    */
   long getFenceClock();
 
+  /**
+   * Returns a clock by which every delete that an earlier owner of {@code slot} purged was saved,
+   * or 0.
+   */
+  long getInheritedReaderClock(int slot);
+
+  /** Returns the epoch of the last move in which this shard has taken a step, or 0. */
+  int getMoveEpoch();
+
+  /** Returns that step. */
+  MovePhase getMovePhase();
+
   /** Returns this shard's last move if it has released that move's slots. */
   @Nullable SlotMove findReleasedMove();
 

@@ -3,6 +3,8 @@ package dev.currant.core.peer;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.lease.LeaseGrantor;
+import dev.currant.core.move.LocalSlots;
+import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.purge.InstallHistory;
 import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.spi.RecoveredState;
@@ -18,6 +20,7 @@ public final class LocalReplica {
   public final HybridClock clock;
   public final LeaseGrantor leases;
   public final PurgeBound purgeBound;
+  public final LocalSlots slots;
   public final InstallHistory installHistory;
   public final TimerQueue timers = new TimerQueue();
 
@@ -38,13 +41,17 @@ public final class LocalReplica {
   private long visibleThrough;
 
   public LocalReplica(
-      ReplicaConfig config, ReplicaEnvironment environment, RecoveredState recovered) {
+      ReplicaConfig config,
+      ReplicaEnvironment environment,
+      RecoveredState recovered,
+      MoveEnvironment moves) {
     this.config = config;
     this.environment = environment;
     this.clock = new HybridClock(environment.clock(), recovered.clock());
     this.leases = new LeaseGrantor(config, getNowNanos());
     this.purgeBound = new PurgeBound(recovered.purgeState());
     this.installHistory = new InstallHistory(config.purgePolicy().retentionNanos());
+    this.slots = new LocalSlots(moves, leases::recordUnlistedChanges, purgeBound);
     this.batchIntervalNanos = config.heartbeatNanos();
     this.diskComplete = recovered.diskComplete();
     this.visibleThrough = recovered.visibleThrough();
@@ -113,7 +120,9 @@ public final class LocalReplica {
 
   /** Returns whether this disk counts among the W that save the highest purge bound. */
   public boolean votesForPurgeBound() {
-    return isVoting() && purgeBound.getDurableState().bound() == purgeBound.getState().bound();
+    return isVoting()
+        && !slots.hasClosedSlots()
+        && purgeBound.getDurableState().bound() == purgeBound.getState().bound();
   }
 
   /** Returns whether this replica holds every vote that its node ever cast. */

@@ -193,7 +193,11 @@ public final class GroupCommit {
         continue;
       }
       Flush flush = prepareFlush(inFlight, clock);
-      (flush.saved() ? savedRows : pendingRows).add(inFlight.getPayload());
+      if (flush.saved() && local.slots.hasObsoleteRow(inFlight.getPayload())) {
+        savedRows.addAll(local.slots.removeObsoleteRows(inFlight.getPayload()));
+      } else {
+        (flush.saved() ? savedRows : pendingRows).add(inFlight.getPayload());
+      }
       flushes.add(flush);
     }
     inFlightBatchListeners.addAll(queuedBatchListeners);
@@ -222,7 +226,8 @@ public final class GroupCommit {
   }
 
   private Flush prepareFlush(InFlightEntry inFlight, long clock) {
-    boolean votes = local.isVoting() && inFlight.needsVote;
+    inFlight.voteWithheld = !inFlight.visible && local.slots.withholdsVote(inFlight.getPayload());
+    boolean votes = local.isVoting() && inFlight.needsVote && !inFlight.voteWithheld;
     int voterMask = inFlight.voterMask | (votes ? 1 << local.config.replicaIndex() : 0);
     boolean saved = inFlight.visible || peers.isWriteQuorum(voterMask);
     inFlight.queuedForLog = false;

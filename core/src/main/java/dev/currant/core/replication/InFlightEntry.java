@@ -40,6 +40,9 @@ public final class InFlightEntry {
    */
   boolean discarded;
 
+  /** Whether a slot move kept the last flush from being a vote. */
+  boolean voteWithheld;
+
   /** Whether {@link PendingByKey} has sorted the entry. */
   boolean indexedByKey;
 

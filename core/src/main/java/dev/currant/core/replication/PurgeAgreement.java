@@ -114,7 +114,7 @@ public final class PurgeAgreement {
   }
 
   private boolean isBlocked() {
-    return !policy.enabled();
+    return !policy.enabled() || local.slots.blocksPurge();
   }
 
   private @Nullable String findObstacle(long candidate, long nowNanos) {
@@ -160,7 +160,7 @@ public final class PurgeAgreement {
     PurgeState state = purgeBound.getState();
     if (state.boundSaved()
         && candidate > state.sealedClock()
-        && getOverdueNanos() > 0
+        && (getOverdueNanos() > 0 || !local.slots.selectSlotsPurgedBeyond(state.bound()).isEmpty())
         && findObstacle(candidate, nowNanos) == null) {
       setRequest(new PurgeStep(PurgeStep.Phase.SEAL, candidate, 0), nowNanos);
     } else {

@@ -93,7 +93,7 @@ public final class Recovery {
     wallClocks.adjustShardTime(nowNanos);
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
-      if (holdsEverySavedEntry()) {
+      if (holdsEverySavedEntry() && holdsMovedRows()) {
         local.markDiskComplete();
         caughtUpClock = local.clock.advanceClock(nowNanos, 0);
         commit.requestBatch();
@@ -132,6 +132,9 @@ public final class Recovery {
               local.config.replicaCount(),
               local.config.getRequiredPeerCount());
     }
+    if (!local.config.isReadReplica() && !holdsMovedRows()) {
+      return "the rows of slots that moved to this shard";
+    }
     return switch (local.getState()) {
       case RECOVERING ->
           "caught up from %d of %d peers; %s"
@@ -162,6 +165,11 @@ public final class Recovery {
         (local.isDiskComplete() ? 0 : 1)
             + peers.countPeers(peer -> isCounted(peer) && !hasCompleteDisk(peer));
     return unaskedCount + (forced ? 0 : Math.min(unprovenCount, writeQuorum - 1)) < writeQuorum;
+  }
+
+  /** A disk that may be old or empty may have been among the W that held the rows of a move. */
+  private boolean holdsMovedRows() {
+    return forced || local.isDiskComplete() || local.slots.hasAllCopies();
   }
 
   private void recordUnprovenStreams(long nowNanos) {

@@ -29,7 +29,7 @@ public final class Replicator {
   private final EntryTable table;
   private final GroupCommit commit;
   private final VotePublisher publisher;
-  private final RowStore.HistoryUpdater historyUpdater;
+  private final RowInstaller installer;
   private final LongSupplier horizonSupplier;
   private final int localIndex;
   private final WindowedMaximum negatedAckDelay = new WindowedMaximum(ACK_DELAY_WINDOW_NANOS);
@@ -55,7 +55,7 @@ public final class Replicator {
     this.table = table;
     this.commit = commit;
     this.publisher = publisher;
-    this.historyUpdater = historyUpdater;
+    this.installer = new RowInstaller(local, publisher, historyUpdater);
     this.horizonSupplier = horizonSupplier;
     this.localIndex = local.config.replicaIndex();
   }
@@ -73,6 +73,7 @@ public final class Replicator {
   public void restorePending(List<Entry> entries) {
     for (Entry entry : entries) {
       if (table.findEntry(entry.getVersion()) == null && !isPurged(entry)) {
+        local.slots.observePayload(entry);
         commit.enqueueEntry(table.addGatingPending(entry, Times.DISTANT_PAST, local.getNowNanos()));
       }
     }
@@ -86,6 +87,7 @@ public final class Replicator {
       if (payload == null || isPurged(payload)) {
         return;
       }
+      local.slots.observePayload(payload);
       inFlight = addEntry(record, payload, nowNanos);
     }
     if (record.voted()) {
@@ -114,7 +116,8 @@ public final class Replicator {
   /** Handles an entry that is overdue at a read replica. Nothing else in its record counts. */
   public void receiveRelay(Peer readReplica, EntryRecord record, long nowNanos) {
     Payload payload = record.payload();
-    if (payload != null && local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
+    if (payload != null
+        && (payload.isControl() || local.purgeBound.tryIntroduceEntry(payload.getVersion()))) {
       receiveRecord(readReplica, EntryRecord.createUntimed(payload, false), nowNanos);
     }
   }
@@ -149,6 +152,7 @@ public final class Replicator {
     boolean donorCurrent = donorVisibleThrough >= local.purgeBound.getState().readerClock();
     for (Entry row : rows) {
       if (!isPurged(row) || (donorCurrent && row.getValue() != null)) {
+        installer.repairIfMoved(row);
         acceptSavedRow(row);
       }
     }
@@ -156,11 +160,12 @@ public final class Replicator {
   }
 
   private void acceptSavedRow(Entry row) {
+    if (local.slots.hasObsoleteRow(row)) {
+      return;
+    }
     InFlightEntry inFlight = table.findEntry(row.getVersion());
     if (inFlight == null) {
-      local.environment.rowStore().installRow(row, historyUpdater);
-      local.leases.recordInstallation(row);
-      local.installHistory.recordInstallation(row.getVersion());
+      installer.installPayload(row);
       commit.enqueueSavedRow(row);
     } else {
       updateEntry(inFlight, true);
@@ -184,7 +189,7 @@ public final class Replicator {
   }
 
   private boolean isPurged(Payload payload) {
-    return local.purgeBound.coversVersion(payload.getVersion());
+    return !payload.isControl() && local.purgeBound.coversVersion(payload.getVersion());
   }
 
   /** Discards the votes of a peer's superseded incarnation, whose disk may be gone. */
@@ -293,9 +298,9 @@ public final class Replicator {
     if (inFlight.visible || !saved) {
       return;
     }
-    local.environment.rowStore().installRows(inFlight.getPayload(), historyUpdater);
-    local.leases.recordInstallation(inFlight.getPayload());
-    local.installHistory.recordInstallation(inFlight.version);
+    if (!installer.installPayload(inFlight.getPayload())) {
+      abandonWrite(inFlight, "the slot moved before the write was confirmed");
+    }
     table.markVisible(inFlight);
     if (inFlight.write != null) {
       inFlight.write.setLeaseEndNanos(local.leases.getLeaseEndNanos());

@@ -45,6 +45,7 @@ final class StreamFollower {
     byte[] key = entry.getKey();
     return (!record.isTimedVote()
             || Versions.getStamp(entry.getVersion()) <= local.getVisibleThrough())
+        && !entry.isControl()
         && table.findEntry(entry.getVersion()) == null
         && local.environment.rowStore().readCachedRow(key, 0, key.length, cachedRow)
         && cachedRow.version >= entry.getVersion();

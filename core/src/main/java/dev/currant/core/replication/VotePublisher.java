@@ -7,6 +7,7 @@ import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.Entry;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.StreamRecord;
 import java.util.ArrayList;
@@ -80,6 +81,17 @@ public final class VotePublisher {
     peer.outgoing.appendUnlimited(describePendingEntries(peer, local.getNowNanos()));
   }
 
+  /** Keeps every stream in causal order: a saved step of a move precedes all that it allowed. */
+  void publishControlRow(Entry row) {
+    if (!local.config.isReadReplica()) {
+      peers.getAllPeers().forEach(peer -> peer.appendRecord(describeSavedRow(row)));
+    }
+  }
+
+  private static EntryRecord describeSavedRow(Entry row) {
+    return EntryRecord.createSavedNotice(row.getVersion()).replacePayload(row);
+  }
+
   void openMissingStreams(long nowNanos) {
     for (Peer peer : peers.getAllPeers()) {
       if (peer.getOutgoing() == null && peer.isReachable(nowNanos)) {
@@ -91,6 +103,9 @@ public final class VotePublisher {
   private void openStream(Peer peer, long nowNanos) {
     List<StreamRecord> head =
         new ArrayList<>(peer.isReadReplica() ? List.of() : heldKeys.describeRequests());
+    if (!local.config.isReadReplica()) {
+      local.slots.getControlRows().forEach(row -> head.add(describeSavedRow(row)));
+    }
     head.addAll(table.describeRecentVotes(localIndex, peer.index));
     head.addAll(describePendingEntries(peer, nowNanos));
     peer.outgoing.openStream(head, local.clock.advanceClock(nowNanos, 0));

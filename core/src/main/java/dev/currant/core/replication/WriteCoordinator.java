@@ -287,13 +287,16 @@ public final class WriteCoordinator {
     long stamp = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
     Payload payload = write.createPayload(stamp);
     long highestStamp = Versions.getStamp(payload.getHighestVersion());
-    if (highestStamp >= write.beforeClock) {
+    if (local.slots.refusesWrite(payload)) {
+      write.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);
+    } else if (highestStamp >= write.beforeClock) {
       write.reportFailure(
           ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_WRITE_PREFIX + local.clock.readClock());
     } else if (stamp < write.afterClock) {
       write.reportFailure(ErrorCode.UNAVAILABLE, "the shard's clock is behind the write's AFTER");
     } else if (Versions.isBackfill(payload.getVersion())
-        && !local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
+        && (payload.hasRowIn(local.slots.selectSlotsPurgedBeyond(0))
+            || !local.purgeBound.tryIntroduceEntry(payload.getVersion()))) {
       write.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);
     } else {
       local.clock.observeClock(highestStamp & ~REPLICA_INDEX_MASK);

@@ -1,12 +1,19 @@
 package dev.currant.core.spi;
 
 import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One write or delete. Immutable: no holder modifies the arrays. */
 public final class Entry implements Payload {
+  /** The key of every control row is longer than any client's. */
+  public static final int CONTROL_KEY_BYTES = Limits.MAX_KEY_BYTES + 1;
+
+  private static final byte[] CONTROL_KEY =
+      "~".repeat(CONTROL_KEY_BYTES).getBytes(StandardCharsets.US_ASCII);
   private static final int OVERHEAD_BYTES = 64;
 
   private final byte[] key;
@@ -24,6 +31,16 @@ public final class Entry implements Payload {
     this.value = value;
     this.version = version;
     this.slot = slot;
+  }
+
+  /** Creates a row that records a step of a slot move. It is logged, but is in no row store. */
+  public static Entry createControl(byte[] value, long version) {
+    return new Entry(CONTROL_KEY, value, version);
+  }
+
+  @Override
+  public boolean isControl() {
+    return key.length == CONTROL_KEY_BYTES;
   }
 
   public byte[] getKey() {

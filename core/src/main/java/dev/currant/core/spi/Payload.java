@@ -1,5 +1,6 @@
 package dev.currant.core.spi;
 
+import java.util.BitSet;
 import java.util.List;
 
 /** What replicas vote on as one unit: a single entry, or a batch of them. Immutable. */
@@ -14,6 +15,21 @@ public sealed interface Payload permits Entry, EntryBatch {
   int getEntryCount();
 
   int getEntrySlot(int index);
+
+  /** See {@link Entry#createControl}. */
+  default boolean isControl() {
+    return false;
+  }
+
+  /** Returns whether a client's row of this payload lies in one of {@code slots}. */
+  default boolean hasRowIn(BitSet slots) {
+    for (int index = 0; !slots.isEmpty() && index < getEntryCount(); index++) {
+      if (slots.get(getEntrySlot(index))) {
+        return !isControl();
+      }
+    }
+    return false;
+  }
 
   /** Returns the hash by which leases list the entry's key. */
   long hashEntryKey(int index);

@@ -76,9 +76,6 @@ public interface RowStore {
    */
   void purgeTombstones(PurgeState state);
 
-  /** While blocked, the store removes no tombstone that arrived after the call. Thread-safe. */
-  void setPurgeBlocked(boolean blocked);
-
   /**
    * Makes the next start find an empty log and store, with {@code state}. The replica stops next.
    * After a crash the disk may instead be unchanged.

@@ -23,7 +23,8 @@ public sealed interface PacketSection
 
   /** Asks for the highest version of {@code key}, and for its value above {@code knownVersion}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record QuorumRequest(long id, long knownVersion, byte[] key) implements PacketSection {}
+  record QuorumRequest(long id, long knownVersion, int slotEpoch, byte[] key)
+      implements PacketSection {}
 
   /** The answer to the {@link QuorumRequest} with the same {@code id}. */
   record QuorumReply(long id, EntryRecord record) implements PacketSection {}
@@ -48,7 +49,10 @@ public sealed interface PacketSection
             case STREAM_RESET -> new StreamReset(buffer.getInt());
             case QUORUM_REQUEST ->
                 new QuorumRequest(
-                    buffer.getLong(), buffer.getLong(), EntryRecord.decodeBytes(buffer));
+                    buffer.getLong(),
+                    buffer.getLong(),
+                    buffer.getInt(),
+                    EntryRecord.decodeBytes(buffer));
             case QUORUM_REPLY -> new QuorumReply(buffer.getLong(), EntryRecord.decodeFrom(buffer));
           });
     }

@@ -9,9 +9,7 @@ import dev.currant.core.estimator.Estimator;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
-import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.replication.EntryTable;
-import dev.currant.core.spi.PurgeState;
 import org.junit.jupiter.api.Test;
 
 class GateCheckTest {
@@ -22,7 +20,8 @@ class GateCheckTest {
       new LocalReplica(
           TestReplicas.createConfig(),
           TestReplicas.createEnvironment(null),
-          TestReplicas.EMPTY_STATE);
+          TestReplicas.EMPTY_STATE,
+          TestReplicas.createMoves());
   private final PeerSet peers = new PeerSet(local);
   private final EntryTable table = new EntryTable(3, 2);
   private final Gate gate =
@@ -51,7 +50,7 @@ class GateCheckTest {
             gate.getSnapshot().lease());
     RequestOptions options = new RequestOptions();
     options.sessionClock = sessionClock;
-    GateCheck check = new GateCheck(gate, table, new PurgeBound(PurgeState.NONE));
+    GateCheck check = new GateCheck(gate, table, local);
     check.measureGap(new byte[1], 0, 1, 0, options, 0, snapshot);
     return check.gapNanos;
   }

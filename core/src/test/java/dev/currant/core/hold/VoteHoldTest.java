@@ -18,7 +18,8 @@ class VoteHoldTest {
         new LocalReplica(
             TestReplicas.createConfig(),
             TestReplicas.createEnvironment(null),
-            TestReplicas.EMPTY_STATE);
+            TestReplicas.EMPTY_STATE,
+            TestReplicas.createMoves());
     long version = local.clock.advanceClock(0, 0) + leadMillis * Times.MILLISECOND + 1;
     Entry entry = new Entry(new byte[] {1}, null, version);
 

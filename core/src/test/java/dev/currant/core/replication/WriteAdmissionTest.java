@@ -30,7 +30,8 @@ class WriteAdmissionTest {
         new LocalReplica(
             TestReplicas.createConfig(),
             TestReplicas.createEnvironment(null),
-            TestReplicas.EMPTY_STATE);
+            TestReplicas.EMPTY_STATE,
+            TestReplicas.createMoves());
     PeerSet peers = new PeerSet(local);
     GroupCommit commit = new GroupCommit(local, peers);
     WriteAdmission admission =

@@ -33,6 +33,7 @@ final class PeerLinks {
   private final EventLoop replicaLoop;
   private final @Nullable PacketProtection protection;
   private final PeerSockets bulkSockets;
+  private final @Nullable PeerTls tls;
 
   /** Live lists by member id, which the sockets read. */
   private final List<String> peerIds;
@@ -56,6 +57,7 @@ final class PeerLinks {
     this.config = config;
     this.latestConfig = config;
     this.replicaLoop = replicaLoop;
+    this.tls = tls;
     this.peerIds =
         new CopyOnWriteArrayList<>(
             Collections.nCopies(config.getTopology().getMemberIdCount(), ""));
@@ -85,6 +87,27 @@ final class PeerLinks {
         peerAddresses,
         config.getReplicaConfig().shardFingerprint(),
         bulkSockets);
+  }
+
+  /** Returns the network of another shard's voters, for a slot move. Thread-safe. */
+  PeerNetwork createShardNetwork(int shardIndex) {
+    NodeConfig current = latestConfig;
+    List<Topology.Node> voters =
+        shardIndex < current.getTopology().shards().size()
+            ? current.getTopology().getReplicas(shardIndex)
+            : List.of();
+    List<InetSocketAddress> addresses =
+        voters.stream()
+            .map(voter -> voter.getPeerAddress(current.getNode().region()))
+            .map(address -> InetSocketAddress.createUnresolved(address.host(), address.port()))
+            .toList();
+    return new PeerNetwork(
+        -1,
+        addresses,
+        current.computeShardFingerprint(shardIndex),
+        tls == null
+            ? PeerSockets.PLAIN
+            : tls.createBulkSockets(voters.stream().map(Topology.Node::id).toList()));
   }
 
   NodeConfig getLatestConfig() {

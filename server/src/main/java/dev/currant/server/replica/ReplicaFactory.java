@@ -2,17 +2,21 @@ package dev.currant.server.replica;
 
 import dev.currant.core.ReplicaNode;
 import dev.currant.core.api.Replica;
+import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.ReplicaEnvironment;
+import dev.currant.protocol.Slots;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
+import dev.currant.server.config.SlotMap;
 import dev.currant.server.io.IoThread;
 import dev.currant.storage.NodeStorage;
 import dev.currant.storage.peer.PeerNetwork;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -56,12 +60,21 @@ final class ReplicaFactory {
             storage.getLog(),
             storage.getRowStore(),
             catchUpSource);
+    MoveEnvironment moves =
+        new MoveEnvironment(
+            config.getNode().shard(),
+            listUnmovedSlots(),
+            storage.getSlotCopies(),
+            storage.createMoveTransport(network, links::createShardNetwork));
     Replica replica =
         CompletableFuture.supplyAsync(
                 () -> {
                   Replica created =
                       new ReplicaNode(
-                          config.getReplicaConfig(), environment, storage.getRecoveredState());
+                          config.getReplicaConfig(),
+                          environment,
+                          storage.getRecoveredState(),
+                          moves);
                   created.setReadReplicaIds(readReplicaIds);
                   loop.attachReplica(created);
                   return created;
@@ -77,6 +90,17 @@ final class ReplicaFactory {
             this::isSaturated);
     storage.startPeerServices(network, started);
     return started;
+  }
+
+  /** The control rows decide about every slot that has ever moved. */
+  private BitSet listUnmovedSlots() {
+    SlotMap slotMap = new SlotMap(config.getTopology());
+    BitSet slots = new BitSet();
+    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
+      slots.set(
+          slot, slotMap.getEpoch(slot) == 0 && slotMap.getOwner(slot) == config.getNode().shard());
+    }
+    return slots;
   }
 
   private boolean isSaturated() {

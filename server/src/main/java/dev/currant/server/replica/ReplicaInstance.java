@@ -2,8 +2,11 @@ package dev.currant.server.replica;
 
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.move.SlotAccess;
+import dev.currant.core.move.SlotMove;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.server.config.NodeConfig;
 import dev.currant.storage.NodeStorage;
 import dev.currant.storage.peer.ReplicaAccess;
 import java.util.List;
@@ -48,6 +51,35 @@ public record ReplicaInstance(
   @Override
   public boolean isSaturated() {
     return saturationSignal.getAsBoolean();
+  }
+
+  /** Tells the replica which of the topology's active moves involves its shard. */
+  void updateActiveMove(NodeConfig config) {
+    int shardIndex = config.getNode().shard();
+    SlotMove activeMove =
+        config.getTopology().listActiveMoves().stream()
+            .filter(
+                move -> move.sourceShard() == shardIndex || move.destinationShard() == shardIndex)
+            .map(
+                move ->
+                    new SlotMove(
+                        move.epoch(),
+                        move.sourceShard(),
+                        move.destinationShard(),
+                        move.buildSlotSet()))
+            .findFirst()
+            .orElse(null);
+    executor.execute(() -> replica.setActiveMove(activeMove));
+  }
+
+  @Override
+  public SlotAccess getSlotAccess() {
+    return replica.getSlotAccess();
+  }
+
+  @Override
+  public void receiveMoveMessage(byte[] message) {
+    replica.receiveMoveMessage(message);
   }
 
   @Override

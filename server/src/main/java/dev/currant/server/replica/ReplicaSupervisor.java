@@ -191,7 +191,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         ReplicaInstance started = factory.startReplica(storage, loop);
         outageReason = CATCHING_UP;
         instance = started;
-        watchReplica(started.replica(), storage, failure);
+        watchReplica(started, failure);
         return closeRequested.getCount() == 0;
       } finally {
         retireReplica(loop);
@@ -199,9 +199,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
     }
   }
 
-  private void watchReplica(
-      Replica replica, NodeStorage storage, AtomicReference<@Nullable Throwable> failure)
+  private void watchReplica(ReplicaInstance watched, AtomicReference<@Nullable Throwable> failure)
       throws IOException {
+    Replica replica = watched.replica();
+    NodeStorage storage = watched.storage();
+    NodeConfig moveConfig = null;
     ReplicaState loggedState = null;
     long startNanos = System.nanoTime();
     while (!awaitClose(CHECK_INTERVAL_MILLIS)) {
@@ -217,6 +219,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
         throw new IOException("it stopped itself and needs a new incarnation");
       }
       NodeConfig latestConfig = links.getLatestConfig();
+      if (!latestConfig.equals(moveConfig)) {
+        moveConfig = latestConfig;
+        watched.updateActiveMove(latestConfig);
+      }
       if (links.hasOtherMembers(latestConfig)) {
         // What it has caught up on from the replaced node says nothing about the successor's votes.
         if (state == ReplicaState.RECOVERING && links.hasOtherVoters(latestConfig)) {

@@ -119,15 +119,22 @@ public final class AvailabilityCheck {
         > shard.getContext().getNowNanos() + SETTLE_NANOS;
   }
 
-  /** Returns the mask of the nodes that a healthy node has intact links to, itself included. */
-  private int findHealthyNeighbors(int nodeIndex) {
-    Node node = shard.getNode(nodeIndex);
+  private boolean isUnhealthy(Node node) {
     NodeProcess process = node.getProcess();
-    if (process == null
+    return process == null
         || process.isImpaired()
         || !node.isServing()
         || !node.getDiskConditions().isNormal()
-        || isThrottledBeyondSettleTime(process)) {
+        || isThrottledBeyondSettleTime(process);
+  }
+
+  /**
+   * Returns the mask of the nodes that a healthy node has intact links to, itself included. A node
+   * counts as healthy if it is so in every shard.
+   */
+  private int findHealthyNeighbors(int nodeIndex) {
+    if (shard.getCluster().getShards().stream()
+        .anyMatch(each -> isUnhealthy(each.getNode(nodeIndex)))) {
       return 0;
     }
     Network network = shard.getNetwork();

@@ -1,10 +1,12 @@
 package dev.currant.simulation.check;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Shard;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +17,11 @@ public final class ConvergenceCheck {
   /** Describes the first key that differs or is behind an exposed version, if there is one. */
   public static Optional<String> findDivergence(Shard shard, DiskCopyCheck diskCopyCheck) {
     for (int keyIndex = 0; keyIndex < shard.getScenario().keyCount; keyIndex++) {
-      Entry firstRow = getVisibleRow(shard.getNode(0), keyIndex);
+      Shard owner = shard.getCluster().getOwner(keyIndex);
+      Entry firstRow = getVisibleRow(owner.getNode(0), keyIndex);
       long expectedVersion =
           Math.max(getVersion(firstRow), diskCopyCheck.getExposedVersion(keyIndex));
-      for (Node node : shard.getNodes()) {
+      for (Node node : owner.getNodes()) {
         Entry row = getVisibleRow(node, keyIndex);
         if (getVersion(row) != expectedVersion
             || !Arrays.equals(getValue(row), getValue(firstRow))) {
@@ -31,15 +34,31 @@ public final class ConvergenceCheck {
     return Optional.empty();
   }
 
+  /** Names a node that still holds a row of another shard's slot. */
+  public static Optional<String> findLeftoverRow(Cluster cluster) {
+    for (int keyIndex = 0; keyIndex < cluster.getShard(0).getScenario().keyCount; keyIndex++) {
+      List<Node> owners = cluster.getOwner(keyIndex).getNodes();
+      for (Node node : cluster.listNodes()) {
+        NodeProcess process = node.getProcess();
+        if (!owners.contains(node)
+            && process != null
+            && process.getStorage().getRowStore().getVisibleRows().getRow(keyIndex) != null) {
+          return Optional.of(node + " still holds key " + keyIndex + ", which has moved");
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Names a node that still holds a tombstone, if the scenario purges them. */
   public static Optional<String> findTombstone(Shard shard) {
-    for (Node node : shard.getNodes()) {
+    for (Node node : shard.getCluster().listNodes()) {
       NodeProcess process = node.getProcess();
       if (shard.getScenario().purgesTombstones()
           && (process == null
               || process.getStorage().getRowStore().getVisibleRows().findOldestTombstoneAbove(0)
                   != Long.MAX_VALUE)) {
-        return Optional.of("node " + node.getIndex() + " has not purged every tombstone");
+        return Optional.of(node + " has not purged every tombstone");
       }
     }
     return Optional.empty();

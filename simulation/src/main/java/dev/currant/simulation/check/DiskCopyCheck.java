@@ -3,7 +3,9 @@ package dev.currant.simulation.check;
 import dev.currant.protocol.Versions;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.Shard;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Checks durability directly on the disks. A version that a client was told about must be on W
@@ -31,7 +33,8 @@ public final class DiskCopyCheck {
 
   /** Checks every key again if a node has caught up since the last call. */
   public void checkAfterCatchUp() {
-    int lostDiskCount = shard.countLostDisks();
+    int lostDiskCount =
+        shard.getCluster().getShards().stream().mapToInt(Shard::countLostDisks).sum();
     if (lostDiskCount < previousLostDiskCount) {
       checkAllKeys();
     }
@@ -50,23 +53,29 @@ public final class DiskCopyCheck {
   }
 
   private void checkCopyCount(int keyIndex, long version, String exposure) {
-    int holderMask = 0;
-    int lostMask = 0;
-    for (Node node : shard.getVoters()) {
-      boolean holdsVersion =
-          Versions.isPurgeBound(version)
-              ? node.getDisk().getPurgeState().bound() >= version
-              : node.getDisk().holdsVersion(keyIndex, version);
-      holderMask |= holdsVersion ? 1 << node.getIndex() : 0;
-      lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
+    List<String> shortages = new ArrayList<>();
+    for (Shard holder : shard.getCluster().getShards()) {
+      int holderMask = 0;
+      int lostMask = 0;
+      for (Node node : holder.getVoters()) {
+        boolean holdsVersion =
+            Versions.isPurgeBound(version)
+                ? node.getDisk().getPurgeState().bound() >= version
+                : node.getDisk().holdsVersion(keyIndex, version);
+        holderMask |= holdsVersion ? 1 << node.getIndex() : 0;
+        lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
+      }
+      if (Integer.bitCount(holderMask | lostMask) >= shard.getScenario().writeQuorum) {
+        return;
+      }
+      shortages.add(
+          "in shard %d the disks that hold it are %s and the lost ones are %s"
+              .formatted(holder.getIndex(), formatMask(holderMask), formatMask(lostMask)));
     }
-    if (Integer.bitCount(holderMask | lostMask) < shard.getScenario().writeQuorum) {
-      throw new Violation(
-          "DISK_COPIES",
-          "version %d of key %d was %s, but the disks that hold it are %s and the lost ones are %s"
-              .formatted(
-                  version, keyIndex, exposure, formatMask(holderMask), formatMask(lostMask)));
-    }
+    throw new Violation(
+        "DISK_COPIES",
+        "version %d of key %d was %s, but %s"
+            .formatted(version, keyIndex, exposure, String.join("; ", shortages)));
   }
 
   private static String formatMask(int nodeMask) {

@@ -50,6 +50,11 @@ class BoundedRequest implements Request {
   }
 
   @Override
+  public void receiveFenceClock(long fenceClock) {
+    call.receiveFenceClock(fenceClock);
+  }
+
+  @Override
   public void replyToRead(ReadResult result, long sessionClock) {
     call.replyToRead(result, sessionClock);
   }

@@ -10,6 +10,7 @@ import dev.currant.history.Operation;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
+import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
@@ -42,7 +43,7 @@ final class CachingClient {
   private final Session refreshSession;
   private final long clockOffsetNanos;
   private final int preferredNodeIndex;
-  private final Map<Integer, LeasingConnection> connectionsByNodeIndex = new HashMap<>();
+  private final Map<Node, LeasingConnection> connectionsByNode = new HashMap<>();
   private final List<Runnable> pausedTasks = new ArrayList<>();
   private boolean paused;
 
@@ -189,13 +190,14 @@ final class CachingClient {
         cacheable ? leaseRequest : null);
   }
 
-  private @Nullable LeasingConnection openConnection(int nodeIndex) {
-    NodeProcess process = shard.getNode(nodeIndex).getProcess();
+  private @Nullable LeasingConnection openConnection(int nodeIndex, int keyIndex) {
+    Node node = shard.getCluster().drawPresumedOwner(keyIndex).getNode(nodeIndex);
+    NodeProcess process = node.getProcess();
     if (process == null) {
       return null;
     }
-    return connectionsByNodeIndex.compute(
-        nodeIndex,
+    return connectionsByNode.compute(
+        node,
         (_, connection) ->
             connection == null
                     || connection.isClosed()
@@ -228,7 +230,7 @@ final class CachingClient {
     }
 
     void sendAttempt() {
-      LeasingConnection opened = openConnection(nodeIndex);
+      LeasingConnection opened = openConnection(nodeIndex, keyIndex);
       if (opened != null) {
         connection = opened;
         clientClockNanos = clock.getMonotonicNanos() + clockOffsetNanos;
@@ -258,7 +260,7 @@ final class CachingClient {
     @Override
     public void replyToRead(ReadResult result, long sessionClock) {
       adoptResult(result);
-      token.mergeClock(nodeIndex, sessionClock);
+      mergeReplyClocks(token, nodeIndex, sessionClock, shard.getScenario().replicaCount);
       Objects.requireNonNull(connection).deliverReply(this::receiveAnswer);
     }
 

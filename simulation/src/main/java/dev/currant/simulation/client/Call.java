@@ -6,6 +6,7 @@ import dev.currant.history.Operation;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.runtime.Durations;
@@ -14,7 +15,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One read or write, from the client's choices to its outcome. It is sent once and never resent.
+ * One read or write, from the client's choices to its outcome. It is resent only after a shard
+ * refused its slot.
  */
 final class Call extends RecordedCall {
   static final long DEFAULT_TIMEOUT_NANOS = Durations.SECOND;
@@ -36,6 +38,7 @@ final class Call extends RecordedCall {
   // Clients.sendCall sets these.
   long clientClockNanos;
   long foreignSessionClock;
+  int shardIndex;
 
   // The reply sets these.
   long replySessionClock;
@@ -96,6 +99,9 @@ final class Call extends RecordedCall {
   public void replyWithError(ErrorCode code, String message) {
     errorCode = code;
     errorMessage = message;
+    if (message.equals(ErrorDetails.SLOT_NOT_SERVED) && clients.tryOtherShard(this)) {
+      return;
+    }
     clients.transmitReply(this);
   }
 
@@ -108,11 +114,12 @@ final class Call extends RecordedCall {
   public String toString() {
     return String.format(
         Locale.ROOT,
-        "%s of key %d, region %d to node %d, session %s, sent at %.3f ms: %s",
+        "%s of key %d, region %d to node %d of shard %d, session %s, sent at %.3f ms: %s",
         isBackfill ? "backfill" : isWrite ? "write" : mode + " read at p=" + confidence,
         keyIndex,
         regionIndex,
         nodeIndex,
+        shardIndex,
         session == null ? "none" : session.id(),
         sentNanos / 1e6,
         hasSucceeded()

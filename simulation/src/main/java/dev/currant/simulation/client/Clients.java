@@ -9,6 +9,7 @@ import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Request;
 import dev.currant.simulation.node.Shard;
+import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.SimulationContext;
 import java.util.Arrays;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One client per region. They send calls, merge session tokens and record the history. */
 public final class Clients {
+  private static final long REROUTE_DELAY_NANOS = Durations.MILLISECOND;
+  private static final long MAX_REROUTE_NANOS = 5 * Durations.SECOND;
+
   private final Shard shard;
   private final SimulationContext context;
   private final DiskCopyCheck diskCopyCheck;
@@ -29,8 +33,8 @@ public final class Clients {
   private final OperationBuffer history = new OperationBuffer();
   private final long[] clockSkewNanos;
 
-  /** Indexed by the client's region and then the node. */
-  private final @Nullable Connection[][] connections;
+  /** Indexed by the shard, the client's region and the node. */
+  private final @Nullable Connection[][][] connections;
 
   private final Map<ReadPath, Long> dynamicReadCounts = new EnumMap<>(ReadPath.class);
   private long acknowledgedWriteCount;
@@ -45,7 +49,8 @@ public final class Clients {
     this.writtenValues = new WrittenValues(context, shard.getScenario());
     int regionCount = shard.getScenario().replicaCount;
     long clockErrorNanos = shard.getScenario().clockErrorNanos;
-    this.connections = new Connection[regionCount][shard.getNodes().size()];
+    this.connections =
+        new Connection[shard.getCluster().getShards().size()][regionCount][shard.getNodes().size()];
     this.clockSkewNanos = new long[regionCount];
     Arrays.setAll(clockSkewNanos, _ -> context.drawUpTo(clockErrorNanos) - clockErrorNanos / 2);
   }
@@ -60,8 +65,28 @@ public final class Clients {
   /** Sends {@code calls}, which share a region and a node, in one segment of one connection. */
   void sendCalls(List<Call> calls) {
     calls.forEach(this::startCall);
+    int shardIndex = shard.getCluster().drawPresumedOwner(calls.getFirst().keyIndex).getIndex();
+    calls.forEach(call -> call.shardIndex = shardIndex);
+    transmitCalls(calls);
+  }
+
+  /** Sends a call whose slot was refused to the other shard, as a forwarding node would. */
+  boolean tryOtherShard(Call call) {
+    long elapsedNanos = context.getNowNanos() - call.sentNanos;
+    if (elapsedNanos > MAX_REROUTE_NANOS) {
+      return false;
+    }
+    call.errorCode = null;
+    call.shardIndex = 1 - call.shardIndex;
+    context
+        .events()
+        .scheduleAfter(REROUTE_DELAY_NANOS + elapsedNanos / 16, () -> transmitCalls(List.of(call)));
+    return true;
+  }
+
+  private void transmitCalls(List<Call> calls) {
     Call first = calls.getFirst();
-    Connection connection = openConnection(first.regionIndex, first.nodeIndex, false);
+    Connection connection = openConnection(first, false);
     if (connection == null) {
       calls.forEach(call -> call.replyWithError(ErrorCode.UNAVAILABLE, "no connection"));
     } else {
@@ -74,7 +99,7 @@ public final class Clients {
   /** Sends {@code request} for {@code call}; on a new connection if it has {@code stallNanos}. */
   void sendRequest(Call call, Request request, long stallNanos) {
     startCall(call);
-    Connection connection = openConnection(call.regionIndex, call.nodeIndex, stallNanos > 0);
+    Connection connection = openConnection(call, stallNanos > 0);
     long delayNanos = shard.getNetwork().drawDelayNanos(call.regionIndex, call.nodeIndex);
     Objects.requireNonNull(connection, "the node must be running")
         .sendRequest(context.events(), delayNanos + stallNanos, request);
@@ -130,7 +155,11 @@ public final class Clients {
     }
     if (call.hasSucceeded()) {
       if (call.session != null) {
-        call.session.token().mergeClock(call.nodeIndex, call.replySessionClock);
+        call.mergeReplyClocks(
+            call.session.token(),
+            call.nodeIndex,
+            call.replySessionClock,
+            shard.getScenario().replicaCount);
       }
       if (call.isWrite) {
         acknowledgedWriteCount++;
@@ -143,20 +172,23 @@ public final class Clients {
   }
 
   /** Returns null if the node is down or cut off from the region. */
-  private @Nullable Connection openConnection(int regionIndex, int nodeIndex, boolean isDedicated) {
-    NodeProcess process = shard.getNode(nodeIndex).getProcess();
+  private @Nullable Connection openConnection(Call call, boolean isDedicated) {
+    int regionIndex = call.regionIndex;
+    int nodeIndex = call.nodeIndex;
+    NodeProcess process =
+        shard.getCluster().getShard(call.shardIndex).getNode(nodeIndex).getProcess();
     if (process == null || !shard.getNetwork().isConnected(regionIndex, nodeIndex)) {
       return null;
     }
     if (isDedicated) {
       return new Connection(process.drawRequestHandler());
     }
-    Connection connection = connections[regionIndex][nodeIndex];
+    Connection connection = connections[call.shardIndex][regionIndex][nodeIndex];
     if (connection == null
         || connection.isClosed()
         || context.drawBoolean(shard.getScenario().reconnectProbability)) {
       connection = new Connection(process.drawRequestHandler());
-      connections[regionIndex][nodeIndex] = connection;
+      connections[call.shardIndex][regionIndex][nodeIndex] = connection;
     }
     return connection;
   }

@@ -6,6 +6,7 @@ import dev.currant.history.ReadRecord;
 import dev.currant.history.WriteRecord;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.node.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public abstract class RecordedCall implements Request {
   public ReadPath path = ReadPath.QUORUM;
   public @Nullable ErrorCode errorCode;
   private double statedConfidence;
+  private long fenceClock;
 
   protected RecordedCall(boolean isWrite, int keyIndex, int regionIndex) {
     this.isWrite = isWrite;
@@ -41,6 +43,18 @@ public abstract class RecordedCall implements Request {
   @Override
   public final int getKeyIndex() {
     return keyIndex;
+  }
+
+  @Override
+  public final void receiveFenceClock(long clock) {
+    fenceClock = clock;
+  }
+
+  /** Merges the clocks of this call's reply from a node. */
+  final void mergeReplyClocks(
+      SessionToken token, int nodeIndex, long sessionClock, int regionCount) {
+    token.mergeClock(nodeIndex, sessionClock);
+    token.mergeClock((nodeIndex + 1) % regionCount, fenceClock);
   }
 
   public final boolean hasSucceeded() {

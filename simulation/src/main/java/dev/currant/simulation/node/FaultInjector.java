@@ -8,6 +8,7 @@ import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and ends the faults of a scenario. */
 public final class FaultInjector {
@@ -26,22 +27,33 @@ public final class FaultInjector {
       if (fault.kind() == FaultKind.OLD_DISK) {
         events.scheduleAt(fault.startNanos() - fault.magnitude(), () -> takeBackup(fault));
       }
-      events.scheduleAt(
-          fault.startNanos(),
-          () -> {
-            context.trace().logLine("start of " + fault);
-            startFault(fault);
-            changeConditions(fault, 1);
-            changeListener.run();
-          });
-      events.scheduleAt(
-          fault.getEndNanos(),
-          () -> {
-            context.trace().logLine("end of " + fault);
-            changeConditions(fault, -1);
-            changeListener.run();
-          });
+      scheduleFault(fault, null, changeListener);
     }
+  }
+
+  /**
+   * As {@link #scheduleFaults}, for one fault. The node gets {@code oldDisk} unless that is null.
+   */
+  void scheduleFault(Fault fault, @Nullable Disk oldDisk, Runnable changeListener) {
+    EventQueue events = context.events();
+    if (oldDisk != null) {
+      events.scheduleAt(fault.startNanos(), () -> replaceDisk(fault, oldDisk));
+    }
+    events.scheduleAt(
+        fault.startNanos(),
+        () -> {
+          context.trace().logLine("start of " + fault + " in shard " + shard.getIndex());
+          startFault(fault);
+          changeConditions(fault, 1);
+          changeListener.run();
+        });
+    events.scheduleAt(
+        fault.getEndNanos(),
+        () -> {
+          context.trace().logLine("end of " + fault);
+          changeConditions(fault, -1);
+          changeListener.run();
+        });
   }
 
   private void takeBackup(Fault fault) {
@@ -130,9 +142,11 @@ public final class FaultInjector {
       case CLOCK_SLEW -> node.getClock().changeSlew(change);
       case UNLISTED_READ_REPLICA -> {
         incoming.unlistedCount += sign;
-        NodeProcess voterProcess = shard.getNode(fault.peerIndex()).getProcess();
-        if (voterProcess != null) {
-          voterProcess.updateReadReplicas();
+        for (Shard each : shard.getCluster().getShards()) {
+          NodeProcess voterProcess = each.getNode(fault.peerIndex()).getProcess();
+          if (voterProcess != null) {
+            voterProcess.updateReadReplicas();
+          }
         }
       }
       case ONE_WAY_CUT -> outgoing.cutCount += sign;

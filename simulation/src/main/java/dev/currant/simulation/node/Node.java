@@ -110,7 +110,12 @@ public final class Node {
   }
 
   void logEvent(String text) {
-    context.trace().logLine("node " + index + ": " + text);
+    context.trace().logLine(this + ": " + text);
+  }
+
+  @Override
+  public String toString() {
+    return "node " + index + (shard.getIndex() == 0 ? "" : " of shard " + shard.getIndex());
   }
 
   public int getIndex() {

@@ -3,9 +3,11 @@ package dev.currant.simulation.node;
 import dev.currant.core.ReplicaNode;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.protocol.Slots;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
@@ -13,6 +15,7 @@ import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.SimulatedStorage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -63,12 +66,20 @@ public final class NodeProcess {
             this::sendBatch,
             storage,
             storage.getRowStore(),
-            new SimulatedCatchUpSource(shard, node, scheduler, catchUpThread, storage));
+            new SimulatedCatchUpSource(shard, node, this));
+    BitSet initialSlots = new BitSet();
+    initialSlots.set(0, Slots.SLOT_COUNT, shard.getIndex() == 0);
     replica =
         new ReplicaNode(
             scenario.createReplicaConfig(node.getIndex()),
             environment,
-            node.getDisk().recoverState());
+            node.getDisk().recoverState(),
+            new MoveEnvironment(
+                shard.getIndex(),
+                initialSlots,
+                storage.getSlotCopies(),
+                new SimulatedMoveTransport(shard, node, this)));
+    shard.getCluster().gossipTopology(this);
     replica.setReadReplicaIds(shard.listReadReplicas(node.getIndex()));
     for (int count = 0; count < READER_THREAD_COUNT; count++) {
       requestHandlers.add(new RequestHandler(shard, scheduler, replica, storage.getRowStore()));
@@ -129,6 +140,7 @@ public final class NodeProcess {
       loggedState = state;
       node.logEvent(state.toString());
     }
+    shard.getCluster().observeSlots(node, replica.getSlotAccess());
     node.observeState(state);
   }
 

@@ -30,6 +30,9 @@ public interface Request {
   /** Sets every option that the client sends. */
   void copyOptionsTo(RequestOptions options);
 
+  /** Precedes a successful reply, whose token also gets {@code SlotAccess.getFenceClock}. */
+  default void receiveFenceClock(long fenceClock) {}
+
   /** Must not retain {@code result}. */
   void replyToRead(ReadResult result, long sessionClock);
 

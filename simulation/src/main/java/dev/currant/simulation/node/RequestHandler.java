@@ -7,11 +7,13 @@ import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.move.SlotAccess;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Slots;
 import dev.currant.simulation.runtime.ProcessScheduler;
@@ -198,7 +200,9 @@ public final class RequestHandler {
             callback.onFailure(ErrorCode.BUSY, "the row store refused the load");
             return;
           }
-          if (row.valueLength == Row.NO_VALUE && row.version < replica.getPurgeBound()) {
+          if (row.valueLength == Row.NO_VALUE
+              && (row.version < replica.getPurgeBound()
+                  || replica.getSlotAccess().getInheritedReaderClock(Slots.computeSlot(key)) > 0)) {
             // A scan reports no version for such a key.
             reader.beginBatch();
             reader.readAsync(key, Slots.computeSlot(key), scanOptions, callback);
@@ -214,7 +218,19 @@ public final class RequestHandler {
         new RequestCallback<>() {
           @Override
           public void onSuccess(Long sessionClock) {
-            rowStore.loadRow(key, rowConsumer);
+            SlotAccess access = replica.getSlotAccess();
+            int slot = Slots.computeSlot(key);
+            int epoch = access.getEpoch(slot);
+            boolean wasReadable = access.canRead(slot);
+            rowStore.loadRow(
+                key,
+                row -> {
+                  if (wasReadable && access.canRead(slot) && access.getEpoch(slot) == epoch) {
+                    rowConsumer.accept(row);
+                  } else {
+                    callback.onFailure(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);
+                  }
+                });
           }
 
           @Override
@@ -256,6 +272,7 @@ public final class RequestHandler {
     <T> void sendReply(T outcome, ReplyFunction<T> replyFunction) {
       long sessionClock = replica.getSessionClock();
       closeExchange();
+      request.receiveFenceClock(replica.getSlotAccess().getFenceClock());
       replyFunction.sendReply(outcome, sessionClock);
     }
 

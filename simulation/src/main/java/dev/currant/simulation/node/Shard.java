@@ -15,16 +15,20 @@ import java.util.stream.IntStream;
  * them.
  */
 public final class Shard {
+  private final Cluster cluster;
+  private final int index;
   private final SimulationContext context;
   private final Scenario scenario;
   private final Network network;
   private final KeySpace keySpace;
   private final List<Node> nodes = new ArrayList<>();
 
-  public Shard(SimulationContext context, Scenario scenario) {
+  Shard(Cluster cluster, int index, SimulationContext context, Scenario scenario, Network network) {
+    this.cluster = cluster;
+    this.index = index;
     this.context = context;
     this.scenario = scenario;
-    this.network = new Network(context, scenario.networkProfile, scenario.delayNanos);
+    this.network = network;
     this.keySpace = new KeySpace(scenario.longKeys, scenario.keySuffix);
     for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
       nodes.add(new Node(this, nodeIndex));
@@ -38,6 +42,14 @@ public final class Shard {
       lostDiskCount += node.hasLostDisk() ? 1 : 0;
     }
     return lostDiskCount;
+  }
+
+  public Cluster getCluster() {
+    return cluster;
+  }
+
+  public int getIndex() {
+    return index;
   }
 
   public SimulationContext getContext() {

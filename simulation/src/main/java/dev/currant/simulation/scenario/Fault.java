@@ -18,6 +18,10 @@ public record Fault(
     this(kind, startNanos, durationNanos, nodeIndex, nodeIndex, 0);
   }
 
+  public Fault delayBy(long delayNanos) {
+    return new Fault(kind, startNanos + delayNanos, durationNanos, nodeIndex, peerIndex, magnitude);
+  }
+
   public long getEndNanos() {
     return startNanos + durationNanos;
   }

@@ -137,7 +137,7 @@ final class FaultGenerator {
     return createFault(kind, startNanos, drawDurationNanos(), nodeIndex);
   }
 
-  private Fault createFault(FaultKind kind, long startNanos, long durationNanos, int nodeIndex) {
+  Fault createFault(FaultKind kind, long startNanos, long durationNanos, int nodeIndex) {
     int replicaCount = scenario.replicaCount;
     int peerIndex = (nodeIndex + choices.drawInt(1, Math.max(1, replicaCount - 1))) % replicaCount;
     return new Fault(kind, startNanos, durationNanos, nodeIndex, peerIndex, drawMagnitude(kind));

@@ -97,7 +97,14 @@ public final class Scenario {
 
   public final List<TrafficPhase> trafficPhases = new ArrayList<>();
   public final List<WriteBurst> writeBursts = new ArrayList<>();
+
+  /** The faults of shard 0, and of the links that all shards share. */
   public final List<Fault> faults = new ArrayList<>();
+
+  /** With any move, the run has a second shard, which starts without slots. */
+  public final List<ScheduledMove> moves = new ArrayList<>();
+
+  public final List<MoveFault> moveFaults = new ArrayList<>();
   private final List<Integer> readReplicaRegions = new ArrayList<>();
 
   /** Creates a scenario without traffic or faults, whose regions have no distance yet. */
@@ -217,6 +224,8 @@ public final class Scenario {
     trafficPhases.forEach(phase -> lines.add(phase.toString()));
     writeBursts.forEach(burst -> lines.add(burst.toString()));
     faults.forEach(fault -> lines.add(fault.toString()));
+    moves.forEach(move -> lines.add(move.toString()));
+    moveFaults.forEach(fault -> lines.add(fault.toString()));
     return lines;
   }
 }

@@ -1,5 +1,6 @@
 package dev.currant.simulation.storage;
 
+import dev.currant.core.move.SlotManifest;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Payload;
@@ -7,6 +8,7 @@ import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -30,6 +32,11 @@ public final class Disk {
 
   private LogBatch lastBatch = new LogBatch(0, 0, 0, false, List.of(), List.of());
   private long replayFloor;
+  private SlotManifest manifest = SlotManifest.EMPTY;
+
+  /** The logged control rows, which recovery installs on top of the manifest. */
+  private final List<Entry> controlRows = new ArrayList<>();
+
   private PurgeState purgeState = PurgeState.NONE;
   private @Nullable PurgeState stateAfterDiscard;
   private boolean provenComplete;
@@ -45,6 +52,8 @@ public final class Disk {
     this.pendingEntries.putAll(original.pendingEntries);
     this.lastBatch = original.lastBatch;
     this.replayFloor = original.replayFloor;
+    this.manifest = original.manifest;
+    this.controlRows.addAll(original.controlRows);
     this.purgeState = original.purgeState;
   }
 
@@ -59,7 +68,11 @@ public final class Disk {
       pendingEntries.putLast(new EntryId(entry), new LoggedEntry(entry, batch.clock()));
     }
     for (Entry entry : listEntries(batch.savedEntries())) {
-      savedRows.mergeRow(entry);
+      if (entry.isControl()) {
+        controlRows.add(entry);
+      } else {
+        savedRows.mergeRow(entry);
+      }
       pendingEntries.remove(new EntryId(entry));
     }
     while (!pendingEntries.isEmpty()
@@ -148,6 +161,22 @@ public final class Disk {
 
   public PurgeState getPurgeState() {
     return purgeState;
+  }
+
+  void writeManifest(SlotManifest newManifest) {
+    manifest = newManifest;
+  }
+
+  void deleteRows(BitSet slots) {
+    savedRows.deleteRows(slots);
+  }
+
+  SlotManifest getManifest() {
+    return manifest;
+  }
+
+  List<Entry> getControlRows() {
+    return controlRows;
   }
 
   RowTable copySavedRows() {

@@ -2,7 +2,10 @@ package dev.currant.simulation.storage;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Versions;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,22 @@ public final class RowTable {
         && row.getValue() == null
         && row.getVersion() > lowVersion
         && row.getVersion() <= highVersion;
+  }
+
+  public List<Entry> listRows(BitSet slots) {
+    List<Entry> selectedRows = new ArrayList<>();
+    for (Entry row : rows) {
+      if (row != null && row.hasRowIn(slots)) {
+        selectedRows.add(row);
+      }
+    }
+    return selectedRows;
+  }
+
+  void deleteRows(BitSet slots) {
+    if (!slots.isEmpty()) {
+      listRows(slots).forEach(row -> rows[KeySpace.decodeKeyIndex(row.getKey())] = null);
+    }
   }
 
   public int getKeyCount() {

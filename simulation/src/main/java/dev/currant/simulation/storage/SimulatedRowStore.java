@@ -1,9 +1,11 @@
 package dev.currant.simulation.storage;
 
+import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
+import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -21,7 +23,8 @@ public final class SimulatedRowStore implements RowStore {
   private final Disk disk;
   private final RowTable visibleRows;
   private long purgedBound;
-  private boolean purgeBlocked;
+  private boolean removalBlocked;
+  private final SlotCopies slotCopies;
   private final boolean[] cachedFlags;
   private final long[] writeHistories;
   private final int[] readMarks;
@@ -37,7 +40,9 @@ public final class SimulatedRowStore implements RowStore {
       SimulatedThread ioThread,
       StorageProfile profile,
       DiskConditions conditions,
-      Disk disk) {
+      Disk disk,
+      SlotCopies slotCopies) {
+    this.slotCopies = slotCopies;
     this.context = context;
     this.scheduler = scheduler;
     this.ioThread = ioThread;
@@ -158,22 +163,34 @@ public final class SimulatedRowStore implements RowStore {
           .events()
           .scheduleAfter(
               context.drawUpTo(20 * maxLoadNanos),
-              () -> ioThread.execute(() -> removeTombstones(() -> true)));
+              () ->
+                  ioThread.execute(
+                      slotCopies.getManifest().hasSlotsInTransit()
+                          ? this::resumeRemoval
+                          : () -> removeTombstones(() -> true)));
+    }
+  }
+
+  private void resumeRemoval() {
+    if (!removalBlocked) {
+      removalBlocked = true;
+      context
+          .events()
+          .scheduleAfter(
+              100 * Durations.MILLISECOND,
+              () ->
+                  ioThread.execute(
+                      () -> {
+                        removalBlocked = false;
+                        removeTombstones();
+                      }));
     }
   }
 
   private void removeTombstones(BooleanSupplier selector) {
-    if (!purgeBlocked) {
+    if (!slotCopies.getManifest().hasSlotsInTransit()) {
       visibleRows.removeTombstones(purgedBound, selector);
       disk.removeTombstones(purgedBound, selector);
-    }
-  }
-
-  @Override
-  public void setPurgeBlocked(boolean blocked) {
-    if (purgeBlocked != blocked) {
-      purgeBlocked = blocked;
-      removeTombstones();
     }
   }
 

@@ -1,11 +1,14 @@
 package dev.currant.simulation.storage;
 
+import dev.currant.core.move.SlotCopies;
+import dev.currant.core.move.SlotManifest;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.ReplicaLog;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,11 @@ public final class SimulatedStorage implements ReplicaLog {
   private final Disk disk;
   private final SimulatedThread ioThread;
   private final SimulatedRowStore rowStore;
+  private final SlotCopies slotCopies;
+
+  /** Recovery would find the rows that the batch in flight has in these slots obsolete. */
+  private final BitSet slotsDeletedInFlight = new BitSet();
+
   private @Nullable LogBatch batchInFlight;
   private boolean flushFailed;
   private long logPinEndNanos;
@@ -35,7 +43,36 @@ public final class SimulatedStorage implements ReplicaLog {
     this.conditions = conditions;
     this.disk = disk;
     this.ioThread = scheduler.createThread(0, () -> {});
-    this.rowStore = new SimulatedRowStore(context, scheduler, ioThread, profile, conditions, disk);
+    this.slotCopies = new SlotCopies(disk.getManifest(), this::writeManifest, this::executeOnDisk);
+    this.rowStore =
+        new SimulatedRowStore(context, scheduler, ioThread, profile, conditions, disk, slotCopies);
+    disk.getControlRows().forEach(slotCopies::installControlRow);
+  }
+
+  private void writeManifest(SlotManifest manifest, BitSet deletedSlots) {
+    RowTable rows = rowStore.getVisibleRows();
+    rows.deleteRows(deletedSlots);
+    disk.deleteRows(deletedSlots);
+    slotsDeletedInFlight.or(deletedSlots);
+    persistVisibleRows(1);
+    disk.writeManifest(manifest);
+  }
+
+  private void executeOnDisk(Runnable task) {
+    long delayNanos = conditions.throttleNanos + context.drawUpTo(4 * profile.flushNanos());
+    context.events().scheduleAfter(delayNanos, () -> ioThread.execute(task));
+  }
+
+  private void persistBatch(LogBatch batch) {
+    disk.persistBatch(batch);
+    disk.deleteRows(slotsDeletedInFlight);
+    if (!slotsDeletedInFlight.isEmpty()) {
+      persistVisibleRows(1);
+    }
+  }
+
+  public SlotCopies getSlotCopies() {
+    return slotCopies;
   }
 
   @Override
@@ -46,6 +83,7 @@ public final class SimulatedStorage implements ReplicaLog {
       throw new IllegalStateException("appendBatch was called with a batch in flight");
     }
     batchInFlight = batch;
+    slotsDeletedInFlight.clear();
     throttleEndNanos = context.getNowNanos() + conditions.throttleNanos;
     long flushNanos = profile.flushNanos() / 2 + context.drawUpTo(profile.flushNanos());
     context
@@ -58,7 +96,7 @@ public final class SimulatedStorage implements ReplicaLog {
       return;
     }
     batchInFlight = null;
-    disk.persistBatch(batch);
+    persistBatch(batch);
     if (context.getNowNanos() >= logPinEndNanos
         && context.drawBoolean(profile.truncateProbability())) {
       disk.truncateLog();
@@ -66,9 +104,9 @@ public final class SimulatedStorage implements ReplicaLog {
     ioThread.execute(onDurable);
   }
 
-  /** Keeps the whole log until {@code endNanos}, for the replay that follows a snapshot. */
-  public void pinLogUntil(long endNanos) {
-    logPinEndNanos = endNanos;
+  /** Keeps the whole log for {@code durationNanos}, for the replay that follows a snapshot. */
+  public void pinLogFor(long durationNanos) {
+    logPinEndNanos = context.getNowNanos() + durationNanos;
   }
 
   /** Makes the flush in progress, or else the next one, fail: it never reports completion. */
@@ -88,9 +126,12 @@ public final class SimulatedStorage implements ReplicaLog {
   /** Decides which unsynced data the disk keeps when the process ends. */
   public void settleUnsyncedData() {
     if (batchInFlight != null && context.drawBoolean(0.3)) {
-      disk.persistBatch(batchInFlight);
+      persistBatch(batchInFlight);
     }
-    double survivalProbability = context.drawBoolean(0.7) ? 0 : context.random().nextDouble();
+    persistVisibleRows(context.drawBoolean(0.7) ? 0 : context.random().nextDouble());
+  }
+
+  private void persistVisibleRows(double survivalProbability) {
     RowTable rows = rowStore.getVisibleRows();
     for (int keyIndex = 0; keyIndex < rows.getKeyCount(); keyIndex++) {
       Entry row = rows.getRow(keyIndex);

@@ -6,6 +6,7 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.OperationBuffer;
 import dev.currant.protocol.Versions;
+import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.FaultInjector;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
@@ -49,7 +50,8 @@ public final class TrafficRun {
     plan = new TrafficPlan(settings);
     SplittableRandom random = new SplittableRandom(settings.seed());
     shard =
-        new Shard(new SimulationContext(events, random, new Trace(events, null)), plan.scenario);
+        new Cluster(new SimulationContext(events, random, new Trace(events, null)), plan.scenario)
+            .getShard(0);
     checker = new HistoryChecker(plan.saleKeys::get);
     idealGate = new IdealGate(plan);
     statistics = new TrafficStatistics(plan, idealGate);

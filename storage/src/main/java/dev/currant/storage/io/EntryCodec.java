@@ -83,7 +83,7 @@ public final class EntryCodec {
     int keyLength = Short.toUnsignedInt(source.getShort());
     int valueLength = source.getInt();
     long version = source.getLong();
-    if (keyLength > Limits.MAX_KEY_BYTES
+    if (keyLength > Entry.CONTROL_KEY_BYTES
         || valueLength < TOMBSTONE_LENGTH
         || valueLength > Limits.MAX_VALUE_BYTES
         || keyLength + Math.max(0, valueLength) > source.remaining()) {

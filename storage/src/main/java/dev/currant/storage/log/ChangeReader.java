@@ -122,7 +122,9 @@ public final class ChangeReader {
      * The log is not in order of version, so a logged value could undo a newer one at the reader.
      */
     private void addEntry(Entry logged) throws IOException {
-      if (logged.getSlot() < range.firstSlot() || logged.getSlot() >= range.endSlot()) {
+      if (logged.isControl()
+          || logged.getSlot() < range.firstSlot()
+          || logged.getSlot() >= range.endSlot()) {
         return;
       }
       ByteBuffer key = ByteBuffer.wrap(logged.getKey());

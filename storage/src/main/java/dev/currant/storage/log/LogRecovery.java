@@ -1,5 +1,6 @@
 package dev.currant.storage.log;
 
+import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.RecoveredState;
@@ -189,8 +190,12 @@ public final class LogRecovery {
   }
 
   private void installEntries(List<Entry> entries) throws IOException {
+    SlotCopies copies = rowStore.getSlotCopies();
+    entries.stream().filter(Entry::isControl).forEach(copies::installControlRow);
     for (Entry entry : entries) {
-      rowStore.installRow(entry, (previousVersion, history, version) -> 0);
+      if (!entry.isControl() && !copies.getManifest().isObsolete(entry)) {
+        rowStore.installRow(entry, (previousVersion, history, version) -> 0);
+      }
     }
     if (rowStore.isBacklogged()) {
       rowStore.writeInstalledRows();

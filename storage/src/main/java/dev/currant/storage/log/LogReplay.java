@@ -17,6 +17,11 @@ public final class LogReplay {
     void visitBatch(long clock, ByteBuffer savedEntries) throws IOException;
   }
 
+  /** As {@link BatchVisitor}, with the offset of each batch in its segment. */
+  public interface OffsetVisitor {
+    void visitBatch(long clock, long offset, ByteBuffer savedEntries) throws IOException;
+  }
+
   /** Receives records in order. */
   interface RecordVisitor {
     /** Returns whether to continue. {@code offset} is the record's in its segment. */
@@ -59,11 +64,22 @@ public final class LogReplay {
 
   /** Fails if retention deletes a segment before it is read. */
   public void visitBatches(long sinceClock, BatchVisitor visitor) throws IOException {
+    visitBatchesAfter(sinceClock, 0, (clock, _, entries) -> visitor.visitBatch(clock, entries));
+  }
+
+  /**
+   * As {@link #visitBatches}. {@code offsetHint} is the offset of the batch of {@code sinceClock},
+   * or 0.
+   */
+  public void visitBatchesAfter(long sinceClock, long offsetHint, OffsetVisitor visitor)
+      throws IOException {
     visitRecords(
-        sinceClock + 1,
-        0,
-        (record, _) -> {
-          visitor.visitBatch(record.getHeader().clock(), record.getSavedEntries());
+        offsetHint == 0 ? sinceClock + 1 : sinceClock,
+        offsetHint,
+        (record, offset) -> {
+          if (record.getHeader().clock() > sinceClock) {
+            visitor.visitBatch(record.getHeader().clock(), offset, record.getSavedEntries());
+          }
           return true;
         });
   }

@@ -54,8 +54,12 @@ final class CatchUpProgress {
       status.put("catch_up_percent", Long.toString(getPercent()));
       status.put("catch_up_seconds_left", Long.toString(estimateSecondsLeft()));
     }
-    status.put("catch_up_received_rows", Long.toString(receivedRows));
-    status.put("catch_up_received_bytes", Long.toString(receivedBytes));
+    describeTotals("catch_up_received", status);
+  }
+
+  synchronized void describeTotals(String prefix, Map<String, String> status) {
+    status.put(prefix + "_rows", Long.toString(receivedRows));
+    status.put(prefix + "_bytes", Long.toString(receivedBytes));
   }
 
   private long getPercent() {

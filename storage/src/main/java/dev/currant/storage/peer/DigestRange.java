@@ -9,12 +9,23 @@ import java.nio.ByteBuffer;
  *
  * @param settledClock a key with a higher version on either replica is left out
  * @param purgeBound tombstones up to it are left out
+ * @param moveEpoch both replicas must have completed this move, and no later one
  */
 record DigestRange(
-    long startPosition, long endPosition, long settledClock, long hashSeed, long purgeBound) {
+    long startPosition,
+    long endPosition,
+    long settledClock,
+    long hashSeed,
+    long purgeBound,
+    long moveEpoch) {
   static DigestRange readRange(ByteBuffer source) {
     return new DigestRange(
-        source.getLong(), source.getLong(), source.getLong(), source.getLong(), source.getLong());
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        source.getLong());
   }
 
   /** A digest is the sum of these over its rows. */
@@ -24,12 +35,13 @@ record DigestRange(
 
   /** Returns a frame that starts with this range and has room for {@code numberCount} more. */
   ByteBuffer startFrame(int numberCount) {
-    return FrameConnection.allocateFrame((5 + numberCount) * Long.BYTES)
+    return FrameConnection.allocateFrame((6 + numberCount) * Long.BYTES)
         .putLong(startPosition)
         .putLong(endPosition)
         .putLong(settledClock)
         .putLong(hashSeed)
-        .putLong(purgeBound);
+        .putLong(purgeBound)
+        .putLong(moveEpoch);
   }
 
   boolean isSettled(long version) {

@@ -1,9 +1,9 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.move.SlotManifest;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.protocol.Slots;
-import dev.currant.storage.io.EntryCodec;
 import dev.currant.storage.log.LogReplay;
 import dev.currant.storage.log.WriteAheadLog;
 import dev.currant.storage.peer.FrameConnection.Frame;
@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.List;
 
 /** Answers the requests of peers that catch up or compare rows. Thread-safe. */
 final class Donor {
@@ -35,6 +34,7 @@ final class Donor {
   private final WriteAheadLog log;
   private final ImportProgress importProgress;
   private final ReplicaAccess replica;
+  private final MoveDonor moveDonor;
   private final RepairThrottle repairThrottle;
 
   /** Identifies this incarnation's log, in which a peer may resume an interrupted replay. */
@@ -51,17 +51,23 @@ final class Donor {
     this.log = log;
     this.importProgress = importProgress;
     this.replica = replica;
+    this.moveDonor = new MoveDonor(log, importProgress, replica);
   }
 
   void answerRequest(Frame request, FrameConnection connection) throws IOException {
     ByteBuffer payload = request.payload();
     switch (request.type()) {
       case REPLAY_REQUEST -> sendReplay(payload, connection);
-      case SNAPSHOT_REQUEST -> sendSnapshot(payload.getLong(), payload.getLong(), connection);
+      case SNAPSHOT_REQUEST ->
+          sendSnapshot(payload.getLong(), payload.getLong(), (int) payload.getLong(), connection);
       case DIGEST_REQUEST -> sendDigest(readRange(payload), payload, connection);
       case REPAIR_REQUEST -> sendNewerRows(readRange(payload), payload, connection);
       case HOT_KEYS_REQUEST ->
           HotKeyTransfer.sendKeys(rowStore, new RowSender(connection, replica, FrameType.HOT_KEYS));
+      case MOVE_MESSAGE -> moveDonor.receiveMessage(payload);
+      case CHANGES_REQUEST -> moveDonor.sendChanges(payload, connection);
+      case SIZE_REQUEST ->
+          connection.sendNumbers(FrameType.SIZE, rowStore.getDatabase().getSizeBytes());
       case BATCH -> receiveBatch(payload);
       default -> throw new ProtocolException(request.type() + " is not a request");
     }
@@ -106,6 +112,10 @@ final class Donor {
     }
     connection.sendNumbers(FrameType.REPLAY_START, resumeId, replay.getBytesAfter(startClock));
     RowSender sender = new RowSender(connection, replica, FrameType.ENTRIES);
+    // These decide which of the replayed rows are obsolete, and may no longer be in the log.
+    for (Entry row : getManifest().getControlRows()) {
+      sender.addEntry(row);
+    }
     log.pinLog(startClock);
     replay.visitBatches(
         startClock,
@@ -116,14 +126,25 @@ final class Donor {
     sender.finishRows(replay.getVisibleThrough());
   }
 
-  private void sendSnapshot(long firstSlot, long endSlot, FrameConnection connection)
+  private void sendSnapshot(long firstSlot, long endSlot, int moveEpoch, FrameConnection connection)
       throws IOException {
     if (firstSlot < 0 || firstSlot >= endSlot || endSlot > Slots.SLOT_COUNT) {
       throw new ProtocolException("invalid slot range " + firstSlot + " to " + endSlot);
     }
     long visibleThrough = Math.max(log.getInstalledThrough(), importProgress.getMinimumClock());
     log.pinLog(visibleThrough);
-    connection.sendNumbers(FrameType.SNAPSHOT_START, visibleThrough);
+    SlotManifest manifest = getManifest();
+    if (moveEpoch != SnapshotOrigin.OWN_SHARD) {
+      moveDonor.requireDonor(moveEpoch);
+    }
+    // Deletes the rows that the manifest has disowned.
+    rowStore.getSlotCopies().flushManifest();
+    byte[] encoded = manifest.encodeManifest();
+    connection.sendFrame(
+        FrameType.SNAPSHOT_START,
+        FrameConnection.allocateFrame(Long.BYTES + encoded.length)
+            .putLong(visibleThrough)
+            .put(encoded));
     RowSender sender = new RowSender(connection, replica, FrameType.ROWS);
     long[] rowCount = {0};
     rowStore
@@ -132,13 +153,30 @@ final class Donor {
             RowCodec.getSlotPosition((int) firstSlot),
             RowCodec.getSlotPosition((int) endSlot),
             row -> {
+              if (rowCount[0] == 0) {
+                requireManifest(manifest);
+              }
               if (++rowCount[0] % ROWS_PER_PIN_RENEWAL == 0) {
                 log.pinLog(visibleThrough);
               }
               row.writeRow(sender.reserveRow(row.getSizeBytes()));
               return true;
             });
+    if (rowCount[0] == 0) {
+      requireManifest(manifest);
+    }
     sender.finishRows(0);
+  }
+
+  private SlotManifest getManifest() {
+    return rowStore.getSlotCopies().getManifest();
+  }
+
+  /** An iterator shows the rows as they were at its start, so one check covers them all. */
+  private void requireManifest(SlotManifest expected) throws IOException {
+    if (!getManifest().equals(expected)) {
+      throw new IOException("a move took a step while the rows were read");
+    }
   }
 
   private void sendDigest(DigestRange range, ByteBuffer request, FrameConnection connection)
@@ -186,8 +224,7 @@ final class Donor {
           if (range.isSettled(version)
               && !row.isPurgedBy(range.purgeBound())
               && version > peerVersions.get(row.hashKey(range.hashSeed()))) {
-            Entry entry = row.toEntry();
-            EntryCodec.writeEntry(entry, sender.reserveRow(EntryCodec.computeSize(List.of(entry))));
+            sender.addEntry(row.toEntry());
           }
           return true;
         });
@@ -195,7 +232,13 @@ final class Donor {
   }
 
   private void visitRange(DigestRange range, RowDatabase.RowVisitor visitor) throws IOException {
+    SlotManifest manifest = getManifest();
+    if (manifest.hasSlotsInTransit() || manifest.getSettledEpoch() != range.moveEpoch()) {
+      throw new IOException("the replicas are at different steps of a move");
+    }
+    rowStore.getSlotCopies().flushManifest();
     rowStore.getScanner().visitRows(range.startPosition(), range.endPosition(), visitor);
+    requireManifest(manifest);
   }
 
   private static DigestRange readRange(ByteBuffer request) throws ProtocolException {

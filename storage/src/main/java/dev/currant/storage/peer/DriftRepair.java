@@ -1,5 +1,6 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.move.SlotCopies;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.log.WriteAheadLog;
 import dev.currant.storage.rows.RowCodec;
@@ -40,6 +41,7 @@ final class DriftRepair implements AutoCloseable {
 
   private final PeerNetwork network;
   private final RowScanner scanner;
+  private final SlotCopies slotCopies;
   private final WriteAheadLog log;
   private final ReplicaAccess replica;
   private final StorageThreads threads;
@@ -52,11 +54,13 @@ final class DriftRepair implements AutoCloseable {
   DriftRepair(
       PeerNetwork network,
       RowScanner scanner,
+      SlotCopies slotCopies,
       WriteAheadLog log,
       ReplicaAccess replica,
       StorageThreads threads) {
     this.network = network;
     this.scanner = scanner;
+    this.slotCopies = slotCopies;
     this.log = log;
     this.replica = replica;
     this.threads = threads;
@@ -93,7 +97,7 @@ final class DriftRepair implements AutoCloseable {
     long delayNanos = RETRY_DELAY_NANOS;
     while (threads.sleepUnlessStopping(delayNanos)) {
       delayNanos = RETRY_DELAY_NANOS;
-      if (!replica.isServing()) {
+      if (!replica.isServing() || slotCopies.getManifest().hasSlotsInTransit()) {
         continue;
       }
       try {
@@ -208,6 +212,7 @@ final class DriftRepair implements AutoCloseable {
       long settledClock = log.getInstalledThrough() - SETTLING_NANOS;
       long hashSeed = ThreadLocalRandom.current().nextLong();
       long purgeBound = replica.getPurgeBound();
+      int moveEpoch = slotCopies.getManifest().getSettledEpoch();
       long endPosition =
           scanner.visitPage(
               startPosition,
@@ -221,7 +226,9 @@ final class DriftRepair implements AutoCloseable {
                 rowCount++;
                 sizeBytes += row.getSizeBytes();
               });
-      range = new DigestRange(startPosition, endPosition, settledClock, hashSeed, purgeBound);
+      range =
+          new DigestRange(
+              startPosition, endPosition, settledClock, hashSeed, purgeBound, moveEpoch);
     }
 
     long getPacedRowCount() {

@@ -1,5 +1,6 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Entry;
 import dev.currant.storage.io.EntryCodec;
 import dev.currant.storage.io.StorageThreads;
@@ -49,6 +50,19 @@ final class EntryReceiver {
     }
     acquirePermits(permits, MAX_UNACCEPTED_FRAME_COUNT, owner);
     return StreamEnd.readEnd(frame.payload());
+  }
+
+  /**
+   * Returns once the replica has accepted {@code rows}. Fails if {@code owner} is closed meanwhile.
+   */
+  static void deliverRows(List<Entry> rows, OpenConnections owner, CatchUpSource.Listener listener)
+      throws IOException {
+    if (!rows.isEmpty()) {
+      Semaphore accepted = new Semaphore(0);
+      rows.forEach(row -> listener.observeDonorClock(row.getVersion()));
+      listener.deliverRows(rows, accepted::release);
+      acquirePermits(accepted, 1, owner);
+    }
   }
 
   private static void acquirePermits(Semaphore permits, int count, OpenConnections owner)

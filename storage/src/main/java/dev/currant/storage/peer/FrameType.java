@@ -20,10 +20,13 @@ enum FrameType {
   /** Donor: the clock that every slot needs, first and last slot in use, approximate size. */
   SNAPSHOT_REQUIRED,
 
-  /** First slot, end slot. {@link #SNAPSHOT_START}, {@link #ROWS} and {@link #END} answer it. */
+  /**
+   * First slot, end slot, and the epoch of the move or 0. {@link #SNAPSHOT_START}, {@link #ROWS}
+   * and {@link #END} answer it.
+   */
   SNAPSHOT_REQUEST,
 
-  /** Donor: the clock by which the rows include every saved entry. */
+  /** Donor: the clock by which the rows include every saved entry, and its slot manifest. */
   SNAPSHOT_START,
 
   /** A {@link DigestRange}, then hashes of keys to leave out. {@link #DIGEST} answers it. */
@@ -54,5 +57,20 @@ enum FrameType {
   HOT_KEYS_REQUEST,
 
   /** Donor: its clock, and keys that each follow their 16-bit length. */
-  HOT_KEYS
+  HOT_KEYS,
+  /** A message about a slot move. It has no answer. */
+  MOVE_MESSAGE,
+  /** Empty. {@link #SIZE} answers it. */
+  SIZE_REQUEST,
+  /** Donor: the approximate size of all its rows. */
+  SIZE,
+  /**
+   * A move's epoch, since clock, {@link LogPosition} and slots. An empty {@link #SNAPSHOT_REQUIRED}
+   * may answer it.
+   */
+  CHANGES_REQUEST,
+  /** Donor: its final attempt. {@link #ENTRIES}, {@link #END} and {@link #LOG_POSITION} follow. */
+  CHANGES_START,
+  /** Donor: the last batch that it sent. */
+  LOG_POSITION
 }

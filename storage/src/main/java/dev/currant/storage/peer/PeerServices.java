@@ -1,5 +1,6 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.move.MoveTransport;
 import dev.currant.core.spi.BatchTransport;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.storage.io.DurableFiles;
@@ -10,6 +11,7 @@ import dev.currant.storage.rows.ImportProgress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,7 @@ public final class PeerServices implements AutoCloseable {
       new StorageThreads(error -> LOG.error("A transfer between replicas failed", error));
   private volatile @Nullable TcpCatchUpSource catchUpSource;
   private @Nullable TcpBatchTransport batchTransport;
+  private volatile @Nullable TcpMoveTransport moveTransport;
   private volatile @Nullable DonorServer donorServer;
   private volatile @Nullable DriftRepair driftRepair;
 
@@ -37,7 +40,11 @@ public final class PeerServices implements AutoCloseable {
     ImportProgress importProgress = new ImportProgress(rowStore.getDatabase());
     target =
         new SnapshotImport.Target(
-            rowStore, importProgress, importDirectory, new CatchUpProgress(), log::getPurgeState);
+            rowStore,
+            importProgress,
+            importDirectory.resolve("catch-up"),
+            new CatchUpProgress(),
+            log::getPurgeState);
   }
 
   public synchronized CatchUpSource createCatchUpSource(PeerNetwork network) {
@@ -57,6 +64,21 @@ public final class PeerServices implements AutoCloseable {
     return batchTransport;
   }
 
+  /** {@code shardNetworks} gives the voters of another shard by its index. */
+  public synchronized MoveTransport createMoveTransport(
+      PeerNetwork network, IntFunction<PeerNetwork> shardNetworks) {
+    SnapshotImport.Target moveTarget =
+        new SnapshotImport.Target(
+            target.rowStore(),
+            target.importProgress(),
+            target.directory().resolveSibling("move"),
+            new CatchUpProgress(),
+            target.purgeState());
+    TcpMoveTransport transport = new TcpMoveTransport(network, shardNetworks, moveTarget, threads);
+    moveTransport = transport;
+    return transport;
+  }
+
   public synchronized void startServices(PeerNetwork network, ReplicaAccess replica)
       throws IOException {
     if (donorServer != null || threads.isStopping()) {
@@ -74,7 +96,13 @@ public final class PeerServices implements AutoCloseable {
     server.startServer();
     if (repairRowsPerSecond > 0) {
       DriftRepair repair =
-          new DriftRepair(network, target.rowStore().getScanner(), log, replica, threads);
+          new DriftRepair(
+              network,
+              target.rowStore().getScanner(),
+              target.rowStore().getSlotCopies(),
+              log,
+              replica,
+              threads);
       driftRepair = repair;
       repair.startRepair(repairRowsPerSecond);
     }
@@ -82,6 +110,9 @@ public final class PeerServices implements AutoCloseable {
 
   public void describeStatus(Map<String, String> status) {
     target.progress().describeStatus(status);
+    if (moveTransport != null) {
+      moveTransport.describeStatus(status);
+    }
     if (driftRepair != null) {
       driftRepair.describeStatus(status);
     }
@@ -96,6 +127,9 @@ public final class PeerServices implements AutoCloseable {
       }
       if (batchTransport != null) {
         batchTransport.close();
+      }
+      if (moveTransport != null) {
+        moveTransport.close();
       }
       if (driftRepair != null) {
         driftRepair.close();

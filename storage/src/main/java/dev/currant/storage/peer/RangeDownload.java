@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,12 @@ final class RangeDownload implements AutoCloseable {
    * A part of a snapshot that is ready for import.
    *
    * @param file null if the slots have no rows
+   * @param acceptedSlots the file has no rows of other slots
    */
   record Chunk(
       @Nullable Path file,
       SlotRange slots,
+      BitSet acceptedSlots,
       long visibleThrough,
       long donorClock,
       long purgeBound) {}
@@ -36,6 +39,7 @@ final class RangeDownload implements AutoCloseable {
       SnapshotPlan plan,
       CatchUpProgress progress,
       Supplier<PurgeState> purgeState,
+      SnapshotOrigin origin,
       Consumer<Chunk> chunkConsumer) {}
 
   private static final long MIN_FILE_BYTES = 64L << 20;
@@ -48,6 +52,7 @@ final class RangeDownload implements AutoCloseable {
   private final StoredRow row = new StoredRow();
   private @Nullable SnapshotFileWriter writer;
   private long fileBytes;
+  private BitSet acceptedSlots = new BitSet();
   private int chunkFirstSlot;
   private int currentSlot;
   private long visibleThrough;
@@ -69,8 +74,14 @@ final class RangeDownload implements AutoCloseable {
   }
 
   void downloadRange(FrameConnection connection) throws IOException {
-    connection.sendNumbers(FrameType.SNAPSHOT_REQUEST, range.firstSlot(), range.endSlot());
-    visibleThrough = connection.receiveFrame().requireType(FrameType.SNAPSHOT_START).getLong();
+    connection.sendNumbers(
+        FrameType.SNAPSHOT_REQUEST,
+        range.firstSlot(),
+        range.endSlot(),
+        destination.origin().getMoveEpoch());
+    ByteBuffer start = connection.receiveFrame().requireType(FrameType.SNAPSHOT_START);
+    visibleThrough = start.getLong();
+    acceptedSlots = destination.origin().acceptManifest(start);
     requireAcceptedRows(destination.purgeState().get(), visibleThrough, purgeBound);
     Frame frame = connection.receiveFrame();
     for (; frame.type() != FrameType.END; frame = connection.receiveFrame()) {
@@ -107,6 +118,9 @@ final class RangeDownload implements AutoCloseable {
         finishChunk(slot);
       }
       currentSlot = slot;
+      if (!acceptedSlots.get(slot)) {
+        continue;
+      }
       if (writer == null) {
         Path path = destination.directory().resolve(chunkFirstSlot + ".sst");
         writer = destination.database().createFileWriter(path);
@@ -123,7 +137,7 @@ final class RangeDownload implements AutoCloseable {
     SlotRange slots = new SlotRange(chunkFirstSlot, endSlot);
     destination
         .chunkConsumer()
-        .accept(new Chunk(file, slots, visibleThrough, donorClock, purgeBound));
+        .accept(new Chunk(file, slots, acceptedSlots, visibleThrough, donorClock, purgeBound));
     chunkFirstSlot = endSlot;
     fileBytes = 0;
   }

@@ -1,5 +1,6 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.move.SlotAccess;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowBatch;
 import java.util.List;
@@ -13,6 +14,11 @@ public interface ReplicaAccess {
   long getPurgeBound();
 
   boolean isServing();
+
+  SlotAccess getSlotAccess();
+
+  /** Passes the argument to {@code Replica.receiveMoveMessage}. */
+  void receiveMoveMessage(byte[] message);
 
   /** While this is true, bulk transfers to peers run at a fraction of their speed. */
   boolean isReadLatencyHigh();

@@ -1,8 +1,10 @@
 package dev.currant.storage.peer;
 
+import dev.currant.core.spi.Entry;
 import dev.currant.storage.io.EntryCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /** Packs rows into frames, and paces them by the donor's read latency. One thread owns it. */
@@ -37,6 +39,10 @@ final class RowSender {
       frame = ByteBuffer.allocate(rowsStart + sizeBytes).position(rowsStart);
     }
     return frame;
+  }
+
+  void addEntry(Entry entry) throws IOException {
+    EntryCodec.writeEntry(entry, reserveRow(EntryCodec.computeSize(List.of(entry))));
   }
 
   /** Adds all the encoded saved entries of the log batch with {@code clock}. */

@@ -37,6 +37,11 @@ final class SnapshotImport {
       CatchUpProgress progress,
       Supplier<PurgeState> purgeState) {}
 
+  /** Learns of imported slots. {@code clocks} has the donor's {@code visibleThrough} by slot. */
+  interface ImportListener {
+    void recordImport(BitSet slots, long[] clocks) throws IOException;
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotImport.class);
 
   /** Each import flushes the memtable, so files are imported in groups. */
@@ -45,6 +50,7 @@ final class SnapshotImport {
   private final Target target;
   private final OpenConnections connections;
   private final int donorIndex;
+  private final SnapshotOrigin origin;
   private final LongConsumer donorClockObserver;
   private final Queue<SlotRange> waitingRanges = new ConcurrentLinkedQueue<>();
   private final Queue<Chunk> finishedChunks = new ConcurrentLinkedQueue<>();
@@ -53,7 +59,12 @@ final class SnapshotImport {
   private final StorageThreads threads = new StorageThreads(this::recordFailure);
 
   SnapshotImport(
-      Target target, OpenConnections connections, int donorIndex, LongConsumer donorClockObserver) {
+      Target target,
+      OpenConnections connections,
+      int donorIndex,
+      SnapshotOrigin origin,
+      LongConsumer donorClockObserver) {
+    this.origin = origin;
     this.target = target;
     this.connections = connections;
     this.donorIndex = donorIndex;
@@ -62,8 +73,15 @@ final class SnapshotImport {
 
   /** After a failure, the chunks that had arrived are imported, and are not fetched again. */
   void importSnapshot(SnapshotPlan plan) throws IOException {
-    waitingRanges.addAll(
-        plan.splitSlots(target.importProgress().findSlotsBefore(plan.requiredClock())));
+    ImportProgress imported = target.importProgress();
+    importSlots(
+        plan,
+        imported.findSlotsBefore(plan.requiredClock()),
+        (_, clocks) -> imported.raiseClocks(clocks));
+  }
+
+  void importSlots(SnapshotPlan plan, BitSet slots, ImportListener listener) throws IOException {
+    waitingRanges.addAll(plan.splitSlots(slots));
     int usedSlotCount = plan.countUsedSlots(0, Slots.SLOT_COUNT);
     int missingSlotCount =
         waitingRanges.stream()
@@ -82,9 +100,9 @@ final class SnapshotImport {
     try {
       startDownloads(plan);
       while (threads.sleepUnlessStopping(IMPORT_INTERVAL_NANOS)) {
-        target.rowStore().runWithoutPurge(this::importFinishedChunks);
+        target.rowStore().runWithoutPurge(() -> importFinishedChunks(listener));
       }
-      target.rowStore().runWithoutPurge(this::importFinishedChunks);
+      target.rowStore().runWithoutPurge(() -> importFinishedChunks(listener));
     } catch (IOException | RuntimeException error) {
       connections.close();
       throw error;
@@ -106,6 +124,7 @@ final class SnapshotImport {
             plan,
             target.progress(),
             target.purgeState(),
+            origin,
             finishedChunks::add);
     int threadCount =
         Math.min(
@@ -144,9 +163,10 @@ final class SnapshotImport {
     firstFailure.compareAndSet(null, failure);
   }
 
-  private void importFinishedChunks() throws IOException {
+  private void importFinishedChunks(ImportListener listener) throws IOException {
     List<Path> files = new ArrayList<>();
     BitSet slots = new BitSet();
+    BitSet acceptedSlots = new BitSet();
     long[] clocks = new long[Slots.SLOT_COUNT];
     long donorClock = 0;
     for (Chunk chunk; (chunk = finishedChunks.poll()) != null; ) {
@@ -154,6 +174,9 @@ final class SnapshotImport {
           target.purgeState().get(), chunk.visibleThrough(), chunk.purgeBound());
       SlotRange range = chunk.slots();
       slots.set(range.firstSlot(), range.endSlot());
+      BitSet chunkSlots = chunk.acceptedSlots().get(0, range.endSlot());
+      chunkSlots.clear(0, range.firstSlot());
+      acceptedSlots.or(chunkSlots);
       Arrays.fill(clocks, range.firstSlot(), range.endSlot(), chunk.visibleThrough());
       donorClock = Math.max(donorClock, chunk.donorClock());
       if (chunk.file() != null) {
@@ -166,9 +189,14 @@ final class SnapshotImport {
     donorClockObserver.accept(donorClock);
     // A cancelled fetch's listener may have ignored the clock.
     connections.requireOpen();
-    if (!files.isEmpty()) {
-      target.rowStore().importFiles(files, slots, donorClock);
-    }
-    target.importProgress().raiseClocks(clocks);
+    long maxVersion = donorClock;
+    origin.importRows(
+        acceptedSlots,
+        () -> {
+          if (!files.isEmpty()) {
+            target.rowStore().importFiles(files, slots, maxVersion);
+          }
+        });
+    listener.recordImport(slots, clocks);
   }
 }

@@ -108,7 +108,11 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
       }
       cacheNeedsWarming = true;
       cacheNeedsHotRows = true;
-      new SnapshotImport(target, connections, donorIndex, listener::observeDonorClock)
+      SnapshotOrigin origin =
+          new SnapshotOrigin(
+              target.rowStore().getSlotCopies(),
+              rows -> EntryReceiver.deliverRows(rows, connections, listener));
+      new SnapshotImport(target, connections, donorIndex, origin, listener::observeDonorClock)
           .importSnapshot(plan);
     }
     throw new IOException("the donor's log does not reach back to any of its snapshots");

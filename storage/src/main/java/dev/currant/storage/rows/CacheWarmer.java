@@ -47,14 +47,15 @@ final class CacheWarmer {
   }
 
   /** Starts a pass over the rows for which the cache has room, and ends any earlier one. */
-  void startPass() {
+  void startPass(long firstPosition, long limitPosition) {
     int pass = latestPass.incrementAndGet();
     passStartNanos = System.nanoTime();
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     runningThreadCount.addAndGet(threadCount);
     for (int index = 0; index < threadCount; index++) {
-      long startPosition = RowCodec.END_POSITION * index / threadCount;
-      long endPosition = RowCodec.END_POSITION * (index + 1) / threadCount;
+      long startPosition = firstPosition + (limitPosition - firstPosition) * index / threadCount;
+      long endPosition =
+          firstPosition + (limitPosition - firstPosition) * (index + 1) / threadCount;
       threads.startThread("cache-warmer", () -> warmRange(pass, startPosition, endPosition));
     }
   }

@@ -1,5 +1,6 @@
 package dev.currant.storage.rows;
 
+import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
@@ -33,6 +34,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   private final RowLoader loader;
   private final RowScanner scanner;
   private final CacheWarmer warmer;
+  private final SlotCopies slotCopies;
   private final TombstonePurger purger;
   private final Consumer<PurgeState> diskDiscarder;
   private final Object importLock = new Object();
@@ -57,7 +59,8 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     loader = new RowLoader(cache, unwrittenRows, database);
     scanner = new RowScanner(database, unwrittenRows);
     warmer = new CacheWarmer(cache, cacheBytes, loader, scanner, threads);
-    purger = new TombstonePurger(database, cache, scanner, importLock, threads);
+    slotCopies = new ManifestStore(database, cache, unwrittenRows, threads).openCopies();
+    purger = new TombstonePurger(database, cache, scanner, slotCopies, importLock, threads);
     this.diskDiscarder = diskDiscarder;
     unwrittenRows.startWriters(threads);
     threads.startThread(
@@ -141,9 +144,8 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     purger.requestPurge(state);
   }
 
-  @Override
-  public void setPurgeBlocked(boolean blocked) {
-    purger.setBlocked(blocked);
+  public SlotCopies getSlotCopies() {
+    return slotCopies;
   }
 
   @Override
@@ -197,6 +199,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
 
   /** Returns once the database has every row installed before the call. */
   public void writeInstalledRows() throws IOException {
+    slotCopies.flushManifest();
     unwrittenRows.writeRows();
   }
 
@@ -222,7 +225,13 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   }
 
   public void startWarmingCache() {
-    warmer.startPass();
+    warmer.startPass(0, RowCodec.END_POSITION);
+  }
+
+  /** As {@link #startWarmingCache()}, from the first of {@code slots} to the last. */
+  public void startWarmingCache(BitSet slots) {
+    warmer.startPass(
+        RowCodec.getSlotPosition(slots.nextSetBit(0)), RowCodec.getSlotPosition(slots.length()));
   }
 
   /** Does nothing if the database is so small that {@link #startWarmingCache} loads every row. */

@@ -19,6 +19,8 @@ public enum Metadata {
 
   /** For each slot, the donor's {@code visibleThrough} at its last snapshot import. */
   IMPORTED_THROUGH,
+  /** The control rows of slot moves, and what the database holds of each slot. */
+  SLOT_MANIFEST,
   /** The purge state up to whose bound tombstones may have been removed. */
   PURGE_STATE,
   /** The slots with tombstones that {@link TombstoneIndex} lacks; all if this is absent. */

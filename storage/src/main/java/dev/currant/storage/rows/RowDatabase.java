@@ -153,6 +153,11 @@ public final class RowDatabase implements AutoCloseable {
 
   /** Rewrites every table file without its deleted and overwritten rows. */
   void compactAllFiles() throws IOException {
+    compactRange(null, null);
+  }
+
+  /** As {@link #compactAllFiles}, for the files with keys in a range. */
+  void compactRange(byte @Nullable [] startKey, byte @Nullable [] endKey) throws IOException {
     runOperation(
         () -> {
           try (CompactRangeOptions options = new CompactRangeOptions()) {
@@ -160,7 +165,7 @@ public final class RowDatabase implements AutoCloseable {
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(
                     CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-            database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+            database.compactRange(database.getDefaultColumnFamily(), startKey, endKey, options);
           }
         });
   }

@@ -1,5 +1,6 @@
 package dev.currant.storage.rows;
 
+import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.protocol.Slots;
 import dev.currant.storage.cache.RowCache;
@@ -60,7 +61,7 @@ public final class TombstonePurger {
   /** The slots imported since the current scan began. */
   private final BitSet reimportedSlots = new BitSet();
 
-  private volatile boolean blocked;
+  private final SlotCopies slotCopies;
   private volatile PurgeState requestedState;
   private volatile PurgeState appliedState;
 
@@ -76,9 +77,11 @@ public final class TombstonePurger {
       RowDatabase database,
       RowCache cache,
       RowScanner scanner,
+      SlotCopies slotCopies,
       Object importLock,
       StorageThreads threads)
       throws IOException {
+    this.slotCopies = slotCopies;
     this.database = database;
     this.cache = cache;
     this.scanner = scanner;
@@ -106,9 +109,8 @@ public final class TombstonePurger {
     return appliedState;
   }
 
-  /** No tombstone that is installed or imported after a call with true is removed until false. */
-  void setBlocked(boolean blocked) {
-    this.blocked = blocked;
+  private boolean isBlocked() {
+    return slotCopies.getManifest().hasSlotsInTransit();
   }
 
   void requestPurge(PurgeState state) {
@@ -135,7 +137,7 @@ public final class TombstonePurger {
     do {
       indexImportedSlots();
       PurgeState state = requestedState;
-      if (state.bound() > finishedBound && !blocked) {
+      if (state.bound() > finishedBound && !isBlocked()) {
         purging = true;
         if (applyState(state, checkpointer) && removeTombstones(state.bound())) {
           compactIfDue();
@@ -196,7 +198,7 @@ public final class TombstonePurger {
       // A RocksDB delete would also erase a newer version that is merged after the lookup.
       database.getDeletionLock().lock();
       try {
-        if (blocked) {
+        if (isBlocked()) {
           return false;
         }
         findTombstones(storedKeys, bound, removedKeys);

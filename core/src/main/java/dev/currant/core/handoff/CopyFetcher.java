@@ -1,0 +1,208 @@
+package dev.currant.core.handoff;
+
+import dev.currant.core.move.MoveTransport;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.RowStore;
+import dev.currant.core.time.Times;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Fetches the rows that moves bring to this member, from one donor at a time: from the source while
+ * that has them, and otherwise from a voter of this shard. These rows bypass the log and the entry
+ * table, since their versions are unique only within the source. Owned by the replica thread.
+ */
+final class CopyFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyFetcher.class);
+  private static final long RETRY_DELAY_NANOS = 50 * Times.MILLISECOND;
+
+  /** Until the source has saved its first state, every donor refuses, so the nearest is kept. */
+  private static final long SOURCE_START_NANOS = 2 * Times.SECOND;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final RowStore.HistoryUpdater historyUpdater;
+  private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>();
+  private @Nullable SourceCopy sourceCopy;
+  private @Nullable ActiveFetch activeFetch;
+  private long keepDonorUntilNanos;
+  private long retryNanos = Times.DISTANT_PAST;
+  private int failureCount;
+
+  CopyFetcher(LocalReplica local, PeerSet peers, RowStore.HistoryUpdater historyUpdater) {
+    this.local = local;
+    this.peers = peers;
+    this.historyUpdater = historyUpdater;
+  }
+
+  /** {@code neededCopy} is null unless rows are needed from a source. */
+  void startFetchIfNeeded(@Nullable SourceCopy neededCopy, boolean mayAskPeers, long nowNanos) {
+    while (!capacityWaiters.isEmpty() && !local.environment.rowStore().isBacklogged()) {
+      capacityWaiters.remove().run();
+    }
+    if (!Objects.equals(neededCopy, sourceCopy)) {
+      cancelFetch();
+      sourceCopy = neededCopy;
+      failureCount = 0;
+      keepDonorUntilNanos = nowNanos + SOURCE_START_NANOS;
+    }
+    BitSet incompleteSlots = local.slots.getView().incompleteSlots;
+    if (activeFetch != null
+        || nowNanos < retryNanos
+        || (neededCopy == null
+            ? incompleteSlots.isEmpty()
+            : nowNanos < neededCopy.getNextFetchNanos())) {
+      return;
+    }
+    List<ActiveFetch> candidates =
+        listCandidates(mayAskPeers && !incompleteSlots.isEmpty(), nowNanos);
+    if (!candidates.isEmpty()) {
+      ActiveFetch fetch = candidates.get(failureCount % candidates.size());
+      activeFetch = fetch;
+      fetch.handle =
+          fetch.copy != null
+              ? fetch.copy.startFetch(fetch.donorIndex, fetch, nowNanos)
+              : local.slots.transport.fetchPeerCopy(
+                  (BitSet) incompleteSlots.clone(), fetch.donorIndex, fetch);
+    }
+  }
+
+  void cancelFetch() {
+    if (activeFetch != null && activeFetch.handle != null) {
+      activeFetch.handle.cancelFetch();
+    }
+    activeFetch = null;
+  }
+
+  /** Voters with one index share a region, so this shard's round trips order the source's too. */
+  private List<ActiveFetch> listCandidates(boolean includesPeers, long nowNanos) {
+    List<Integer> voterIndexes =
+        IntStream.range(0, local.config.replicaCount())
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> getDistanceNanos(index, nowNanos)))
+            .toList();
+    List<ActiveFetch> candidates = new ArrayList<>();
+    for (int index : voterIndexes) {
+      if (sourceCopy != null) {
+        candidates.add(new ActiveFetch(sourceCopy, index));
+      }
+      if (includesPeers
+          && peers.containsPeer(index)
+          && peers.getPeer(index).isReachable(nowNanos)) {
+        candidates.add(new ActiveFetch(null, index));
+      }
+    }
+    return candidates;
+  }
+
+  private long getDistanceNanos(int voterIndex, long nowNanos) {
+    if (!peers.containsPeer(voterIndex)) {
+      return -1;
+    }
+    Peer peer = peers.getPeer(voterIndex);
+    return peer.isReachable(nowNanos) ? peer.getRoundTripNanos() : Times.DISTANT_FUTURE;
+  }
+
+  private final class ActiveFetch implements MoveTransport.Listener {
+    /** Null if the donor is a voter of this shard. */
+    final @Nullable SourceCopy copy;
+
+    final int donorIndex;
+    CatchUpSource.@Nullable Fetch handle;
+
+    ActiveFetch(@Nullable SourceCopy copy, int donorIndex) {
+      this.copy = copy;
+      this.donorIndex = donorIndex;
+    }
+
+    @Override
+    public void recordImport(BitSet slots, long visibleThrough) {
+      updateCopy(target -> target.recordImport(slots, visibleThrough));
+    }
+
+    @Override
+    public void deliverRows(List<Entry> rows, Runnable onAccepted) {
+      updateCopy(
+          _ -> {
+            rows.forEach(row -> local.environment.rowStore().installRow(row, historyUpdater));
+            capacityWaiters.add(onAccepted);
+          });
+    }
+
+    @Override
+    public void recordChanges(long visibleThrough, int finalAttempt) {
+      updateCopy(target -> target.recordChanges(visibleThrough, finalAttempt, local.getNowNanos()));
+    }
+
+    @Override
+    public void recordMissingLog() {
+      updateCopy(SourceCopy::restartCopy);
+    }
+
+    @Override
+    public void completeFetch() {
+      executeIfActive(
+          () -> {
+            activeFetch = null;
+            keepDonorUntilNanos = Times.DISTANT_PAST;
+            local.slots.refreshView();
+            if (copy == null && !local.slots.hasAllCopies()) {
+              recordFailure("its copy is incomplete too");
+            }
+          });
+    }
+
+    @Override
+    public void failFetch(String reason) {
+      executeIfActive(() -> recordFailure(reason));
+    }
+
+    private void recordFailure(String reason) {
+      activeFetch = null;
+      retryNanos = local.getNowNanos() + RETRY_DELAY_NANOS;
+      if (retryNanos > keepDonorUntilNanos || !local.slots.hasAllCopies()) {
+        failureCount++;
+        LOGGER
+            .atLevel(Integer.bitCount(failureCount) == 1 ? Level.INFO : Level.DEBUG)
+            .log(
+                "Copying slots from voter {} of {} failed and will be retried: {}",
+                donorIndex,
+                copy == null ? "this shard" : "the source",
+                reason);
+      }
+    }
+
+    /** The slots can have opened since the last poll. */
+    private void updateCopy(Consumer<SourceCopy> update) {
+      executeIfActive(
+          () -> {
+            if (copy != null && copy.isNeeded()) {
+              update.accept(copy);
+            }
+          });
+    }
+
+    private void executeIfActive(Runnable task) {
+      local.executeUnlessStopped(
+          () -> {
+            if (equals(activeFetch)) {
+              task.run();
+            }
+          });
+    }
+  }
+}

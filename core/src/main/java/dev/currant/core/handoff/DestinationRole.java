@@ -1,0 +1,81 @@
+package dev.currant.core.handoff;
+
+import dev.currant.core.move.ControlValue;
+import dev.currant.core.move.MoveMessage;
+import dev.currant.core.move.MovePhase;
+import dev.currant.core.move.MoveState;
+import dev.currant.core.move.SlotMove;
+import dev.currant.core.move.SlotView;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.replication.ControlEntries;
+import org.jspecify.annotations.Nullable;
+
+/** Reports a destination member's copy, and takes the steps of a destination voter. */
+final class DestinationRole implements MoveRole {
+  final SourceCopy copy;
+  private final SlotMove move;
+  private final LocalReplica local;
+  private final ControlWriter writer;
+  private final StatusSender sender;
+  private @Nullable MoveState committedState;
+  private long releaseClock;
+
+  DestinationRole(SlotMove move, LocalReplica local, PeerSet peers, ControlEntries entries) {
+    this.move = move;
+    this.local = local;
+    this.copy = new SourceCopy(move, local, peers);
+    this.writer = new ControlWriter(local, peers, entries);
+    this.sender = new StatusSender(local);
+  }
+
+  @Override
+  public SlotMove getMove() {
+    return move;
+  }
+
+  @Override
+  public void receiveMessage(MoveMessage message, long nowNanos) {
+    if (!(message instanceof MoveMessage.SourceStatus status)
+        || status.state().getEpoch() != move.epoch()) {
+      return;
+    }
+    // Shard time follows during the copy already, since a step in it delays votes for a while.
+    local.clock.raiseShardOffset(status.clock() - nowNanos);
+    local.clock.observeClock(status.clock());
+    if (status.state().phase().isBetween(MovePhase.COMMITTED, MovePhase.RELEASED)) {
+      committedState = status.state();
+    }
+    releaseClock = Math.max(releaseClock, status.releaseClock());
+  }
+
+  @Override
+  public void advanceMove(long nowNanos) {
+    writer.takeDueStep(this::findStep, nowNanos);
+    SlotView view = local.slots.getView();
+    MoveMessage status =
+        new MoveMessage.DestinationStatus(
+            move.epoch(),
+            local.config.replicaIndex(),
+            copy.isFollowing(nowNanos),
+            copy.getCompleteAttempt(),
+            view.known.getEpoch() == move.epoch() && writer.hasPropagated(view.known, nowNanos),
+            move.equals(local.slots.findCompletedMove()));
+    sender.sendIfDue(move.sourceShard(), status, status, nowNanos);
+  }
+
+  private @Nullable ControlValue findStep() {
+    MoveState state = local.slots.getView().known;
+    if (state.getEpoch() < move.epoch()) {
+      return writer.requireCurrentState(
+          committedState == null ? null : state.acceptSlots(committedState));
+    }
+    if (state.phase() != MovePhase.READABLE) {
+      return null;
+    }
+    if (releaseClock != 0) {
+      return state.openSlots(releaseClock);
+    }
+    return writer.hasWritten(state) ? null : state;
+  }
+}

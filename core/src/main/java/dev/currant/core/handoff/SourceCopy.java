@@ -1,0 +1,121 @@
+package dev.currant.core.handoff;
+
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.move.MovePhase;
+import dev.currant.core.move.MoveTransport;
+import dev.currant.core.move.SlotManifest;
+import dev.currant.core.move.SlotMove;
+import dev.currant.core.move.SlotView;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.time.Times;
+import java.util.BitSet;
+
+/** How far a destination member has copied the source's rows. A new process starts again. */
+final class SourceCopy {
+  private static final long FOLLOW_INTERVAL_NANOS = 5 * Times.MILLISECOND;
+
+  /** With two round trips, the longest fetch of changes after which few are left. */
+  private static final long SHORT_FETCH_NANOS = 100 * Times.MILLISECOND;
+
+  /** Rows are flushed ahead of the handoff, so that the flush within it is short. */
+  private static final long FLUSH_INTERVAL_NANOS = 5 * Times.SECOND;
+
+  private final SlotMove move;
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final BitSet missingSlots = new BitSet();
+
+  /** The imported slots have every entry that the source had saved by this clock. */
+  private long sinceClock;
+
+  private long fetchStartNanos = Times.DISTANT_PAST;
+  private long followingUntilNanos = Times.DISTANT_PAST;
+  private long flushEndNanos = Times.DISTANT_PAST;
+  private int finalAttempt;
+  private boolean flushing;
+
+  SourceCopy(SlotMove move, LocalReplica local, PeerSet peers) {
+    this.move = move;
+    this.local = local;
+    this.peers = peers;
+    restartCopy();
+  }
+
+  void restartCopy() {
+    missingSlots.or(move.slots());
+    sinceClock = Long.MAX_VALUE;
+  }
+
+  /**
+   * A member that has not yet learned of an earlier release of the slots still needs their rows.
+   */
+  boolean isNeeded() {
+    SlotView view = local.slots.getView();
+    if (view.known.getEpoch() == move.epoch()) {
+      return view.known.phase() == MovePhase.READABLE
+          && view.incompleteSlots.intersects(move.slots());
+    }
+    return view.known.getEpoch() < move.epoch()
+        && local.getState() != ReplicaState.RECOVERING
+        && !view.saved.selectOwnedSlots().intersects(move.slots());
+  }
+
+  long getNextFetchNanos() {
+    return fetchStartNanos + FOLLOW_INTERVAL_NANOS;
+  }
+
+  CatchUpSource.Fetch startFetch(int donorIndex, MoveTransport.Listener listener, long nowNanos) {
+    MoveTransport transport = local.slots.transport;
+    fetchStartNanos = nowNanos;
+    if (missingSlots.isEmpty()) {
+      return transport.fetchChanges(move, sinceClock, donorIndex, listener);
+    }
+    local.slots.copies.beginCopy(move);
+    return transport.fetchSnapshot(move, (BitSet) missingSlots.clone(), donorIndex, listener);
+  }
+
+  void recordImport(BitSet slots, long visibleThrough) {
+    missingSlots.andNot(slots);
+    sinceClock = Math.min(sinceClock, visibleThrough);
+  }
+
+  void recordChanges(long visibleThrough, int donorFinalAttempt, long nowNanos) {
+    sinceClock = Math.max(sinceClock, visibleThrough);
+    finalAttempt = Math.max(finalAttempt, donorFinalAttempt);
+    long shortFetchNanos = SHORT_FETCH_NANOS + 2 * peers.getLongestRoundTripNanos(nowNanos);
+    boolean wasShort = nowNanos - fetchStartNanos <= shortFetchNanos;
+    if (wasShort) {
+      followingUntilNanos = nowNanos + 2 * shortFetchNanos;
+    }
+    if (!flushing
+        && (finalAttempt > getCompleteAttempt()
+            || (wasShort && nowNanos - flushEndNanos > FLUSH_INTERVAL_NANOS))) {
+      flushing = true;
+      local.slots.copies.completeCopiesAsync(
+          SlotManifest.describeSource(move, finalAttempt),
+          move.slots(),
+          () -> local.executeUnlessStopped(this::finishFlush));
+    }
+  }
+
+  private void finishFlush() {
+    flushing = false;
+    flushEndNanos = local.getNowNanos();
+  }
+
+  boolean isFollowing(long nowNanos) {
+    return nowNanos < followingUntilNanos
+        && flushEndNanos != Times.DISTANT_PAST
+        && peers.countReachableVoters(nowNanos) >= local.config.getWriteQuorumPeerCount();
+  }
+
+  int getCompleteAttempt() {
+    return local.slots.copies.getManifest().getCompleteAttempt(move);
+  }
+
+  int countCopiedSlots() {
+    return move.slots().cardinality() - missingSlots.cardinality();
+  }
+}

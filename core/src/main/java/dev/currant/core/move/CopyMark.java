@@ -1,0 +1,65 @@
+package dev.currant.core.move;
+
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * What one disk holds of one slot.
+ *
+ * @param epoch the disk has no row of the slot from before this move
+ * @param settled whether that move has opened or released the slot
+ * @param attempt the last attempt whose final rows the disk holds, or {@link #INCOMPLETE} or {@link
+ *     #RELEASED}
+ */
+record CopyMark(int epoch, boolean settled, int attempt) {
+  static final CopyMark NEVER_MOVED = new CopyMark(0, true, 0);
+  static final int INCOMPLETE = 0;
+  static final int RELEASED = -1;
+
+  boolean isCompleteFor(SlotOwnership ownership) {
+    return epoch == ownership.epoch() && attempt >= ownership.attempt();
+  }
+
+  /**
+   * Returns the mark under a saved {@code ownership}. A copy that is incomplete at the opening
+   * starts again, since the peers may then purge the tombstones that it lacks.
+   */
+  CopyMark settleMark(SlotOwnership ownership) {
+    if (ownership.epoch() < epoch || (ownership.epoch() == epoch && settled)) {
+      return this;
+    }
+    int keptAttempt = isCompleteFor(ownership) ? attempt : INCOMPLETE;
+    return new CopyMark(ownership.epoch(), true, ownership.owned() ? keptAttempt : RELEASED);
+  }
+
+  /** Returns whether the rows that the disk had under {@code earlier} must be deleted. */
+  boolean discardsRowsOf(CopyMark earlier) {
+    return epoch != earlier.epoch || (settled && !earlier.settled && attempt == INCOMPLETE);
+  }
+
+  /** Returns whether rows are still arriving, or are not yet this shard's. */
+  boolean isInTransit() {
+    return !settled || (epoch > 0 && attempt == INCOMPLETE);
+  }
+
+  /** Returns whether rows from a disk with the mark {@code donor} belong on this one. */
+  boolean acceptsRowsOf(CopyMark donor) {
+    return epoch == donor.epoch && settled == donor.settled && attempt != RELEASED;
+  }
+
+  /** Returns the mark after all rows of a disk with the mark {@code donor} were added. */
+  CopyMark mergeMark(CopyMark donor) {
+    return acceptsRowsOf(donor) && donor.attempt > attempt ? donor : this;
+  }
+
+  void encodeTo(DataOutput output) throws IOException {
+    output.writeInt(epoch);
+    output.writeBoolean(settled);
+    output.writeInt(attempt);
+  }
+
+  static CopyMark decodeFrom(ByteBuffer input) {
+    return new CopyMark(input.getInt(), input.get() != 0, input.getInt());
+  }
+}

@@ -1,0 +1,250 @@
+package dev.currant.core.move;
+
+import dev.currant.core.purge.PurgeBound;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's knowledge of its shard's slots. A control row takes effect when it arrives, while
+ * it is still pending, so a read that has passed the gate obeys every acknowledged one. Owned by
+ * the replica thread, except {@link #getView} and the methods of {@link SlotAccess}.
+ */
+public final class LocalSlots implements SlotAccess {
+  public final int shardIndex;
+  public final SlotCopies copies;
+  private final MoveState initialState;
+  private final Runnable leaseBreaker;
+  public final MoveTransport transport;
+  private final PurgeBound purgeBound;
+  private volatile SlotView view;
+  private volatile @Nullable MoveState finalState;
+  private volatile int openedEpoch;
+  private long highestBallot;
+  private long knownVersion;
+
+  /** {@code leaseBreaker} ends the renewal of every lease. */
+  public LocalSlots(MoveEnvironment environment, Runnable leaseBreaker, PurgeBound purgeBound) {
+    this.purgeBound = purgeBound;
+    this.shardIndex = environment.shardIndex();
+    this.copies = environment.copies();
+    this.initialState = MoveState.createInitial(environment.initialSlots());
+    this.leaseBreaker = leaseBreaker;
+    this.transport = environment.transport();
+    this.view = new SlotView(initialState, initialState, copies.getManifest());
+    getControlRows().forEach(this::observePayload);
+  }
+
+  public SlotView getView() {
+    return view;
+  }
+
+  /** Returns the saved control rows. */
+  public List<Entry> getControlRows() {
+    return copies.getManifest().getControlRows();
+  }
+
+  /** Applies {@code payload} if it is a control row, whether or not it is saved. */
+  public void observePayload(Payload payload) {
+    if (!(payload instanceof Entry row && row.isControl())) {
+      return;
+    }
+    switch (ControlValue.decodeRow(row)) {
+      case ControlValue.Promise promise ->
+          highestBallot = Math.max(highestBallot, promise.ballot());
+      case MoveState state -> {
+        highestBallot = Math.max(highestBallot, state.ballot());
+        if (state.isAfter(view.known)) {
+          knownVersion = row.getVersion();
+          publishView(state);
+        }
+      }
+    }
+  }
+
+  /** Installs a saved control row, and returns whether it raised its register. */
+  public boolean installControlRow(Entry row) {
+    observePayload(row);
+    boolean raised = copies.installControlRow(row);
+    refreshView();
+    return raised;
+  }
+
+  /** Returns whether a pending {@code payload} must not get this replica's vote now. */
+  public boolean withholdsVote(Payload payload) {
+    SlotView current = view;
+    if (payload instanceof Entry row && row.isControl()) {
+      return ControlValue.decodeRow(row) instanceof MoveState state
+          && state.phase() == MovePhase.READABLE
+          && state.isAfter(current.saved)
+          && current.incompleteSlots.intersects(state.move().slots());
+    }
+    return payload.hasRowIn(current.closedSlots);
+  }
+
+  public boolean refusesWrite(Payload payload) {
+    return payload.hasRowIn(view.unwritableSlots);
+  }
+
+  public boolean hasClosedSlots() {
+    return !view.closedSlots.isEmpty();
+  }
+
+  /** Returns whether {@link SlotManifest#isObsolete} holds for a row of {@code payload}. */
+  public boolean hasObsoleteRow(Payload payload) {
+    SlotManifest manifest = view.manifest;
+    if (payload instanceof Entry row) {
+      return manifest.isObsolete(row);
+    }
+    for (int index = 0; manifest.state != null && index < payload.getEntryCount(); index++) {
+      if (manifest.isObsolete(payload.getEntrySlot(index), payload.getVersion())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public List<Entry> removeObsoleteRows(Payload payload) {
+    return payload.getEntries().stream().filter(row -> !hasObsoleteRow(row)).toList();
+  }
+
+  /** Returns whether the disk has the rows of every move to this shard. */
+  public boolean hasAllCopies() {
+    return view.incompleteSlots.isEmpty();
+  }
+
+  /** Returns the owned slots whose earlier owners had purged beyond {@code bound}. */
+  public BitSet selectSlotsPurgedBeyond(long bound) {
+    return view.saved
+        .ownership()
+        .selectSlots(owner -> owner.owned() && owner.purges().bound() > bound);
+  }
+
+  /** Adopts the copies that other threads have completed. */
+  public void refreshView() {
+    if (!copies.getManifest().equals(view.manifest)) {
+      publishView(view.known);
+    }
+  }
+
+  public long getHighestBallot() {
+    return highestBallot;
+  }
+
+  /** Returns the version of the first control row that had the highest state. */
+  public long getKnownVersion() {
+    return knownVersion;
+  }
+
+  public void recordFinalRows(MoveState state) {
+    finalState = state;
+  }
+
+  public void recordOpening(int epoch) {
+    openedEpoch = epoch;
+  }
+
+  private void publishView(MoveState known) {
+    SlotManifest manifest = copies.getManifest();
+    BitSet releasedSlots =
+        view.readOwnership
+            .combineWith(
+                known.ownership(), (last, next) -> last.owned() && next.epoch() > last.epoch())
+            .selectSlots(released -> released);
+    boolean raisesPurgeBound =
+        known.isAfter(view.known)
+            && view.known.phase() == MovePhase.READABLE
+            && purgeBound.getKnownBound() > 0;
+    view = new SlotView(known, manifest.state == null ? initialState : manifest.state, manifest);
+    if (!releasedSlots.isEmpty() || raisesPurgeBound) {
+      leaseBreaker.run();
+    }
+  }
+
+  @Override
+  public boolean canRead(int slot) {
+    return view.canRead(slot);
+  }
+
+  @Override
+  public boolean canWrite(int slot) {
+    return !view.unwritableSlots.get(slot);
+  }
+
+  @Override
+  public boolean isInHandoff(int slot) {
+    SlotView current = view;
+    return current.unwritableSlots.get(slot) && current.readOwnership.getValue(slot).owned();
+  }
+
+  @Override
+  public int getEpoch(int slot) {
+    return view.known.ownership().getValue(slot).epoch();
+  }
+
+  @Override
+  public long getHandoffClock(int slot) {
+    return view.readOwnership.getValue(slot).handoffClock();
+  }
+
+  @Override
+  public long getInheritedReaderClock(int slot) {
+    return view.known.ownership().getValue(slot).purges().readerClock();
+  }
+
+  @Override
+  public int getMoveEpoch() {
+    return view.known.getEpoch();
+  }
+
+  @Override
+  public MovePhase getMovePhase() {
+    return view.known.phase();
+  }
+
+  @Override
+  public long getFenceClock() {
+    return view.known.fenceClock();
+  }
+
+  @Override
+  public @Nullable SlotMove findReleasedMove() {
+    MoveState known = view.known;
+    return known.phase() == MovePhase.RELEASED ? known.move() : null;
+  }
+
+  @Override
+  public @Nullable SlotMove findCompletedMove() {
+    MoveState saved = view.saved;
+    boolean isOpen = saved.phase() == MovePhase.OPEN || saved.getEpoch() == openedEpoch;
+    return isOpen && saved.getEpoch() > 0 ? saved.move() : null;
+  }
+
+  @Override
+  public boolean blocksPurge() {
+    SlotView current = view;
+    MovePhase phase = current.known.phase();
+    return (phase != MovePhase.RELEASED && phase != MovePhase.OPEN)
+        || current.known.isAfter(current.saved)
+        || current.manifest.hasSlotsInTransit();
+  }
+
+  @Override
+  public boolean canDonate(int epoch) {
+    SlotView current = view;
+    return current.saved.getEpoch() == epoch
+        && current.saved.phase().isBetween(MovePhase.COPYING, MovePhase.COMMITTED)
+        && !current
+            .manifest
+            .selectIncompleteSlots(current.saved.ownership())
+            .intersects(current.saved.move().slots());
+  }
+
+  @Override
+  public int getFinalAttempt(int epoch) {
+    MoveState state = finalState;
+    return state != null && state.getEpoch() == epoch ? state.attempt() : NOT_FINAL;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.currant.core.move;
+
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * What one shard of a move tells the other's voters. Messages are repeated, and may be lost, late
+ * or from a process that has ended.
+ */
+public sealed interface MoveMessage {
+  /**
+   * From a source voter.
+   *
+   * @param clock its hybrid clock
+   * @param releaseClock its clock when the release was acknowledged, or 0
+   */
+  record SourceStatus(MoveState state, long clock, long releaseClock) implements MoveMessage {}
+
+  /**
+   * From a destination member.
+   *
+   * @param following whether it lacks only the latest changes
+   * @param completeAttempt the last attempt whose final rows are on its disk, or 0
+   * @param readable whether {@link MovePhase#READABLE} was acknowledged
+   * @param open whether {@link MovePhase#OPEN} is saved
+   */
+  record DestinationStatus(
+      int epoch,
+      int memberId,
+      boolean following,
+      int completeAttempt,
+      boolean readable,
+      boolean open)
+      implements MoveMessage {}
+
+  default byte[] encodeMessage() {
+    return Encoder.encodeValue(this, MoveMessage::encodeTo);
+  }
+
+  private void encodeTo(DataOutput output) throws IOException {
+    output.writeBoolean(this instanceof SourceStatus);
+    switch (this) {
+      case SourceStatus status -> {
+        status.state().encodeTo(output);
+        output.writeLong(status.clock());
+        output.writeLong(status.releaseClock());
+      }
+      case DestinationStatus status -> {
+        output.writeInt(status.epoch());
+        output.writeInt(status.memberId());
+        output.writeBoolean(status.following());
+        output.writeInt(status.completeAttempt());
+        output.writeBoolean(status.readable());
+        output.writeBoolean(status.open());
+      }
+    }
+  }
+
+  static MoveMessage decodeFrom(ByteBuffer input) {
+    return input.get() != 0
+        ? new SourceStatus(MoveState.decodeFrom(input), input.getLong(), input.getLong())
+        : new DestinationStatus(
+            input.getInt(),
+            input.getInt(),
+            input.get() != 0,
+            input.getInt(),
+            input.get() != 0,
+            input.get() != 0);
+  }
+}

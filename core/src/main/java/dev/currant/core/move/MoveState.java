@@ -1,0 +1,147 @@
+package dev.currant.core.move;
+
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A shard's slots, and its last step in its last move. Except in {@link MovePhase#PROPOSED}, a
+ * state is true from the moment at which a voter writes it. Immutable.
+ *
+ * @param attempt counts from 1
+ * @param ballot that of a proposal, else 0
+ * @param handoffClock see {@link SlotOwnership}; 0 until a proposal to commit
+ * @param fenceClock by this clock, every earlier owner of this shard's slots had saved its release
+ */
+public record MoveState(
+    SlotMove move,
+    int attempt,
+    MovePhase phase,
+    long ballot,
+    long handoffClock,
+    long fenceClock,
+    SlotRangeMap<SlotOwnership> ownership)
+    implements ControlValue {
+  private static final List<MovePhase> PHASES = List.of(MovePhase.values());
+  private static final Comparator<MoveState> ORDER =
+      Comparator.comparingInt(MoveState::getEpoch)
+          .thenComparingInt(MoveState::attempt)
+          .thenComparing(MoveState::phase)
+          .thenComparingLong(MoveState::ballot);
+
+  /** Returns the state of a shard that has taken part in no move. */
+  static MoveState createInitial(BitSet ownedSlots) {
+    SlotRangeMap<SlotOwnership> ownership =
+        SlotRangeMap.createUniform(new SlotOwnership(false, 0, 0, 0, PurgeHistory.NONE))
+            .updateSlots(ownedSlots, _ -> new SlotOwnership(true, 0, 0, 0, PurgeHistory.NONE));
+    return new MoveState(SlotMove.NONE, 0, MovePhase.OPEN, 0, 0, 0, ownership);
+  }
+
+  public int getEpoch() {
+    return move.epoch();
+  }
+
+  public BitSet selectOwnedSlots() {
+    return ownership.selectSlots(SlotOwnership::owned);
+  }
+
+  public boolean isAfter(MoveState other) {
+    return ORDER.compare(this, other) > 0;
+  }
+
+  public boolean hasSameAttempt(MoveState other) {
+    return getEpoch() == other.getEpoch() && attempt == other.attempt;
+  }
+
+  public MoveState beginAttempt(SlotMove nextMove, int nextAttempt) {
+    return new MoveState(nextMove, nextAttempt, MovePhase.COPYING, 0, 0, fenceClock, ownership);
+  }
+
+  public MoveState enterPhase(MovePhase nextPhase) {
+    return new MoveState(move, attempt, nextPhase, 0, handoffClock, fenceClock, ownership);
+  }
+
+  /** A {@code proposedClock} of 0 proposes to reopen the slots. */
+  public MoveState proposeOutcome(long proposerBallot, long proposedClock) {
+    return new MoveState(
+        move, attempt, MovePhase.PROPOSED, proposerBallot, proposedClock, fenceClock, ownership);
+  }
+
+  /** Returns this state with the source's own purges among those that the slots take along. */
+  public MoveState addPurges(PurgeHistory purges) {
+    SlotRangeMap<SlotOwnership> raised =
+        ownership.updateSlots(move.slots(), last -> last.addPurges(purges));
+    return new MoveState(move, attempt, phase, ballot, handoffClock, fenceClock, raised);
+  }
+
+  /** Returns the state that follows once this proposal is chosen. */
+  public MoveState applyOutcome() {
+    return handoffClock == 0 ? beginAttempt(move, attempt + 1) : enterPhase(MovePhase.COMMITTED);
+  }
+
+  public MoveState releaseSlots() {
+    return changeOwner(MovePhase.RELEASED, fenceClock);
+  }
+
+  /** Returns the destination's state after the source's {@code committed} one. */
+  public MoveState acceptSlots(MoveState committed) {
+    SlotRangeMap<PurgeHistory> sourcePurges =
+        committed
+            .releaseSlots()
+            .ownership
+            .combineWith(
+                ownership,
+                (source, _) ->
+                    source.epoch() == committed.getEpoch() ? source.purges() : PurgeHistory.NONE);
+    return new MoveState(
+        committed.move,
+        committed.attempt,
+        MovePhase.READABLE,
+        0,
+        committed.handoffClock,
+        fenceClock,
+        ownership.combineWith(sourcePurges, SlotOwnership::addPurges));
+  }
+
+  public MoveState openSlots(long releaseClock) {
+    return changeOwner(MovePhase.OPEN, Math.max(fenceClock, releaseClock));
+  }
+
+  private MoveState changeOwner(MovePhase nextPhase, long nextFenceClock) {
+    boolean owned = nextPhase == MovePhase.OPEN;
+    SlotRangeMap<SlotOwnership> changed =
+        ownership.updateSlots(
+            move.slots(),
+            last -> new SlotOwnership(owned, getEpoch(), attempt, handoffClock, last.purges()));
+    return new MoveState(move, attempt, nextPhase, 0, handoffClock, nextFenceClock, changed);
+  }
+
+  /** As {@link #ownership}, with the slots that are readable but not yet open counted as owned. */
+  SlotRangeMap<SlotOwnership> computeReadOwnership() {
+    return phase == MovePhase.READABLE ? openSlots(0).ownership : ownership;
+  }
+
+  void encodeTo(DataOutput output) throws IOException {
+    move.encodeTo(output);
+    output.writeInt(attempt);
+    output.writeByte(PHASES.indexOf(phase));
+    output.writeLong(ballot);
+    output.writeLong(handoffClock);
+    output.writeLong(fenceClock);
+    ownership.encodeTo(output, SlotOwnership::encodeTo);
+  }
+
+  static MoveState decodeFrom(ByteBuffer input) {
+    return new MoveState(
+        SlotMove.decodeFrom(input),
+        input.getInt(),
+        PHASES.get(input.get()),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        SlotRangeMap.decodeFrom(input, SlotOwnership::decodeFrom));
+  }
+}

@@ -1,0 +1,170 @@
+package dev.currant.core.move;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Slots;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a disk's {@link SlotManifest} consistent with its rows. A slot's epoch advances at once, on
+ * the thread that installs rows, and the earlier rows are deleted before any new one arrives. A
+ * copy counts as complete only once that is durable. Thread-safe.
+ */
+public final class SlotCopies {
+  /** The disk. It reports its own failures to the node. */
+  public interface Store {
+    /**
+     * Makes all installed rows durable. Then, atomically and durably, deletes the rows of {@code
+     * deletedSlots} and stores {@code manifest}.
+     */
+    void writeManifest(SlotManifest manifest, BitSet deletedSlots) throws IOException;
+  }
+
+  /** Adds rows to the disk, durably. */
+  public interface Import {
+    void addRows() throws IOException;
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SlotCopies.class);
+
+  private final Store store;
+  private final Executor diskExecutor;
+
+  /** Orders deletions, imports and writes of the manifest. Taken before this object's monitor. */
+  private final Object diskLock = new Object();
+
+  private final BitSet undeletedSlots = new BitSet();
+  private volatile SlotManifest manifest;
+  private volatile boolean unwritten;
+
+  /** {@code diskExecutor} runs the tasks that wait for {@code store}. */
+  public SlotCopies(SlotManifest storedManifest, Store store, Executor diskExecutor) {
+    this.manifest = storedManifest;
+    this.store = store;
+    this.diskExecutor = diskExecutor;
+  }
+
+  public SlotManifest getManifest() {
+    return manifest;
+  }
+
+  /**
+   * Installs a saved control row, and returns whether it raised its register. Waits for the disk
+   * only on a member whose copy is incomplete when the slots open.
+   */
+  public boolean installControlRow(Entry row) {
+    BitSet ownedUndeletedSlots = new BitSet();
+    synchronized (this) {
+      SlotManifest next = manifest.addControlRow(row);
+      if (next == null) {
+        return false;
+      }
+      adoptManifest(next);
+      if (next.state != null) {
+        ownedUndeletedSlots = next.state.selectOwnedSlots();
+        ownedUndeletedSlots.and(undeletedSlots);
+      }
+    }
+    if (!ownedUndeletedSlots.isEmpty()) {
+      try {
+        flushManifest();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Runs {@code rowImport}, which adds all rows that {@code donor} has in {@code slots}.
+   *
+   * @throws IOException also if this disk no longer accepts those rows
+   */
+  public void importRows(SlotManifest donor, BitSet slots, Import rowImport) throws IOException {
+    synchronized (diskLock) {
+      BitSet refusedSlots = (BitSet) slots.clone();
+      refusedSlots.andNot(manifest.selectAcceptedSlots(donor));
+      if (!refusedSlots.isEmpty()) {
+        throw new IOException("slot " + refusedSlots.nextSetBit(0) + " moved during its import");
+      }
+      flushManifest();
+      rowImport.addRows();
+      if (manifest.hasSlotsInTransit()) {
+        completeCopies(donor, slots);
+      }
+    }
+  }
+
+  /** Records, durably, that this disk has every row that {@code donor} had in {@code slots}. */
+  private void completeCopies(SlotManifest donor, BitSet slots) throws IOException {
+    BitSet otherSlots = (BitSet) slots.clone();
+    otherSlots.flip(0, Slots.SLOT_COUNT);
+    SlotRangeMap<CopyMark> donorMarks =
+        donor.marks.updateSlots(otherSlots, _ -> CopyMark.NEVER_MOVED);
+    writeManifest(
+        current ->
+            current.replaceMarks(current.marks.combineWith(donorMarks, CopyMark::mergeMark)));
+  }
+
+  /** Makes the manifest durable. A log may drop its control rows only after this. */
+  public void flushManifest() throws IOException {
+    if (unwritten) {
+      writeManifest(UnaryOperator.identity());
+    }
+  }
+
+  /** Prepares the disk for the source's rows of {@code move}. */
+  public synchronized void beginCopy(SlotMove move) {
+    CopyMark incomplete = new CopyMark(move.epoch(), false, CopyMark.INCOMPLETE);
+    adoptManifest(
+        manifest.replaceMarks(
+            manifest.marks.updateSlots(
+                move.slots(), mark -> mark.epoch() < move.epoch() ? incomplete : mark)));
+  }
+
+  /** As {@link #completeCopies}, in the background. Runs {@code onEnd} after a failure too. */
+  public void completeCopiesAsync(SlotManifest donor, BitSet slots, Runnable onEnd) {
+    diskExecutor.execute(
+        () -> {
+          try {
+            completeCopies(donor, slots);
+          } catch (IOException exception) {
+            LOGGER.debug("The slot manifest was not written", exception);
+          }
+          onEnd.run();
+        });
+  }
+
+  private void adoptManifest(SlotManifest next) {
+    BitSet clearedSlots = next.selectClearedSlots(manifest);
+    unwritten = true;
+    manifest = next;
+    if (!clearedSlots.isEmpty()) {
+      undeletedSlots.or(clearedSlots);
+      completeCopiesAsync(SlotManifest.EMPTY, new BitSet(), () -> {});
+    }
+  }
+
+  private void writeManifest(UnaryOperator<SlotManifest> change) throws IOException {
+    synchronized (diskLock) {
+      SlotManifest current;
+      BitSet slots;
+      synchronized (this) {
+        current = manifest;
+        slots = (BitSet) undeletedSlots.clone();
+      }
+      store.writeManifest(change.apply(current), slots);
+      synchronized (this) {
+        undeletedSlots.andNot(slots);
+        undeletedSlots.or(manifest.selectClearedSlots(current));
+        unwritten = !manifest.equals(current);
+        manifest = change.apply(manifest);
+      }
+    }
+  }
+}

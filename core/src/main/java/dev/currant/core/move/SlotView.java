@@ -1,0 +1,64 @@
+package dev.currant.core.move;
+
+import java.util.BitSet;
+
+/** What follows for each slot from the control rows and copies at one moment. Immutable. */
+public final class SlotView {
+  /** The highest state that is visible or pending here. */
+  public final MoveState known;
+
+  public final MoveState saved;
+  final SlotManifest manifest;
+  final SlotRangeMap<SlotOwnership> readOwnership;
+  public final BitSet incompleteSlots;
+  final BitSet unwritableSlots;
+
+  /** The slots whose pending entries get no vote. */
+  final BitSet closedSlots = new BitSet();
+
+  private final BitSet readableSlots;
+
+  SlotView(MoveState known, MoveState saved, SlotManifest manifest) {
+    this.known = known;
+    this.saved = saved;
+    this.manifest = manifest;
+    readOwnership = known.computeReadOwnership();
+    incompleteSlots = manifest.selectIncompleteSlots(readOwnership);
+    readableSlots = readOwnership.selectSlots(SlotOwnership::owned);
+    readableSlots.andNot(incompleteSlots);
+    // A write follows the saved opening in every stream, so that no receiver finds it obsolete.
+    unwritableSlots =
+        saved
+            .ownership()
+            .combineWith(
+                known.ownership(), (first, last) -> first.owned() && first.epoch() == last.epoch())
+            .selectSlots(owned -> !owned);
+    if (known.phase().isBetween(MovePhase.SEALED, MovePhase.RELEASED)) {
+      unwritableSlots.or(known.move().slots());
+    }
+    if (known.phase().isBetween(MovePhase.CLOSED, MovePhase.COMMITTED)
+        || (known.phase() == MovePhase.RELEASED && known.isAfter(saved))) {
+      closedSlots.or(known.move().slots());
+    }
+  }
+
+  public boolean canRead(int slot) {
+    return readableSlots.get(slot);
+  }
+
+  /**
+   * Returns the lowest version of a key without a value. While both shards answer, that is the
+   * source's. This shard's {@code shardBound} applies once the opening is saved, as a write would.
+   */
+  public long getPurgeBound(int slot, long shardBound) {
+    SlotOwnership ownership = known.ownership().getValue(slot);
+    return Math.max(ownership.purges().bound(), ownership.owned() ? shardBound : 0);
+  }
+
+  /** Returns whether a pending opening would change the version of a key without a value. */
+  public boolean awaitsOpening(int slot, long version, long shardBound) {
+    SlotOwnership ownership = known.ownership().getValue(slot);
+    return ownership.epoch() != saved.ownership().getValue(slot).epoch()
+        && Math.max(version, ownership.purges().bound()) < shardBound;
+  }
+}

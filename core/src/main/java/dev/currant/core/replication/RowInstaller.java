@@ -1,0 +1,46 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.RowStore;
+
+/** Makes saved payloads visible. Owned by the replica thread. */
+final class RowInstaller {
+  private final LocalReplica local;
+  private final VotePublisher publisher;
+  private final RowStore.HistoryUpdater historyUpdater;
+
+  RowInstaller(
+      LocalReplica local, VotePublisher publisher, RowStore.HistoryUpdater historyUpdater) {
+    this.local = local;
+    this.publisher = publisher;
+    this.historyUpdater = historyUpdater;
+  }
+
+  /** Returns false if it left out a row whose slot has moved since the row was stamped. */
+  boolean installPayload(Payload payload) {
+    if (local.slots.hasObsoleteRow(payload)) {
+      local.slots.removeObsoleteRows(payload).forEach(this::installPayload);
+      return false;
+    }
+    if (payload instanceof Entry row && row.isControl()) {
+      if (local.slots.installControlRow(row)) {
+        publisher.publishControlRow(row);
+      }
+    } else {
+      local.environment.rowStore().installRows(payload, historyUpdater);
+      local.leases.recordInstallation(payload);
+      local.installHistory.recordInstallation(payload.getVersion());
+    }
+    return true;
+  }
+
+  /** Installs a peer's row if a move brought it to this shard. Such a row is never logged. */
+  void repairIfMoved(Entry row) {
+    if (local.slots.hasObsoleteRow(row) && local.slots.canWrite(row.getSlot())) {
+      local.environment.rowStore().installRow(row, historyUpdater);
+      local.leases.recordInstallation(row);
+    }
+  }
+}

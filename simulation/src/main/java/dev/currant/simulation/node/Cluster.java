@@ -1,0 +1,135 @@
+package dev.currant.simulation.node;
+
+import dev.currant.core.move.MovePhase;
+import dev.currant.core.move.SlotAccess;
+import dev.currant.core.move.SlotMove;
+import dev.currant.simulation.network.Network;
+import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ScheduledMove;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards of a run, and the topology that tells them of moves. Nodes with one index share their
+ * links.
+ */
+public final class Cluster {
+  private static final long MAX_GOSSIP_NANOS = 500 * Durations.MILLISECOND;
+
+  private record Step(int epoch, MovePhase phase) {}
+
+  private final SimulationContext context;
+  private final Scenario scenario;
+  private final Network network;
+  private final List<Shard> shards = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private final Set<Step> reachedSteps = new HashSet<>();
+  private final Map<Node, Step> stepsByNode = new HashMap<>();
+  private final BitSet secondShardSlots = new BitSet();
+  private BiConsumer<Integer, MovePhase> stepListener = (_, _) -> {};
+  private @Nullable SlotMove activeMove;
+  private int completedMoveCount;
+
+  public Cluster(SimulationContext context, Scenario scenario) {
+    this.context = context;
+    this.scenario = scenario;
+    this.network = new Network(context, scenario.networkProfile, scenario.delayNanos);
+    for (int index = 0; index < (scenario.moves.isEmpty() ? 1 : 2); index++) {
+      shards.add(new Shard(this, index, context, scenario, network));
+      nodes.addAll(shards.getLast().getNodes());
+    }
+    scheduleNextMove();
+  }
+
+  public List<Shard> getShards() {
+    return shards;
+  }
+
+  public List<Node> listNodes() {
+    return nodes;
+  }
+
+  public Shard getShard(int shardIndex) {
+    return shards.get(shardIndex);
+  }
+
+  /** Returns the shard that has a key after the completed moves. */
+  public Shard getOwner(int keyIndex) {
+    return shards.get(
+        !secondShardSlots.isEmpty()
+                && secondShardSlots.get(getShard(0).getKeySpace().getSlot(keyIndex))
+            ? 1
+            : 0);
+  }
+
+  /** Returns the owner of a key in a client's slot map, which can be of any age. */
+  public Shard drawPresumedOwner(int keyIndex) {
+    return shards.size() > 1 && context.drawBoolean(0.5)
+        ? shards.get(context.random().nextInt(shards.size()))
+        : getOwner(keyIndex);
+  }
+
+  public int getCompletedMoveCount() {
+    return completedMoveCount;
+  }
+
+  /** {@code listener} gets the epoch and the phase when a move first reaches that phase. */
+  void setStepListener(BiConsumer<Integer, MovePhase> listener) {
+    stepListener = listener;
+  }
+
+  /** Tells {@code process} of the active move, after a while. */
+  void gossipTopology(NodeProcess process) {
+    if (shards.size() > 1) {
+      long delayNanos =
+          Durations.drawLogUniform(context.random(), Durations.MILLISECOND, MAX_GOSSIP_NANOS);
+      Runnable update = () -> process.getReplica().setActiveMove(activeMove);
+      context.events().scheduleAfter(delayNanos, () -> process.getReplicaThread().execute(update));
+    }
+  }
+
+  /** Called after each poll of a replica. */
+  void observeSlots(Node node, SlotAccess access) {
+    if (activeMove == null) {
+      return;
+    }
+    Step step = new Step(access.getMoveEpoch(), access.getMovePhase());
+    if (!step.equals(stepsByNode.put(node, step))) {
+      node.logEvent("move " + step.epoch + " is " + step.phase);
+    }
+    if (reachedSteps.add(step)) {
+      stepListener.accept(step.epoch, step.phase);
+    }
+    if (activeMove != null && activeMove.equals(access.findCompletedMove())) {
+      secondShardSlots.xor(activeMove.slots());
+      completedMoveCount++;
+      setActiveMove(null);
+      scheduleNextMove();
+    }
+  }
+
+  private void scheduleNextMove() {
+    if (completedMoveCount < scenario.moves.size()) {
+      ScheduledMove next = scenario.moves.get(completedMoveCount);
+      context
+          .events()
+          .scheduleAt(
+              Math.max(context.getNowNanos(), next.startNanos()), () -> setActiveMove(next.move()));
+    }
+  }
+
+  private void setActiveMove(@Nullable SlotMove move) {
+    activeMove = move;
+    nodes.stream().map(Node::getProcess).filter(Objects::nonNull).forEach(this::gossipTopology);
+  }
+}
