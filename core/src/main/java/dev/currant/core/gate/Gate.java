@@ -104,7 +104,9 @@ public final class Gate {
       estimator.getErrorBudget().markFirstBoot();
     }
     snapshot = createSnapshot(nowNanos);
-    heldKeys.confirmRequests(holdSequence);
+    if (holdSequence != 0) {
+      heldKeys.confirmRequests(holdSequence);
+    }
   }
 
   private long findEarliestSafeUntil(long nowNanos) {

@@ -22,7 +22,7 @@ final class ReadScorer {
   private static final int SAMPLING_PERIOD_SHIFT = 36;
 
   /** Odd, and above the number of sampled groups, so that each period samples other slots. */
-  private static final int SAMPLING_STRIDE = 17;
+  private static final int SAMPLING_STRIDE = 65;
 
   final EstimateAudit audit;
 
