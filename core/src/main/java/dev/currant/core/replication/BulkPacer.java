@@ -6,18 +6,15 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.stream.StreamSender;
-import dev.currant.core.time.RecentQuantile;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.TokenBucket;
-import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.PeerStatus;
-import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Gives bulk writes the rate at which no queue forms. A queue in a link, a stream or either replica
- * thread delays watermarks and so reads, and shows in how old the peers' echoes are. Owned by the
+ * Admits bulk writes at the rate of the slowest link's {@link dev.currant.core.stream.Pacer}. A
+ * queue delays watermarks, so beside reads they stay below the rate that forms one. Owned by the
  * replica thread. See journal/bulk-writes.md.
  */
 public final class BulkPacer {
@@ -26,10 +23,15 @@ public final class BulkPacer {
   /** Uneven arrivals would raise the rate until one burst stalls the replica thread. */
   private static final double MAX_BYTES_PER_SECOND = 80e6;
 
-  private static final long BASE_DELAY_MEMORY_NANOS = 30 * SECOND;
+  private static final double MIN_BYTES_PER_SECOND_WITHOUT_READS = 16e6;
 
-  /** The samples of one {@link BulkRate#INTERVAL_NANOS}. */
-  private static final int DELAY_WINDOW_SIZE = 24;
+  /** One replica with a stalled disk or a queue must not stop bulk writes. */
+  private static final double PAUSED_BYTES_PER_SECOND = 3e6;
+
+  /** Nor must one full stream. This is half of a stream's lowest rate. */
+  private static final double CONGESTED_BYTES_PER_SECOND = 500e3;
+
+  private static final long MAX_QUEUE_NANOS = 4 * Times.MILLISECOND;
 
   /** A staged byte costs a replica thread this many times less than one in the stream. */
   private static final int STAGED_COST_DIVISOR = 6;
@@ -41,22 +43,18 @@ public final class BulkPacer {
   private final PeerSet peers;
   private final GroupCommit commit;
   private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
-  private final WindowedMaximum[] negatedDelayByPeer;
-
-  /** The mean would count every descheduled thread, which a lower rate does not help. */
-  private final RecentQuantile[] medianDelayByPeer;
-
-  /** One replica with a stalled disk must not stop bulk writes. */
-  private final WriteThrottle pauseThrottle = new WriteThrottle();
-
-  private final BulkRate rate = new BulkRate();
+  private final TokenBucket pauseBudget = new TokenBucket(0.03);
+  private final BulkCeiling ceiling = new BulkCeiling();
   private final LongSupplier readCountSupplier;
   private long lastReadCount;
   private long lastReadNanos = Times.DISTANT_PAST;
   private long lastLimitNanos = Times.DISTANT_PAST;
-  private long nextSampleNanos = Times.DISTANT_PAST;
+  private long lastUpdateNanos;
   private long intervalEndNanos = Times.DISTANT_PAST;
-  private long latestQueueNanos;
+  private long intervalQueuedNanos;
+  private double bytesPerSecond;
+  private boolean hasReads;
+  private boolean queued;
   private boolean limited;
 
   public BulkPacer(
@@ -65,10 +63,6 @@ public final class BulkPacer {
     this.peers = peers;
     this.commit = commit;
     this.readCountSupplier = readCountSupplier;
-    this.negatedDelayByPeer = new WindowedMaximum[local.config.replicaCount()];
-    this.medianDelayByPeer = new RecentQuantile[local.config.replicaCount()];
-    Arrays.setAll(negatedDelayByPeer, _ -> new WindowedMaximum(BASE_DELAY_MEMORY_NANOS));
-    Arrays.setAll(medianDelayByPeer, _ -> new RecentQuantile(DELAY_WINDOW_SIZE, 0.5));
   }
 
   public boolean hasLocalReads(long nowNanos) {
@@ -79,79 +73,67 @@ public final class BulkPacer {
     return nowNanos - lastLimitNanos < ACTIVITY_MEMORY_NANOS;
   }
 
-  /** Call at every poll, also without bulk writes, which shows the delay without their queue. */
-  void sampleDelays(long nowNanos) {
-    if (nowNanos >= nextSampleNanos) {
-      nextSampleNanos = nowNanos + BulkRate.INTERVAL_NANOS / DELAY_WINDOW_SIZE;
-      latestQueueNanos = 0;
-      for (Peer peer : peers) {
-        long delayNanos = measureDelayNanos(peer, nowNanos);
-        if (delayNanos != Times.DISTANT_FUTURE) {
-          medianDelayByPeer[peer.index].addSample(delayNanos);
-          latestQueueNanos =
-              Math.max(latestQueueNanos, computeExcessNanos(peer, delayNanos, nowNanos));
-        }
+  void updateRate(long nowNanos) {
+    intervalQueuedNanos += queued ? nowNanos - lastUpdateNanos : 0;
+    lastUpdateNanos = nowNanos;
+    queued = false;
+    double linkBytesPerSecond = MAX_BYTES_PER_SECOND;
+    for (Peer peer : peers) {
+      if (peer.isReachableVoter(nowNanos)) {
+        linkBytesPerSecond = Math.min(linkBytesPerSecond, peer.pacer.getBulkBytesPerSecond());
+        queued |= hasReads && hasQueue(peer, nowNanos);
       }
     }
     if (nowNanos >= intervalEndNanos) {
-      endInterval(nowNanos);
+      endInterval(linkBytesPerSecond, nowNanos);
     }
-    budget.refillTokens(rate.getMomentaryBytesPerSecond(latestQueueNanos), nowNanos);
+    bytesPerSecond =
+        hasReads
+            ? Math.min(linkBytesPerSecond, ceiling.getBytesPerSecond())
+            : Math.max(linkBytesPerSecond, MIN_BYTES_PER_SECOND_WITHOUT_READS);
   }
 
   /** Returns the current limit for batches. */
   public double getStagedBytesPerSecond() {
-    return STAGED_COST_DIVISOR * rate.getBytesPerSecond();
+    return STAGED_COST_DIVISOR * bytesPerSecond;
   }
 
-  /** {@code staged} says whether the peers already hold the rows. */
-  boolean tryAdmitWrite(int sizeBytes, boolean staged, long nowNanos) {
+  /**
+   * {@code staged} says whether the peers already hold the rows, and {@code congested} whether a
+   * stream is full.
+   */
+  boolean tryAdmitWrite(int sizeBytes, boolean staged, boolean congested, long nowNanos) {
     if (commit.isBulkLimitExceeded()) {
       return false;
     }
-    if (local.environment.rowStore().needsBulkPause()
+    if (congested
+        || local.environment.rowStore().needsBulkPause()
         || hasPeerStatus(PeerStatus::pausesBulk, nowNanos)) {
-      return pauseThrottle.tryAdmitWrite(sizeBytes, nowNanos);
+      pauseBudget.refillTokens(
+          congested ? CONGESTED_BYTES_PER_SECOND : PAUSED_BYTES_PER_SECOND, nowNanos);
+      return pauseBudget.tryTakeTokens(sizeBytes);
     }
+    // The ceiling reacts only after reads have waited for 100 ms.
+    budget.refillTokens(queued ? PAUSED_BYTES_PER_SECOND : bytesPerSecond, nowNanos);
     boolean admitted = budget.tryTakeTokens(staged ? sizeBytes / STAGED_COST_DIVISOR : sizeBytes);
-    limited |= !admitted && rate.getBytesPerSecond() < MAX_BYTES_PER_SECOND;
     if (!admitted) {
+      limited = true;
       lastLimitNanos = nowNanos;
     }
     return admitted;
   }
 
-  /** Returns the distant future for a peer whose delay is unknown or irrelevant. */
-  private long measureDelayNanos(Peer peer, long nowNanos) {
+  /** An echo ages by one heartbeat interval without any queue, so longer intervals show none. */
+  private boolean hasQueue(Peer peer, long nowNanos) {
     StreamSender sender = peer.getOutgoing();
-    long echoDelayNanos = nowNanos - peer.pacer.getEchoNanos();
     if (sender == null
-        || !peer.isReachableVoter(nowNanos)
         || peer.isIdle()
-        || local.batchIntervalNanos > local.config.heartbeatNanos()
-        || echoDelayNanos >= 10 * SECOND) {
-      return Times.DISTANT_FUTURE;
+        || local.batchIntervalNanos > local.config.heartbeatNanos()) {
+      return false;
     }
-    return echoDelayNanos
-        + (long) (sender.getUnsentBytes() / peer.pacer.getBytesPerSecond() * SECOND);
-  }
-
-  /** Returns the highest excess of a peer's median delay over its lowest median. */
-  private long measureQueueNanos(long nowNanos) {
-    long queueNanos = 0;
-    for (Peer peer : peers) {
-      long delayNanos = medianDelayByPeer[peer.index].getQuantile();
-      if (delayNanos != 0 && measureDelayNanos(peer, nowNanos) != Times.DISTANT_FUTURE) {
-        negatedDelayByPeer[peer.index].addSample(-delayNanos, nowNanos);
-        queueNanos = Math.max(queueNanos, computeExcessNanos(peer, delayNanos, nowNanos));
-      }
-    }
-    return queueNanos;
-  }
-
-  private long computeExcessNanos(Peer peer, long delayNanos, long nowNanos) {
-    long negatedBaseNanos = negatedDelayByPeer[peer.index].getMaximum(nowNanos);
-    return negatedBaseNanos == WindowedMaximum.EMPTY ? 0 : delayNanos + negatedBaseNanos;
+    long unsentNanos = (long) (sender.getUnsentBytes() / peer.pacer.getBytesPerSecond() * SECOND);
+    return peer.pacer.getQueueNanos(nowNanos) + unsentNanos
+        > MAX_QUEUE_NANOS + local.config.heartbeatNanos();
   }
 
   private boolean hasPeerStatus(Predicate<PeerStatus> predicate, long nowNanos) {
@@ -164,15 +146,28 @@ public final class BulkPacer {
     return false;
   }
 
-  private void endInterval(long nowNanos) {
+  private void endInterval(double linkBytesPerSecond, long nowNanos) {
     long readCount = readCountSupplier.getAsLong();
     if (readCount != lastReadCount) {
       lastReadCount = readCount;
       lastReadNanos = nowNanos;
     }
-    boolean hasReads = hasLocalReads(nowNanos) || hasPeerStatus(PeerStatus::hasReads, nowNanos);
-    rate.adjustRate(measureQueueNanos(nowNanos), limited, hasReads, nowNanos);
-    intervalEndNanos = nowNanos + BulkRate.INTERVAL_NANOS;
+    hasReads = hasLocalReads(nowNanos) || hasPeerStatus(PeerStatus::hasReads, nowNanos);
+    boolean mostlyQueued = intervalQueuedNanos > BulkCeiling.INTERVAL_NANOS / 2;
+    if (limited
+        && hasReads
+        && (mostlyQueued || ceiling.getBytesPerSecond() <= linkBytesPerSecond)) {
+      ceiling.adjustCeiling(mostlyQueued, nowNanos);
+    }
+    for (Peer peer : peers) {
+      if (limited
+          && peer.pacer.getBulkBytesPerSecond()
+              < (hasReads ? ceiling.getBytesPerSecond() : MAX_BYTES_PER_SECOND)) {
+        peer.pacer.recordBulkDemand();
+      }
+    }
+    intervalQueuedNanos = 0;
+    intervalEndNanos = nowNanos + BulkCeiling.INTERVAL_NANOS;
     limited = false;
   }
 }

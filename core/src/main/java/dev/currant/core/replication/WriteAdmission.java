@@ -7,7 +7,6 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.SendBacklog.Congestion;
 import dev.currant.core.time.TimerQueue;
 import dev.currant.core.time.Times;
-import dev.currant.core.time.TokenBucket;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -25,9 +24,6 @@ final class WriteAdmission {
   /** A write that the head of its queue delays by no more than this needs no timer. */
   private static final long EXPIRY_TOLERANCE_NANOS = 10 * MILLISECOND;
 
-  /** One full stream must not stop bulk writes. This is half of a stream's lowest rate. */
-  private static final double MIN_BULK_BYTES_PER_SECOND = 500e3;
-
   private final TimerQueue timers;
   private final PeerSet peers;
   private final SendBacklog backlog;
@@ -35,7 +31,6 @@ final class WriteAdmission {
   private final GroupCommit commit;
   private final Consumer<WriteRequest> consumer;
   private final WriteThrottle throttle = new WriteThrottle();
-  private final TokenBucket minBulkBudget = new TokenBucket(0.1);
   private final BulkPacer bulkPacer;
   private final BatchQueue batches;
   private final ArrayDeque<WriteRequest> ordinaryWrites = new ArrayDeque<>();
@@ -84,7 +79,7 @@ final class WriteAdmission {
 
   /** Returns whether writes still wait. */
   boolean admitWrites(long nowNanos) {
-    bulkPacer.sampleDelays(nowNanos);
+    bulkPacer.updateRate(nowNanos);
     admitOrdinaryWrites(nowNanos);
     // A bulk write must not overtake an earlier ordinary write of its key.
     boolean progressed = true;
@@ -157,24 +152,16 @@ final class WriteAdmission {
       write.refuseIfQueued();
       return true;
     }
-    if (!allowed
-        || !hasRoomForBulkWrite(write, nowNanos)
-        || !bulkPacer.tryAdmitWrite(write.sizeBytes, staged, nowNanos)) {
+    Congestion congestion = allowed ? measureCongestion(nowNanos) : Congestion.TOTAL;
+    if (congestion == Congestion.TOTAL
+        || !bulkPacer.tryAdmitWrite(
+            write.sizeBytes, staged, congestion == Congestion.PARTIAL, nowNanos)) {
       return false;
     }
     dequeue.run();
     write.queued = false;
     consumer.accept(write);
     return true;
-  }
-
-  private boolean hasRoomForBulkWrite(WriteRequest write, long nowNanos) {
-    minBulkBudget.refillTokens(MIN_BULK_BYTES_PER_SECOND, nowNanos);
-    return switch (measureCongestion(nowNanos)) {
-      case NONE -> true;
-      case PARTIAL -> minBulkBudget.tryTakeTokens(write.sizeBytes);
-      case TOTAL -> false;
-    };
   }
 
   private Congestion measureCongestion(long nowNanos) {

@@ -10,14 +10,17 @@ import dev.currant.core.wire.PeerStatus;
 import java.util.ArrayDeque;
 
 /**
- * Sets the send rate, the bytes in flight and the redundancy of one link. Random loss is answered
- * with redundancy. A standing queue or heavy loss lowers the rate, since watermarks wait in the
- * same queue. Owned by the replica thread.
+ * Sets the send rate, the bytes in flight, the redundancy and the bulk rate of one link. Random
+ * loss is answered with redundancy. A standing queue or heavy loss lowers the rate, since
+ * watermarks wait in the same queue. Owned by the replica thread.
  */
 public final class Pacer {
   private static final double MIN_BYTES_PER_SECOND = 1e6;
 
-  /** Delay alone, which may just be a slower link, lowers the rate no further than this. */
+  /**
+   * A delay that does not grow, which may just be a slower link, lowers the rate no further than
+   * this.
+   */
   private static final double MIN_DELAYED_BYTES_PER_SECOND = 6e6;
 
   private static final double INITIAL_BYTES_PER_SECOND = 24e6;
@@ -29,6 +32,12 @@ public final class Pacer {
 
   /** The rate stays ahead of a growing load, whose watermarks would otherwise wait for it. */
   private static final double MAX_UTILIZATION = 0.5;
+
+  /** Leaves the rest of the rate to copies, relayed entries and ordinary writes. */
+  private static final double BULK_SHARE = 1.0 / 3;
+
+  /** A delay that outlasts this many seconds of a falling rate belongs to the link. */
+  private static final long BASE_DELAY_MEMORY_NANOS = 5 * SECOND;
 
   private static final double CONGESTION_LOSS = 0.15;
   private static final long MAX_QUEUE_DELAY_NANOS = 10 * MILLISECOND;
@@ -55,7 +64,7 @@ public final class Pacer {
   final Redundancy redundancy = new Redundancy();
 
   /** Gives the delay without a queue; {@link #roundTripNanos} adopts a queue that is stable. */
-  private final WindowedMaximum negatedEchoDelays = new WindowedMaximum(30 * SECOND);
+  private final WindowedMaximum negatedEchoDelays = new WindowedMaximum(BASE_DELAY_MEMORY_NANOS);
 
   private final TokenBucket budget = new TokenBucket(BURST_SECONDS);
   private final ArrayDeque<Burst> burstsInFlight = new ArrayDeque<>();
@@ -63,6 +72,7 @@ public final class Pacer {
   private boolean blocked;
   private long bytesInFlight;
   private long roundTripNanos = 100 * MILLISECOND;
+  private long baseDelayNanos = Times.DISTANT_FUTURE;
   private long echoNanos = Times.DISTANT_PAST;
   private long lastUndelayedNanos = Times.DISTANT_PAST;
   private double averageLoss;
@@ -75,6 +85,7 @@ public final class Pacer {
   private long intervalNewBytes;
   private long intervalEchoedBytes;
   private long intervalShortestEchoNanos;
+  private long previousShortestEchoNanos;
   private boolean intervalLimited;
 
   /** Returns the latest send time of a packet that the peer has received. */
@@ -91,9 +102,19 @@ public final class Pacer {
     return bytesPerSecond;
   }
 
-  /** Returns whether loss or a queue has lowered the rate below its initial value. */
-  public boolean isCongested() {
-    return bytesPerSecond < INITIAL_BYTES_PER_SECOND;
+  /** Returns the rate at which this link lets bulk writes be admitted. */
+  public double getBulkBytesPerSecond() {
+    return BULK_SHARE * bytesPerSecond;
+  }
+
+  /** Records that bulk writes waited for the rate, which then grows unless a queue forms. */
+  public void recordBulkDemand() {
+    intervalLimited = true;
+  }
+
+  /** Returns the delay of every queue that a watermark and its echo meet, in links and threads. */
+  public long getQueueNanos(long nowNanos) {
+    return nowNanos - echoNanos - baseDelayNanos;
   }
 
   public double getAverageLoss() {
@@ -139,7 +160,7 @@ public final class Pacer {
     }
     intervalShortestEchoNanos = Math.min(intervalShortestEchoNanos, nowNanos - echoNanos);
     // An idle peer's echo is late by its longer heartbeat interval, and not by a queue.
-    if (status.isIdle() || nowNanos - echoNanos <= roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
+    if (status.isIdle() || getQueueNanos(nowNanos) <= MAX_QUEUE_DELAY_NANOS) {
       lastUndelayedNanos = nowNanos;
     }
     long packetCount = status.highestPacketNumber() - intervalStartPacketNumber;
@@ -161,6 +182,7 @@ public final class Pacer {
     intervalSegmentCount = 0;
     intervalNewBytes = 0;
     intervalEchoedBytes = 0;
+    previousShortestEchoNanos = intervalShortestEchoNanos;
     intervalShortestEchoNanos = Long.MAX_VALUE;
     intervalLimited = false;
   }
@@ -169,13 +191,16 @@ public final class Pacer {
     // One burst of loss can fill much of one interval, but congestion lasts.
     boolean heavyLoss = Math.min(loss, previousLoss) > CONGESTION_LOSS;
     previousLoss = loss;
+    negatedEchoDelays.addSample(
+        -Math.min(intervalShortestEchoNanos, roundTripNanos + MAX_QUEUE_DELAY_NANOS), nowNanos);
+    baseDelayNanos = -negatedEchoDelays.getMaximum(nowNanos);
+    boolean queued = intervalShortestEchoNanos - baseDelayNanos > MAX_QUEUE_DELAY_NANOS;
     // A queue without loss may be another flow's, and then fewer copies would only add stalls.
-    negatedEchoDelays.addSample(-intervalShortestEchoNanos, nowNanos);
-    long queueNanos = intervalShortestEchoNanos + negatedEchoDelays.getMaximum(nowNanos);
-    if (heavyLoss || (queueNanos > MAX_QUEUE_DELAY_NANOS && loss > OVERFLOW_LOSS)) {
+
+    if (heavyLoss || (queued && loss > OVERFLOW_LOSS)) {
       redundancy.recordCapacity((1 - loss) * intervalEchoedBytes / elapsedSeconds, nowNanos);
     }
-    adjustRate(heavyLoss, intervalNewBytes / elapsedSeconds, nowNanos);
+    adjustRate(heavyLoss, queued, intervalNewBytes / elapsedSeconds, nowNanos);
     // A sale can start at any moment, so an idle link is protected as if it were busy.
     double segmentsPerSecond = Math.max(1_000, intervalSegmentCount / elapsedSeconds);
     double maxBytesPerSecond = Math.min(bytesPerSecond, redundancy.getMaxBytesPerSecond(nowNanos));
@@ -186,15 +211,22 @@ public final class Pacer {
         nowNanos);
   }
 
-  private void adjustRate(boolean heavyLoss, double newBytesPerSecond, long nowNanos) {
+  private void adjustRate(
+      boolean heavyLoss, boolean queued, double newBytesPerSecond, long nowNanos) {
     if (heavyLoss) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, 0.7 * bytesPerSecond);
-    } else if (intervalShortestEchoNanos > roundTripNanos + MAX_QUEUE_DELAY_NANOS) {
+    } else if (queued) {
       // A nearly idle link did not cause the delay, and needs its rate for the next large value.
       boolean loaded = intervalLimited || newBytesPerSecond * getCopyCount() > MIN_BYTES_PER_SECOND;
       if (loaded && nowNanos - lastUndelayedNanos >= STANDING_QUEUE_NANOS) {
+        boolean growing =
+            intervalLimited && intervalShortestEchoNanos > previousShortestEchoNanos + MILLISECOND;
         bytesPerSecond =
-            Math.min(bytesPerSecond, Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.8 * bytesPerSecond));
+            Math.min(
+                bytesPerSecond,
+                Math.max(
+                    growing ? MIN_BYTES_PER_SECOND : MIN_DELAYED_BYTES_PER_SECOND,
+                    0.8 * bytesPerSecond));
       }
     } else if (intervalLimited || newBytesPerSecond > MAX_UTILIZATION * bytesPerSecond) {
       bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, 1.25 * bytesPerSecond);

@@ -23,8 +23,10 @@ final class Redundancy {
 
   private static final long BURST_MEMORY_NANOS = 30 * SECOND;
 
-  /** The loss rate that is assumed until more is measured. */
-  private static final double MIN_LOSS = 1e-4;
+  /**
+   * The loss rate that is assumed until more is measured. It needs no copy unless a voter is down.
+   */
+  private static final double MIN_LOSS = 5e-6;
 
   /** The share of time for which a stream may stall behind a retransmission. */
   private static final double MAX_STALL_SHARE = 0.002;

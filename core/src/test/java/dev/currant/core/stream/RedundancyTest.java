@@ -57,6 +57,7 @@ class RedundancyTest {
     assertThat(link.pacer.getCopyCount()).isOne();
 
     link.bytesPerSecond = uncappedBytesPerSecond;
+    link.lossModel = _ -> random.nextDouble() < 0.005;
     link.measureLateShare(WRITES_PER_SECOND, 60);
 
     assertThat(link.pacer.getCopyCount()).isGreaterThan(1);
@@ -67,18 +68,17 @@ class RedundancyTest {
     link.lossModel = nowNanos -> nowNanos >= 2 * SECOND && nowNanos < 2_300 * MILLISECOND;
     link.measureLateShare(WRITES_PER_SECOND, 10);
 
-    assertThat(link.pacer.getCopyCount()).isEqualTo(2);
+    assertThat(link.pacer.getCopyCount()).isOne();
   }
 
   @Test
-  void returnsToTwoCopiesAfterBurstsEnd() {
+  void returnsToOneCopyAfterBurstsEnd() {
     link.lossModel = nowNanos -> nowNanos < 4 * SECOND && nowNanos % SECOND < 20 * MILLISECOND;
     link.measureLateShare(WRITES_PER_SECOND, 3);
 
     assertThat(link.pacer.getCopyCount()).isEqualTo(4);
 
     link.measureLateShare(WRITES_PER_SECOND, 31);
-
-    assertThat(link.pacer.getCopyCount()).isEqualTo(2);
+    assertThat(link.pacer.getCopyCount()).isOne();
   }
 }

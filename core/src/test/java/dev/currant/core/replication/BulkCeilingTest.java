@@ -9,63 +9,40 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A saturating load against a bottleneck whose queue is reported one interval late. */
-class BulkRateTest {
+class BulkCeilingTest {
   private static final int INTERVAL_COUNT = 12_000;
 
   private record Outcome(double utilization, double delayedShare) {}
 
   @ParameterizedTest
-  @ValueSource(doubles = {20e6, 40e6, 150e6})
-  void fillsTheBottleneckWithoutReads(double capacityBytesPerSecond) {
-    assertThat(runLoad(capacityBytesPerSecond, false).utilization()).isGreaterThan(0.9);
-  }
-
-  @ParameterizedTest
   @ValueSource(doubles = {10e6, 40e6, 150e6})
   void rarelyFormsAQueueBesideReads(double capacityBytesPerSecond) {
-    Outcome outcome = runLoad(capacityBytesPerSecond, true);
+    Outcome outcome = runLoad(capacityBytesPerSecond);
     assertThat(outcome.delayedShare()).isLessThan(0.01);
     assertThat(outcome.utilization()).isGreaterThan(0.7);
   }
 
   @Test
-  void queueBesideReadsLowersTheRateAtOnceAndOnlyWhileItLasts() {
-    BulkRate besideReads = new BulkRate();
-    BulkRate withoutReads = new BulkRate();
-    besideReads.adjustRate(0, true, true, 0);
-    withoutReads.adjustRate(0, true, false, 0);
-
-    assertThat(besideReads.getMomentaryBytesPerSecond(10 * MILLISECOND))
-        .isPositive()
-        .isLessThan(besideReads.getBytesPerSecond() / 2);
-    assertThat(besideReads.getMomentaryBytesPerSecond(MILLISECOND))
-        .isEqualTo(besideReads.getBytesPerSecond());
-    assertThat(withoutReads.getMomentaryBytesPerSecond(10 * MILLISECOND))
-        .isEqualTo(withoutReads.getBytesPerSecond());
-  }
-
-  @Test
   void isolatedStallsDoNotHoldTheRateDown() {
-    BulkRate rate = new BulkRate();
+    BulkCeiling rate = new BulkCeiling();
     double initialBytesPerSecond = rate.getBytesPerSecond();
 
     for (int index = 0; index < 400; index++) {
-      long queueNanos = index % 100 == 10 ? SECOND / 100 : 0;
-      rate.adjustRate(queueNanos, true, true, index * BulkRate.INTERVAL_NANOS);
+      rate.adjustCeiling(index % 100 == 10, index * BulkCeiling.INTERVAL_NANOS);
     }
 
     assertThat(rate.getBytesPerSecond()).isGreaterThan(4 * initialBytesPerSecond);
   }
 
-  private static Outcome runLoad(double capacityBytesPerSecond, boolean hasReads) {
-    BulkRate rate = new BulkRate();
+  private static Outcome runLoad(double capacityBytesPerSecond) {
+    BulkCeiling rate = new BulkCeiling();
     double loadSum = 0;
     long queueNanos = 0;
     int delayedCount = 0;
     for (int index = 0; index < INTERVAL_COUNT; index++) {
       double load = rate.getBytesPerSecond() / capacityBytesPerSecond;
-      rate.adjustRate(queueNanos, true, hasReads, index * BulkRate.INTERVAL_NANOS);
-      queueNanos = Math.max(0, queueNanos + (long) ((load - 1) * BulkRate.INTERVAL_NANOS));
+      rate.adjustCeiling(queueNanos > 4 * MILLISECOND, index * BulkCeiling.INTERVAL_NANOS);
+      queueNanos = Math.max(0, queueNanos + (long) ((load - 1) * BulkCeiling.INTERVAL_NANOS));
       loadSum += load;
       delayedCount += queueNanos > SECOND / 250 ? 1 : 0;
     }
