@@ -6,6 +6,7 @@ import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.Session;
+import dev.currant.cluster.process.Polling;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -49,9 +50,33 @@ class FirstReleaseEndToEndTest {
   @Test
   void dataDirectoriesAndTokenWorkBeforeAndAfterReshard() throws IOException {
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
-      cluster.startCluster("--set=warm_up=false", "--set=cache_size_mb=64").assertSuccess();
+      cluster
+          .startCluster(
+              "--set=warm_up=false", "--set=cache_size_mb=64", "--set=purge_tombstones=false")
+          .assertSuccess();
       checkRows(cluster);
       checkToken(cluster);
+    }
+  }
+
+  @Test
+  void tombstonesArePurged() throws IOException {
+    try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
+      cluster
+          .startCluster(
+              "--set=warm_up=false", "--set=cache_size_mb=64", "--set=tombstone_retention_s=1")
+          .assertSuccess();
+      Polling.Condition hasPurged =
+          () ->
+              cluster.attachCluster().getStatus().stream()
+                      .filter(status -> status.nodeId().startsWith("a"))
+                      .mapToLong(
+                          status ->
+                              Long.parseLong(status.info().getOrDefault("purged_tombstones", "0")))
+                      .sum()
+                  == 20;
+      assertThat(Polling.waitUntil(hasPurged, TestCluster.TIMEOUT)).isTrue();
+      checkRows(cluster);
     }
   }
 

@@ -78,7 +78,7 @@ final class DataDirectory implements AutoCloseable {
 
   /** Makes the next start move the rows and the log aside, and begin with {@code state}. */
   void markForDiscard(PurgeState state) throws IOException {
-    PurgeStateFile.writeState(root.resolve(DISCARD_FILE), state);
+    PurgeStateFile.writeState(root.resolve(DISCARD_FILE), state, 0);
   }
 
   /** Holds the rows and the log that were behind a purge, until the node has caught up. */

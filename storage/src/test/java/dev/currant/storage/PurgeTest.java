@@ -195,6 +195,25 @@ class PurgeTest {
     assertThat(node.storage.getRecoveredState().diskComplete()).isFalse();
   }
 
+  @Test
+  void stateIsForgottenWithTheBatchThatItReliesOn() throws IOException {
+    node.saveKeys(0, 1, 10);
+    node.close();
+    Path olderDirectory = root.resolve("older");
+    TestNode.copyDirectory(node.dataDirectory, olderDirectory);
+    node.openStorage();
+    node.purgeState = createState();
+    deleteKeys(0, 1);
+    node.close();
+    Files.copy(
+        node.dataDirectory.resolve("log/purge-state"), olderDirectory.resolve("log/purge-state"));
+    TestNode.copyDirectory(olderDirectory, node.dataDirectory);
+
+    node.openStorage();
+
+    assertThat(node.purgeState).isEqualTo(PurgeState.NONE);
+  }
+
   /** Starts node 1 with the first 100 rows of node 0. It receives no later write. */
   private TestNode startOutdatedNode() throws IOException {
     TestNode outdated = shard.startNode(1);

@@ -43,7 +43,9 @@ final class LogScan {
       }
     }
     try {
-      purgeState = PurgeStateFile.readState(PurgeStateFile.resolvePath(directory));
+      purgeState =
+          PurgeStateFile.readState(
+              PurgeStateFile.resolvePath(directory), lastBatch.visibleThrough());
     } catch (IOException error) {
       recordDamage("the purge state is unreadable: " + error.getMessage());
     }

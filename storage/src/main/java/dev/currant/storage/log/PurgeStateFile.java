@@ -11,39 +11,48 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * The log's {@link PurgeState} and a CRC-32C. The file lies in the log's directory, so that a disk
- * which loses its log is compared with the last purge again.
+ * The log's {@link PurgeState}, the {@code visibleThrough} that it relies on, and a CRC-32C. The
+ * file lies in the log's directory, so that a disk which loses its log is compared with the last
+ * purge again.
  */
 public final class PurgeStateFile {
+  private static final int CHECKSUM_OFFSET = PurgeState.ENCODED_BYTES + Long.BYTES;
+
   private PurgeStateFile() {}
 
   public static Path resolvePath(Path logDirectory) {
     return logDirectory.resolve("purge-state");
   }
 
-  public static void writeState(Path path, PurgeState state) throws IOException {
-    DurableFiles.writeFileAtomically(path, encodeState(state));
+  public static void writeState(Path path, PurgeState state, long visibleThrough)
+      throws IOException {
+    DurableFiles.writeFileAtomically(
+        path, encodeState(state, Math.min(visibleThrough, state.readerClock())));
   }
 
-  /** Returns {@link PurgeState#NONE} if the file does not exist. */
-  static PurgeState readState(Path path) throws IOException {
+  /**
+   * Returns {@link PurgeState#NONE} if the file does not exist, or if a crash lost the batch that
+   * brought the disk past the purge.
+   */
+  static PurgeState readState(Path path, long visibleThrough) throws IOException {
     if (!Files.exists(path)) {
       return PurgeState.NONE;
     }
     byte[] content = Files.readAllBytes(path);
-    PurgeState state =
-        PurgeState.decodeFrom(ByteBuffer.wrap(Arrays.copyOf(content, PurgeState.ENCODED_BYTES)));
-    if (!Arrays.equals(content, encodeState(state))) {
+    ByteBuffer buffer = ByteBuffer.wrap(Arrays.copyOf(content, CHECKSUM_OFFSET));
+    PurgeState state = PurgeState.decodeFrom(buffer);
+    long requiredClock = buffer.getLong();
+    if (!Arrays.equals(content, encodeState(state, requiredClock))) {
       throw new CorruptDataException(path + " has a wrong checksum");
     }
-    return state;
+    return visibleThrough >= requiredClock ? state : PurgeState.NONE;
   }
 
-  private static byte[] encodeState(PurgeState state) {
-    byte[] content = new byte[PurgeState.ENCODED_BYTES + Integer.BYTES];
-    ByteBuffer buffer = state.encodeTo(ByteBuffer.wrap(content));
+  private static byte[] encodeState(PurgeState state, long requiredClock) {
+    byte[] content = new byte[CHECKSUM_OFFSET + Integer.BYTES];
+    ByteBuffer buffer = state.encodeTo(ByteBuffer.wrap(content)).putLong(requiredClock);
     CRC32C checksum = new CRC32C();
-    checksum.update(content, 0, PurgeState.ENCODED_BYTES);
+    checksum.update(content, 0, CHECKSUM_OFFSET);
     buffer.putInt((int) checksum.getValue());
     return content;
   }

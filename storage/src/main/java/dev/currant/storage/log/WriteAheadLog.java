@@ -196,7 +196,8 @@ public final class WriteAheadLog implements ReplicaLog {
   private void writePurgeState(LogBatch batch) throws IOException {
     PurgeState mergedState = purgeState.mergeState(batch.purgeState());
     if (!mergedState.equals(purgeState)) {
-      PurgeStateFile.writeState(PurgeStateFile.resolvePath(settings.directory()), mergedState);
+      PurgeStateFile.writeState(
+          PurgeStateFile.resolvePath(settings.directory()), mergedState, batch.visibleThrough());
       purgeStateClock = batch.clock();
       purgeState = mergedState;
     }
