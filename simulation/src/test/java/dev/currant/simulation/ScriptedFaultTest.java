@@ -280,6 +280,8 @@ class ScriptedFaultTest {
     scenario.confidences = List.of(1.0);
     scenario.remoteRequestProbability = 0;
     scenario.reconnectProbability = 0;
+    // A scan also waits for the entries that a session's quorum read fetched ahead of their votes.
+    scenario.scanProbability = 0;
     long endNanos = 2600 * MILLISECOND;
     scenario.trafficPhases.add(
         new TrafficPhase(0, endNanos, 3000, 0, 0, scenario.keyCount, 0, 0, 0));

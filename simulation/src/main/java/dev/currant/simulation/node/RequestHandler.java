@@ -34,13 +34,13 @@ import org.jspecify.annotations.Nullable;
 public final class RequestHandler {
   private static final int MAX_UNREAD_REQUEST_COUNT = 20_000;
   private static final double BULK_PROBABILITY = 0.1;
-  private static final double SCAN_PROBABILITY = 0.02;
 
   private final SimulationContext context;
   private final RowStore rowStore;
   private final KeySpace keySpace;
   private final ProcessScheduler scheduler;
   private final Replica replica;
+  private final double scanProbability;
 
   private final SimulatedThread thread;
   private final ReplicaReader reader;
@@ -58,6 +58,7 @@ public final class RequestHandler {
     this.keySpace = shard.getKeySpace();
     this.scheduler = scheduler;
     this.replica = replica;
+    this.scanProbability = shard.getScenario().scanProbability;
     this.thread = scheduler.createThread(MAX_UNREAD_REQUEST_COUNT, this::handleBatch);
     this.reader = replica.createReader(thread);
   }
@@ -152,9 +153,7 @@ public final class RequestHandler {
       options.bulk = context.drawBoolean(BULK_PROBABILITY);
       replica.submitWrite(
           key, request.getValue(), options, exchange.createCallback(request::replyToWrite));
-    } else if (options.confidence == 1
-        && !options.quorum
-        && context.drawBoolean(SCAN_PROBABILITY)) {
+    } else if (options.confidence == 1 && !options.quorum && context.drawBoolean(scanProbability)) {
       scanKey(key, exchange.createCallback(request::replyToRead));
     } else if (!reader.tryRead(key, 0, key.length, slot, options, result)) {
       reader.readAsync(key, slot, options, exchange.createCallback(request::replyToRead));

@@ -87,6 +87,9 @@ public final class Scenario {
   /** The share of requests that open a new connection. */
   public double reconnectProbability = 0.001;
 
+  /** The share of reads at confidence 1 that wait for the whole shard, as a scan does. */
+  public double scanProbability = 0.02;
+
   /** If positive, further clients give up on writes, and this share stalls on a new connection. */
   public double stalledWriteProbability;
 
