@@ -83,10 +83,10 @@ public final class ShardRouter {
   private final Node localNode;
   private final WriteOrder writeOrder = new WriteOrder(this);
   private final LocalCopies localCopies;
+  private final NodeSelector selector;
   private Topology appliedTopology;
   private final ReadDuplicator duplicator = new ReadDuplicator(this);
-  private @Nullable Request oldestRequest;
-  private @Nullable Request newestRequest;
+  private final RequestList activeRequests = new RequestList();
   private double hedgeTokenCount;
   private long lastLocalAttemptNanos;
 
@@ -114,6 +114,7 @@ public final class ShardRouter {
     }
     this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
     this.localCopies = new LocalCopies(this, localNode);
+    this.selector = new NodeSelector(nodes, localNode, localCopies);
   }
 
   public void startConnections() {
@@ -155,7 +156,7 @@ public final class ShardRouter {
   }
 
   void updateBacklog(Node node, long delayNanos) {
-    if ((delayNanos > 0 || backlog != null) && node.equals(selectReadNode(0))) {
+    if ((delayNanos > 0 || backlog != null) && node.equals(selector.selectReadNode(0))) {
       backlog = delayNanos == 0 ? null : new Backlog(delayNanos, node.createBacklogError());
     }
   }
@@ -165,14 +166,7 @@ public final class ShardRouter {
     if (!topology.equals(appliedTopology)) {
       applyTopology(topology);
     }
-    request.nextRequest = null;
-    request.previousRequest = newestRequest;
-    if (newestRequest != null) {
-      newestRequest.nextRequest = request;
-    } else {
-      oldestRequest = request;
-    }
-    newestRequest = request;
+    activeRequests.addRequest(request);
     if (request.isRead()) {
       hedgeTokenCount =
           Math.min(MAX_HEDGE_TOKEN_COUNT, hedgeTokenCount + context.settings.hedgeBudgetRatio());
@@ -212,7 +206,9 @@ public final class ShardRouter {
   void rerouteRequests() {
     backlog = null;
     long nowNanos = context.clock.getNanos();
-    for (Request request = oldestRequest; request != null; request = request.nextRequest) {
+    for (Request request = activeRequests.getOldestRequest();
+        request != null;
+        request = request.nextRequest) {
       routeRequest(request, nowNanos);
     }
   }
@@ -319,8 +315,9 @@ public final class ShardRouter {
     }
     duplicator.closeConnections();
     localCopies.closeConnections();
-    while (oldestRequest != null) {
-      Request request = oldestRequest;
+    for (Request request = activeRequests.getOldestRequest();
+        request != null;
+        request = activeRequests.getOldestRequest()) {
       finishRequest(
           request, request.abandoned ? request.lastError : EventLoop.createClosedError(request));
     }
@@ -336,7 +333,7 @@ public final class ShardRouter {
     }
     long retryNanos = NEVER;
     if (request.isRead() || request.attemptMask == 0) {
-      Node node = selectNode(request, request.refusedMask);
+      Node node = selector.selectNode(request, request.refusedMask);
       if (!request.isRead() && nowNanos - WRITE_GRACE_NANOS < getLocalSuspectedNanos()) {
         retryNanos = localNode.getSuspectedNanos() + WRITE_GRACE_NANOS;
       } else if (node == null && request.refusedMask != 0) {
@@ -381,7 +378,7 @@ public final class ShardRouter {
       }
     }
     if (request.isRead() && !request.hedgeDecided && request.hedgeNanos == NEVER) {
-      Node alternative = selectNode(node.attemptBit | (remote ? 0 : localNode.attemptBit));
+      Node alternative = selector.selectNode(node.attemptBit | (remote ? 0 : localNode.attemptBit));
       if (alternative != null) {
         long roundTripNanos =
             alternative.getRoundTripNanos() + (remote ? node.getRoundTripNanos() : 0);
@@ -392,7 +389,7 @@ public final class ShardRouter {
 
   /** Starts an attempt at another replica if the budget allows, and returns whether it did. */
   private boolean hedgeRead(Request request) {
-    Node node = selectNode(request, request.attemptMask | request.refusedMask);
+    Node node = selector.selectNode(request, request.attemptMask | request.refusedMask);
     request.hedgeDecided |= node != null;
     if (node == null || hedgeTokenCount < 1) {
       return false;
@@ -403,44 +400,6 @@ public final class ShardRouter {
     return true;
   }
 
-  /** Only a read that checks its keys' versions may go to a read replica. */
-  private @Nullable Node selectNode(Request request, int excludedMask) {
-    return request.minimumVersions == null
-        ? selectNode(excludedMask)
-        : selectReadNode(excludedMask);
-  }
-
-  private @Nullable Node selectReadNode(int excludedMask) {
-    Node copy = localCopies.selectCopy(excludedMask);
-    return copy != null ? copy : selectNode(excludedMask);
-  }
-
-  /** Returns the preferred one of the healthy voters that are not in {@code excludedMask}. */
-  private @Nullable Node selectNode(int excludedMask) {
-    if (localNode.isReady() && (excludedMask & localNode.attemptBit) == 0) {
-      return localNode;
-    }
-    Node best = null;
-    for (Node node : nodes) {
-      if (node.isHealthy()
-          && (excludedMask & node.attemptBit) == 0
-          && (best == null || isPreferred(node, best))) {
-        best = node;
-      }
-    }
-    return best;
-  }
-
-  /** Ranks a ready replica above a degraded one, then the local one first, then the nearest. */
-  private boolean isPreferred(Node node, Node other) {
-    if (node.isReady() != other.isReady()) {
-      return node.isReady();
-    }
-    return other.attemptBit != localNode.attemptBit
-        && (node.attemptBit == localNode.attemptBit
-            || node.getRoundTripNanos() < other.getRoundTripNanos());
-  }
-
   /** Returns when the suspicion of the local node began, or 0 if it is not suspected. */
   private long getLocalSuspectedNanos() {
     long suspectedNanos = localNode.getSuspectedNanos();
@@ -448,7 +407,7 @@ public final class ShardRouter {
   }
 
   private boolean hasHealthyAttempt(Request request) {
-    return selectNode(request, ~request.attemptMask) != null;
+    return selector.selectNode(request, ~request.attemptMask) != null;
   }
 
   /** Returns whether the request is still active. */
@@ -496,18 +455,7 @@ public final class ShardRouter {
 
   public void finishRequest(Request request, @Nullable CurrantException error) {
     request.finished = true;
-    if (request.previousRequest != null) {
-      request.previousRequest.nextRequest = request.nextRequest;
-    } else {
-      oldestRequest = request.nextRequest;
-    }
-    if (request.nextRequest != null) {
-      request.nextRequest.previousRequest = request.previousRequest;
-    } else {
-      newestRequest = request.previousRequest;
-    }
-    request.previousRequest = null;
-    request.nextRequest = null;
+    activeRequests.removeRequest(request);
     loop.timers.cancelTimer(request);
     if (request.routes != null && request.routes.isReplaced()) {
       request.session.mergeShardTokens();
