@@ -274,21 +274,6 @@ class CatchUpTest {
   }
 
   @Test
-  void repairResumesAfterSaturationEnds() throws IOException {
-    donor.saturated = true;
-    startRepairingPair();
-    donor.saveKeys(5, 3, 50);
-    settleRows();
-
-    waitUntil(() -> donor.saturationCheckCount.get() >= 4);
-    assertThat(receiver.getFigure("repair_compared_rows")).isZero();
-    assertThat(donor.getFigure("repair_compared_rows")).isZero();
-    donor.saturated = false;
-
-    waitUntil(() -> donor.computeDigest().equals(receiver.computeDigest()));
-  }
-
-  @Test
   void recentWritesOnEitherSideAreNoMismatch() throws IOException {
     startRepairingPair();
     settleRows();

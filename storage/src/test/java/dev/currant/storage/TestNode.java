@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -52,8 +51,6 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   volatile boolean lagging;
 
   volatile PurgeState purgeState = PurgeState.NONE;
-  volatile boolean saturated;
-  final AtomicInteger saturationCheckCount = new AtomicInteger();
 
   /** When false, the node is left as if it had crashed just before the end of its fetch. */
   volatile boolean appliesFetchResult = true;
@@ -252,12 +249,6 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   @Override
   public boolean isServing() {
     return !lagging;
-  }
-
-  @Override
-  public boolean isSaturated() {
-    saturationCheckCount.incrementAndGet();
-    return saturated;
   }
 
   @Override

@@ -139,7 +139,7 @@ public enum Setting {
   YIELD_WHEN_SATURATED(
       "true",
       createBoolean(),
-      "Whether drift repair [does less work](performance.md#a-saturated-node) while no I/O thread has idle time."),
+      "Whether a peer's catch-up slows down while requests wait for an I/O thread of its donor."),
   CACHE_SIZE_MB(
       AUTO,
       createInteger(1, 128 << 10).allowAuto(),

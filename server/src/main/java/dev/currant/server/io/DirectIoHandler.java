@@ -13,22 +13,18 @@ import io.netty.channel.unix.Socket;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Offers {@link DirectIo} each epoll event that only says that a socket is readable, and paces and
- * times the waits for events.
+ * Offers {@link DirectIo} each epoll event that only says that a socket is readable, and paces the
+ * polls.
  */
 final class DirectIoHandler extends DelegatingIoHandler {
   private final DirectIo directIo;
   private final PollPacer pollPacer;
-  private final SaturationDetector saturationDetector;
+  private boolean waiting;
 
-  DirectIoHandler(
-      IoHandler delegate,
-      DirectIo directIo,
-      SaturationDetector saturationDetector,
-      PollPacer pollPacer) {
+  DirectIoHandler(IoHandler delegate, DirectIo directIo, PollPacer pollPacer) {
+
     super(delegate);
     this.pollPacer = pollPacer;
-    this.saturationDetector = saturationDetector;
     this.directIo = directIo;
   }
 
@@ -48,11 +44,10 @@ final class DirectIoHandler extends DelegatingIoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    long nowNanos = System.nanoTime();
-    saturationDetector.beginWait(nowNanos);
+    waiting = true;
     if (context.canBlock()) {
       // Outside epoll, neither a packet nor a task wakes the thread.
-      LockSupport.parkNanos(pollPacer.takeSleepNanos(nowNanos));
+      LockSupport.parkNanos(pollPacer.takeSleepNanos(System.nanoTime()));
     }
     int eventCount = super.run(context);
     endWait();
@@ -67,10 +62,9 @@ final class DirectIoHandler extends DelegatingIoHandler {
   }
 
   private void endWait() {
-    if (saturationDetector.isWaiting()) {
-      long nowNanos = System.nanoTime();
-      saturationDetector.endWait(nowNanos);
-      pollPacer.observePoll(nowNanos);
+    if (waiting) {
+      waiting = false;
+      pollPacer.observePoll(System.nanoTime());
     }
   }
 

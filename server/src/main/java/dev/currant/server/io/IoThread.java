@@ -27,7 +27,6 @@ public final class IoThread {
   private final ParsedCommands batch = new ParsedCommands();
   private final RespWriter writer = new RespWriter(RETAINED_OUTPUT_BYTES);
   private final StallDetector stallDetector;
-  private final SaturationDetector saturationDetector = new SaturationDetector();
   private long lastTickNanos = System.nanoTime();
   private volatile boolean lagging;
 
@@ -41,8 +40,7 @@ public final class IoThread {
     this.directIo = new DirectIo(ioUringEnabled);
     this.eventLoop =
         Transport.createEventLoop(
-            threadName,
-            handler -> new DirectIoHandler(handler, directIo, saturationDetector, pollPacer));
+            threadName, handler -> new DirectIoHandler(handler, directIo, pollPacer));
     this.resources = resources;
     this.stallDetector = new StallDetector(System.nanoTime(), resources.stallCount::increment);
     var _ =
@@ -77,11 +75,6 @@ public final class IoThread {
     return lagging;
   }
 
-  /** Returns true while the thread hardly ever waits for input. Thread-safe. */
-  public boolean isSaturated() {
-    return saturationDetector.isSaturated();
-  }
-
   /** Closes each connection once it has no pending reply. Thread-safe. */
   public void drainConnections() {
     eventLoop.execute(() -> List.copyOf(connections).forEach(Connection::closeWhenIdle));
@@ -91,7 +84,6 @@ public final class IoThread {
     long nowNanos = System.nanoTime();
     stallDetector.observeTick(nowNanos);
     pollPacer.observeTick(nowNanos);
-    saturationDetector.observeTick(nowNanos - lastTickNanos);
     lagging = nowNanos - lastTickNanos > StallDetector.TICK_NANOS + MAX_TICK_DELAY_NANOS;
     // Netty reports a closed channel in a later task, so the set does not change here.
     for (Connection connection : connections) {

@@ -86,8 +86,7 @@ final class ReplicaFactory {
             replica,
             storage,
             loop,
-            () -> ioThreads.stream().anyMatch(IoThread::isLagging),
-            this::isSaturated);
+            () -> yieldsWhenSaturated && ioThreads.stream().anyMatch(IoThread::isLagging));
     storage.startPeerServices(network, started);
     return started;
   }
@@ -101,17 +100,5 @@ final class ReplicaFactory {
           slot, slotMap.getEpoch(slot) == 0 && slotMap.getOwner(slot) == config.getNode().shard());
     }
     return slots;
-  }
-
-  private boolean isSaturated() {
-    if (!yieldsWhenSaturated) {
-      return false;
-    }
-    for (IoThread thread : ioThreads) {
-      if (!thread.isSaturated()) {
-        return false;
-      }
-    }
-    return true;
   }
 }

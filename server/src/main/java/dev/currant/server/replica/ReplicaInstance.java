@@ -18,14 +18,9 @@ import java.util.function.BooleanSupplier;
  *
  * @param executor runs tasks on the replica thread
  * @param overloadSignal true while client requests wait for an I/O thread
- * @param saturationSignal true while no I/O thread has idle time
  */
 public record ReplicaInstance(
-    Replica replica,
-    NodeStorage storage,
-    Executor executor,
-    BooleanSupplier overloadSignal,
-    BooleanSupplier saturationSignal)
+    Replica replica, NodeStorage storage, Executor executor, BooleanSupplier overloadSignal)
     implements ReplicaAccess {
 
   @Override
@@ -46,11 +41,6 @@ public record ReplicaInstance(
   @Override
   public boolean isReadLatencyHigh() {
     return overloadSignal.getAsBoolean();
-  }
-
-  @Override
-  public boolean isSaturated() {
-    return saturationSignal.getAsBoolean();
   }
 
   /** Tells the replica which of the topology's active moves involves its shard. */

@@ -35,7 +35,7 @@ final class Donor {
   private final ImportProgress importProgress;
   private final ReplicaAccess replica;
   private final MoveDonor moveDonor;
-  private final RepairThrottle repairThrottle;
+  private final RepairCursor repairCursor;
 
   /** Identifies this incarnation's log, in which a peer may resume an interrupted replay. */
   private final long resumeId = new SecureRandom().nextLong();
@@ -45,8 +45,8 @@ final class Donor {
       WriteAheadLog log,
       ImportProgress importProgress,
       ReplicaAccess replica,
-      RepairThrottle repairThrottle) {
-    this.repairThrottle = repairThrottle;
+      RepairCursor repairCursor) {
+    this.repairCursor = repairCursor;
     this.rowStore = rowStore;
     this.log = log;
     this.importProgress = importProgress;
@@ -181,16 +181,18 @@ final class Donor {
 
   private void sendDigest(DigestRange range, ByteBuffer request, FrameConnection connection)
       throws IOException {
-    repairThrottle.waitWhileSaturated();
     LongSet excludedKeys = new LongOpenHashSet();
     while (request.hasRemaining()) {
       excludedKeys.add(request.getLong());
     }
     long[] digest = {0};
+    long[] rowCount = {0};
     LongArrayList unsettledKeys = new LongArrayList();
     visitRange(
         range,
+        range.settledClock(),
         row -> {
+          rowCount[0]++;
           long keyHash = row.hashKey(range.hashSeed());
           if (row.isPurgedBy(range.purgeBound())) {
             return true;
@@ -205,12 +207,14 @@ final class Donor {
           }
           return true;
         });
+    repairCursor.recordComparison(range, rowCount[0]);
     unsettledKeys.add(0, digest[0]);
     connection.sendNumbers(FrameType.DIGEST, unsettledKeys.toLongArray());
   }
 
   private void sendNewerRows(DigestRange range, ByteBuffer request, FrameConnection connection)
       throws IOException {
+    repairCursor.recordMismatch(range);
     Long2LongMap peerVersions = new Long2LongOpenHashMap();
     while (request.hasRemaining()) {
       peerVersions.put(request.getLong(), request.getLong());
@@ -219,6 +223,7 @@ final class Donor {
     sender.setCompletedClock(log.getInstalledThrough());
     visitRange(
         range,
+        Long.MAX_VALUE,
         row -> {
           long version = row.getVersion();
           if (range.isSettled(version)
@@ -231,13 +236,17 @@ final class Donor {
     sender.finishRows(0);
   }
 
-  private void visitRange(DigestRange range, RowDatabase.RowVisitor visitor) throws IOException {
+  private void visitRange(DigestRange range, long requiredClock, RowDatabase.RowVisitor visitor)
+      throws IOException {
     SlotManifest manifest = getManifest();
     if (manifest.hasSlotsInTransit() || manifest.getSettledEpoch() != range.moveEpoch()) {
       throw new IOException("the replicas are at different steps of a move");
     }
     rowStore.getSlotCopies().flushManifest();
-    rowStore.getScanner().visitRows(range.startPosition(), range.endPosition(), visitor);
+    rowStore
+        .getScanner()
+        .limitToClock(requiredClock)
+        .visitRows(range.startPosition(), range.endPosition(), visitor);
     requireManifest(manifest);
   }
 

@@ -10,16 +10,19 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares the rows with each other voter, one range at a time, and pulls those of which the peer
- * has a higher version. Peers do the same, which repairs the other direction. One thread per peer.
+ * has a higher version. Peers repeat a range that differed, which repairs the other direction. Has
+ * one thread.
  */
 final class DriftRepair implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriftRepair.class);
@@ -46,10 +49,9 @@ final class DriftRepair implements AutoCloseable {
   private final ReplicaAccess replica;
   private final StorageThreads threads;
   private final OpenConnections connections;
-  private final LongAdder comparedRowCount = new LongAdder();
+  private final RepairCursor cursor;
   private final LongAdder mismatchCount = new LongAdder();
   private final LongAdder repairedRowCount = new LongAdder();
-  private final LongAdder passCount = new LongAdder();
 
   DriftRepair(
       PeerNetwork network,
@@ -57,7 +59,9 @@ final class DriftRepair implements AutoCloseable {
       SlotCopies slotCopies,
       WriteAheadLog log,
       ReplicaAccess replica,
+      RepairCursor cursor,
       StorageThreads threads) {
+    this.cursor = cursor;
     this.network = network;
     this.scanner = scanner;
     this.slotCopies = slotCopies;
@@ -68,19 +72,19 @@ final class DriftRepair implements AutoCloseable {
   }
 
   void startRepair(int rowsPerSecond) {
-    int peerCount = network.voterCount() - (network.isReadReplica() ? 0 : 1);
-    for (int index = 0; index < network.voterCount(); index++) {
-      int peerIndex = index;
-      if (peerIndex != network.localIndex()) {
-        int peerRate = Math.ceilDiv(rowsPerSecond, peerCount);
-        threads.startThread("drift-repair", () -> runRepairLoop(peerIndex, peerRate));
-      }
+    List<PeerLink> links =
+        IntStream.range(0, network.voterCount())
+            .filter(index -> index != network.localIndex())
+            .mapToObj(PeerLink::new)
+            .toList();
+    if (!links.isEmpty()) {
+      threads.startThread(
+          "drift-repair", () -> runRepairLoop(links, Math.ceilDiv(rowsPerSecond, links.size())));
     }
   }
 
   void describeStatus(Map<String, String> status) {
-    status.put("repair_passes", Long.toString(passCount.sum()));
-    status.put("repair_compared_rows", Long.toString(comparedRowCount.sum()));
+    cursor.describeStatus(status);
     status.put("repair_mismatched_ranges", Long.toString(mismatchCount.sum()));
     status.put("repair_repaired_rows", Long.toString(repairedRowCount.sum()));
   }
@@ -90,40 +94,59 @@ final class DriftRepair implements AutoCloseable {
     connections.close();
   }
 
-  private void runRepairLoop(int peerIndex, int rowsPerSecond) throws IOException {
-    RepairThrottle throttle = new RepairThrottle(replica, scanner::isLoading, threads);
-    PeerLink link = new PeerLink(peerIndex);
-    long position = 0;
+  /** {@code rowsPerSecond} is the pace of a pass, in which the voters take turns. */
+  private void runRepairLoop(List<PeerLink> links, int rowsPerSecond) throws IOException {
+    int rowLimit = Math.min(rowsPerSecond, MAX_RANGE_ROW_COUNT);
+    int turnCount = network.isReadReplica() ? 1 : network.voterCount();
     long delayNanos = RETRY_DELAY_NANOS;
     while (threads.sleepUnlessStopping(delayNanos)) {
       delayNanos = RETRY_DELAY_NANOS;
-      if (!replica.isServing() || slotCopies.getManifest().hasSlotsInTransit()) {
+      if (!replica.isServing()) {
         continue;
       }
       try {
-        throttle.waitWhileSaturated();
-        LocalRange local = new LocalRange(position, Math.min(rowsPerSecond, MAX_RANGE_ROW_COUNT));
-        repairRange(link.getConnection(), peerIndex, local);
-        delayNanos = local.getPacedRowCount() * 1_000_000_000L / rowsPerSecond;
-        position = local.range.endPosition() % RowCodec.END_POSITION;
-        if (position == 0) {
-          passCount.increment();
-          delayNanos += PASS_DELAY_NANOS;
+        for (long position : cursor.takeMismatchPositions()) {
+          repairRange(links, new LocalRange(position, rowLimit), true);
+        }
+        LocalRange local = new LocalRange(cursor.getPosition(), rowLimit);
+        if (repairRange(links, local, false)) {
+          delayNanos = turnCount * local.getPacedRowCount() * 1_000_000_000L / rowsPerSecond;
+          delayNanos += local.range.endPosition() == RowCodec.END_POSITION ? PASS_DELAY_NANOS : 0;
+          // Voters that started together would otherwise compare the same range at the same time.
+          delayNanos = (long) (delayNanos * ThreadLocalRandom.current().nextDouble(0.8, 1.2));
         }
       } catch (IOException | RuntimeException error) {
-        link.closeConnection();
-        LOG.debug("The comparison with replica {} failed and is repeated", peerIndex, error);
+        LOG.debug("The scan for a comparison failed and is repeated", error);
       }
     }
   }
 
-  private void repairRange(FrameConnection connection, int peerIndex, LocalRange local)
-      throws IOException {
-    if (!matchesPeer(connection, local)) {
-      mismatchCount.increment();
-      pullNewerRows(connection, peerIndex, local);
+  /**
+   * Returns whether a peer answered. A first difference may be a row that was saved late, so only a
+   * {@code repeated} one is repaired.
+   */
+  private boolean repairRange(List<PeerLink> links, LocalRange local, boolean repeated) {
+    boolean compared = false;
+    for (PeerLink link : links) {
+      try {
+        FrameConnection connection = link.getConnection();
+        boolean differs = !matchesPeer(connection, local);
+        if (differs && !repeated) {
+          cursor.recordMismatch(local.range);
+        } else if (differs) {
+          mismatchCount.increment();
+          pullNewerRows(connection, link.peerIndex, local);
+        }
+        compared = true;
+      } catch (IOException | RuntimeException error) {
+        link.closeConnection();
+        LOG.debug("The comparison with replica {} failed", link.peerIndex, error);
+      }
     }
-    comparedRowCount.add(local.versions.size());
+    if (compared) {
+      cursor.recordComparison(local.range, local.versions.size());
+    }
+    return compared;
   }
 
   /** Both sides leave out each key that is unsettled on either, so live writes never differ. */
@@ -214,18 +237,20 @@ final class DriftRepair implements AutoCloseable {
       long purgeBound = replica.getPurgeBound();
       int moveEpoch = slotCopies.getManifest().getSettledEpoch();
       long endPosition =
-          scanner.visitPage(
-              startPosition,
-              RowCodec.END_POSITION,
-              rowLimit,
-              MAX_RANGE_BYTES,
-              row -> {
-                if (!row.isPurgedBy(purgeBound)) {
-                  versions.put(row.hashKey(hashSeed), row.getVersion());
-                }
-                rowCount++;
-                sizeBytes += row.getSizeBytes();
-              });
+          scanner
+              .limitToClock(settledClock)
+              .visitPage(
+                  startPosition,
+                  RowCodec.END_POSITION,
+                  rowLimit,
+                  MAX_RANGE_BYTES,
+                  row -> {
+                    if (!row.isPurgedBy(purgeBound)) {
+                      versions.put(row.hashKey(hashSeed), row.getVersion());
+                    }
+                    rowCount++;
+                    sizeBytes += row.getSizeBytes();
+                  });
       range =
           new DigestRange(
               startPosition, endPosition, settledClock, hashSeed, purgeBound, moveEpoch);

@@ -84,13 +84,8 @@ public final class PeerServices implements AutoCloseable {
     if (donorServer != null || threads.isStopping()) {
       throw new IllegalStateException("the peer services were already started or closed");
     }
-    Donor donor =
-        new Donor(
-            target.rowStore(),
-            log,
-            target.importProgress(),
-            replica,
-            new RepairThrottle(replica, target.rowStore()::isLoading, threads));
+    RepairCursor repairCursor = new RepairCursor();
+    Donor donor = new Donor(target.rowStore(), log, target.importProgress(), replica, repairCursor);
     DonorServer server = new DonorServer(network, donor, threads);
     donorServer = server;
     server.startServer();
@@ -102,6 +97,7 @@ public final class PeerServices implements AutoCloseable {
               target.rowStore().getSlotCopies(),
               log,
               replica,
+              repairCursor,
               threads);
       driftRepair = repair;
       repair.startRepair(repairRowsPerSecond);

@@ -23,9 +23,6 @@ public interface ReplicaAccess {
   /** While this is true, bulk transfers to peers run at a fraction of their speed. */
   boolean isReadLatencyHigh();
 
-  /** While this is true, client requests leave no CPU time, and drift repair slows down. */
-  boolean isSaturated();
-
   /** Passes the arguments to {@code Replica.repairRows} on the replica thread. */
   void repairRows(List<Entry> rows, long donorClock, long donorVisibleThrough, Runnable onAccepted);
 

@@ -16,20 +16,30 @@ public final class RowScanner {
   private final RowDatabase database;
   private final UnwrittenRows unwrittenRows;
 
+  private final long requiredClock;
+
   RowScanner(RowDatabase database, UnwrittenRows unwrittenRows) {
+    this(database, unwrittenRows, Long.MAX_VALUE);
+  }
+
+  private RowScanner(RowDatabase database, UnwrittenRows unwrittenRows, long requiredClock) {
+    this.requiredClock = requiredClock;
     this.database = database;
     this.unwrittenRows = unwrittenRows;
   }
 
-  /** See {@link CachedRowStore#isLoading}. Does not wait. */
-  public boolean isLoading() {
-    return unwrittenRows.isLoading();
+  /**
+   * Returns a scanner that may miss rows stamped after {@code clock}, and so writes no buffer of
+   * them early.
+   */
+  public RowScanner limitToClock(long clock) {
+    return new RowScanner(database, unwrittenRows, clock);
   }
 
   /** Visits the rows of a range, including tombstones and all rows installed before the call. */
   public void visitRows(long startPosition, long endPosition, RowDatabase.RowVisitor visitor)
       throws IOException {
-    unwrittenRows.writeRows();
+    unwrittenRows.writeRowsThrough(requiredClock);
     database.visitRows(startPosition, endPosition, visitor);
   }
 

@@ -12,11 +12,10 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /**
- * Writes a buffer to the database: a small one into the memtable, and a large one as a sorted file,
- * which costs a third of an insertion and a flush. Thread-safe. See journal/bulk-writes.md.
+ * Writes a buffer to the database: into the memtable, or in a bulk load as a sorted file, which
+ * costs a third of an insertion and a flush. Thread-safe. See journal/bulk-writes.md.
  */
 final class RowWriter {
-  private static final long MIN_FILE_BYTES = 4 << 20;
   private static final String FILE_SUFFIX = ".sorted";
 
   /** Each of them costs a cache miss one more filter lookup, and RocksDB stalls at 400. */
@@ -40,8 +39,8 @@ final class RowWriter {
     }
   }
 
-  void writeRows(RowBuffer rows) throws IOException {
-    if (rows.getSizeBytes() < MIN_FILE_BYTES) {
+  void writeRows(RowBuffer rows, boolean asFile) throws IOException {
+    if (!asFile) {
       database.writeBatch(batch -> visitStoredKeys(rows, batch::merge));
       return;
     }

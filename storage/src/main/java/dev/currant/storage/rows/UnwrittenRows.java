@@ -2,6 +2,7 @@ package dev.currant.storage.rows;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.KeyHash;
+import dev.currant.protocol.Versions;
 import dev.currant.storage.io.StorageThreads;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -23,8 +24,12 @@ final class UnwrittenRows {
   private static final long BACKLOG_BYTES = 144L << 20;
   private static final int WRITER_COUNT = 2;
 
-  /** A hot key reaches the database at most once per interval. */
-  private static final long WRITE_INTERVAL_NANOS = 100_000_000;
+  /** A hot key reaches the database once per buffer, and denser batches insert faster. */
+  private static final long MAX_BUFFER_AGE_NANOS = 2_000_000_000;
+
+  private static final long MAX_MEMTABLE_BUFFER_BYTES = 8 << 20;
+  private static final long MIN_FILE_BYTES = 4 << 20;
+  private static final long CHECK_INTERVAL_NANOS = 100_000_000;
 
   /** A buffer that grows faster than this is left to fill, and so becomes one sorted file. */
   private static final double LOADING_BYTES_PER_NANO = 20e6 / 1e9;
@@ -34,6 +39,12 @@ final class UnwrittenRows {
     final RowBuffer rows = new RowBuffer();
     final ReentrantLock writeLock = new ReentrantLock();
     final long startNanos = System.nanoTime();
+    long minStamp = Long.MAX_VALUE;
+    boolean writtenAsFile;
+
+    boolean isLoading() {
+      return rows.getSizeBytes() > LOADING_BYTES_PER_NANO * (System.nanoTime() - startNanos);
+    }
   }
 
   private final RowWriter writer;
@@ -53,13 +64,21 @@ final class UnwrittenRows {
       filling = new Generation();
       generations.add(filling);
     }
+    filling.minStamp = Math.min(filling.minStamp, Versions.getStamp(entry.getVersion()));
     int addedBytes = filling.rows.addRow(entry, hashKey(entry.getKey()));
     if (addedBytes > 0) {
       sizeBytes.addAndGet(addedBytes);
     }
     if (filling.rows.isFull()) {
-      filling = null;
+      sealGeneration(filling);
     }
+  }
+
+  private void sealGeneration(Generation generation) {
+    generation.writtenAsFile =
+        generation.rows.isFull()
+            || (generation.rows.getSizeBytes() >= MIN_FILE_BYTES && generation.isLoading());
+    filling = null;
   }
 
   @Nullable Entry findRow(byte[] key) {
@@ -98,7 +117,12 @@ final class UnwrittenRows {
 
   /** Returns once the database has every row added before the call, or a higher version. */
   void writeRows() throws IOException {
-    for (Generation generation : listSealedGenerations(true)) {
+    writeRowsThrough(Long.MAX_VALUE);
+  }
+
+  /** As {@link #writeRows}, for at least the rows stamped up to {@code clock}. */
+  void writeRowsThrough(long clock) throws IOException {
+    for (Generation generation : listSealedGenerations(clock)) {
       generation.writeLock.lock();
       writeAndUnlock(generation);
     }
@@ -108,23 +132,24 @@ final class UnwrittenRows {
     boolean wroteRows;
     do {
       wroteRows = false;
-      for (Generation generation : listSealedGenerations(false)) {
+      for (Generation generation : listSealedGenerations(Long.MIN_VALUE)) {
         if (generation.writeLock.tryLock()) {
           writeAndUnlock(generation);
           wroteRows = true;
         }
       }
       writer.adjustCompaction();
-    } while (threads.sleepUnlessStopping(wroteRows ? 0 : WRITE_INTERVAL_NANOS));
+    } while (threads.sleepUnlessStopping(wroteRows ? 0 : CHECK_INTERVAL_NANOS));
   }
 
-  /** First seals the buffer that is filling, if that is due or {@code forced}. */
-  private synchronized List<Generation> listSealedGenerations(boolean forced) {
+  /** First seals the buffer that is filling, if that is due or has a stamp up to {@code clock}. */
+  private synchronized List<Generation> listSealedGenerations(long clock) {
     if (filling != null) {
-      long ageNanos = System.nanoTime() - filling.startNanos;
-      boolean loading = filling.rows.getSizeBytes() > LOADING_BYTES_PER_NANO * ageNanos;
-      if (forced || (ageNanos >= WRITE_INTERVAL_NANOS && !loading)) {
-        filling = null;
+      boolean due =
+          System.nanoTime() - filling.startNanos >= MAX_BUFFER_AGE_NANOS
+              || filling.rows.getSizeBytes() >= MAX_MEMTABLE_BUFFER_BYTES;
+      if (filling.minStamp <= clock || (due && !filling.isLoading())) {
+        sealGeneration(filling);
       }
     }
     List<Generation> sealed = new ArrayList<>(generations);
@@ -135,7 +160,7 @@ final class UnwrittenRows {
   private void writeAndUnlock(Generation generation) throws IOException {
     try {
       if (generations.contains(generation)) {
-        writer.writeRows(generation.rows);
+        writer.writeRows(generation.rows, generation.writtenAsFile);
         generations.remove(generation);
         sizeBytes.addAndGet(-generation.rows.getSizeBytes());
       }
