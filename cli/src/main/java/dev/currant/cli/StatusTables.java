@@ -16,6 +16,8 @@ import java.util.StringJoiner;
 final class StatusTables {
   private static final String CATCH_UP_FIELD_PREFIX = "catch_up_";
 
+  private static final List<String> MOVE_FIELDS = List.of("move_phase", "move_copied_slots");
+
   record NodeRow(NodeStatus status, String address, String pid) {}
 
   private StatusTables() {}
@@ -77,7 +79,16 @@ final class StatusTables {
           .filter(field -> field.getKey().startsWith(CATCH_UP_FIELD_PREFIX))
           .forEach(field -> detail.add(field.toString().substring(CATCH_UP_FIELD_PREFIX.length())));
     }
-    return detail.toString();
+    String movingCount = status.info().getOrDefault("moving_slots", "0");
+    if (!movingCount.equals("0")) {
+      detail.add("moving_slots=" + movingCount);
+      status.info().entrySet().stream()
+          .filter(field -> MOVE_FIELDS.contains(field.getKey()))
+          .forEach(field -> detail.add(field.toString()));
+    } else if ("0".equals(status.info().get("slots"))) {
+      detail.add("no slots");
+    }
+    return detail.toString().strip();
   }
 
   private static String formatNumber(double value) {

@@ -56,6 +56,10 @@ class FirstReleaseEndToEndTest {
           .assertSuccess();
       checkRows(cluster);
       checkToken(cluster);
+
+      cluster.runCommand("reshard", "--shards=1").assertSuccess();
+      checkRows(cluster);
+      checkToken(cluster);
     }
   }
 

@@ -20,6 +20,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +131,50 @@ class ReplaceNodeEndToEndTest {
         assertThat(traffic.readFailures).isEmpty();
       }
     }
+  }
+
+  @Test
+  void addsAndRemovesShardUnderLoad() throws Exception {
+    try (TestCluster ports =
+            TestCluster.createWithReshardPorts(Files.createDirectory(directory.resolve("ports")));
+        ExecutorService commands = Executors.newCachedThreadPool()) {
+      installCluster(ports.getBasePort());
+      try (RecordedTraffic traffic =
+          new RecordedTraffic(
+              List.of(connectClient("a0"), connectClient("b0"), connectClient("c0")))) {
+        awaitWrites(traffic);
+        reshardCluster("--shards=2").assertFailure("--region a has 0 hosts; it needs 1");
+        String[] options = {
+          "--shards=2", "--region=a=127.0.0.1", "--region=b=127.0.0.1", "--region=c=127.0.0.1"
+        };
+        Future<CommandResult> first = commands.submit(() -> reshardCluster(options));
+        waitUntil(() -> TopologyFile.readTopology(getTopologyFile()).shards().size() == 2);
+        installNode("a1");
+        Future<CommandResult> second = commands.submit(() -> reshardCluster(options));
+        assertThat(first.get().errorOutput()).contains("has taken over");
+        installNode("b1");
+        installNode("c1");
+        assertThat(second.get().assertSuccess()).contains("8192-16383");
+        reshardCluster(options).assertSuccess();
+
+        // With neither its data nor a current topology file, a0 must not serve its former slots.
+        processes.get("a0").killProcess();
+        Files.move(directory.resolve("a0/data"), directory.resolve("a0/lost"));
+        startNode("a0");
+        waitUntilAllServe();
+        awaitWrites(traffic);
+
+        reshardCluster("--shards=1").assertSuccess();
+        awaitExit("b1", "node b1 was removed with shard 1");
+        assertThat(traffic.checkHistory().findBrokenVerdicts()).isEmpty();
+        assertThat(traffic.readFailures).isEmpty();
+      }
+    }
+  }
+
+  private CommandResult reshardCluster(String... options) {
+    Stream<Object> command = Stream.of("cluster", "reshard", "--topology", getTopologyFile());
+    return CommandResult.runCommand(Stream.concat(command, Stream.of(options)).toArray());
   }
 
   private void installCluster(int basePort) throws IOException {

@@ -20,12 +20,21 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
   /** The text of a cursor that starts at its first use. */
   public static final String NOW = "NOW";
 
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 1 + Integer.BYTES + Character.BYTES;
   private static final int CHECKED_OFFSET = 1 + Integer.BYTES;
 
-  /** The slots from {@code firstSlot} up to but excluding {@code endSlot}, all in one shard. */
-  public record Range(int firstSlot, int endSlot, ChangePosition position) {}
+  /**
+   * The slots from {@code firstSlot} up to but excluding {@code endSlot}.
+   *
+   * @param epoch that of the move which brought them to the shard that {@code position} refers to,
+   *     or 0
+   */
+  public record Range(int firstSlot, int endSlot, int epoch, ChangePosition position) {
+    public Range withPosition(int newEpoch, ChangePosition newPosition) {
+      return new Range(firstSlot, endSlot, newEpoch, newPosition);
+    }
+  }
 
   /**
    * Parses the result of {@link #formatCursor}, or {@link #NOW}.
@@ -47,10 +56,16 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
 
   public String formatCursor(String clusterId) {
     byte[] bytes =
-        new byte[HEADER_BYTES + ranges.size() * (Character.BYTES + ChangePosition.ENCODED_BYTES)];
+        new byte
+            [HEADER_BYTES
+                + ranges.size() * (Character.BYTES + Integer.BYTES + ChangePosition.ENCODED_BYTES)];
     ByteBuffer buffer =
         ByteBuffer.wrap(bytes).put(FORMAT_VERSION).putInt(0).putChar((char) rangeIndex);
-    ranges.forEach(range -> range.position().encodeTo(buffer.putChar((char) range.endSlot())));
+    ranges.forEach(
+        range ->
+            range
+                .position()
+                .encodeTo(buffer.putChar((char) range.endSlot()).putInt(range.epoch())));
     buffer.putInt(1, computeChecksum(bytes, clusterId));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
@@ -59,13 +74,26 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
     return ranges.get(rangeIndex);
   }
 
-  /** Returns the cursor after a page of the current range that ended at {@code position}. */
-  public ChangeCursor advanceCursor(ChangePosition position) {
+  /** Returns the cursor with the current range divided, so that it ends at {@code endSlot}. */
+  public ChangeCursor splitCurrentRange(int endSlot) {
+    Range range = getCurrentRange();
+    if (endSlot == range.endSlot()) {
+      return this;
+    }
     List<Range> newRanges = new ArrayList<>(ranges);
-    Range current = getCurrentRange();
-    newRanges.set(rangeIndex, new Range(current.firstSlot(), current.endSlot(), position));
+    newRanges.set(rangeIndex, new Range(endSlot, range.endSlot(), range.epoch(), range.position()));
+    newRanges.add(
+        rangeIndex, new Range(range.firstSlot(), endSlot, range.epoch(), range.position()));
+    return new ChangeCursor(newRanges, rangeIndex);
+  }
+
+  /** Returns the cursor after a page that turned the current range into {@code range}. */
+  public ChangeCursor advanceCursor(Range range) {
+    List<Range> newRanges = new ArrayList<>(ranges);
+    newRanges.set(rangeIndex, range);
     return new ChangeCursor(
-        newRanges, position.isPassComplete() ? (rangeIndex + 1) % ranges.size() : rangeIndex);
+        newRanges,
+        range.position().isPassComplete() ? (rangeIndex + 1) % ranges.size() : rangeIndex);
   }
 
   public boolean isPassComplete() {
@@ -78,7 +106,7 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
     for (int slot = 1; slot <= Slots.SLOT_COUNT; slot++) {
       if (slot == Slots.SLOT_COUNT
           || shardBySlot.applyAsInt(slot) != shardBySlot.applyAsInt(firstSlot)) {
-        ranges.add(new Range(firstSlot, slot, ChangePosition.NOW));
+        ranges.add(new Range(firstSlot, slot, 0, ChangePosition.NOW));
         firstSlot = slot;
       }
     }
@@ -98,7 +126,7 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
       if (endSlot <= firstSlot) {
         throw new IllegalArgumentException("endSlot " + endSlot + " does not exceed " + firstSlot);
       }
-      ranges.add(new Range(firstSlot, endSlot, ChangePosition.decodeFrom(buffer)));
+      ranges.add(new Range(firstSlot, endSlot, buffer.getInt(), ChangePosition.decodeFrom(buffer)));
       firstSlot = endSlot;
     }
     if (rangeIndex >= ranges.size()) {

@@ -24,6 +24,10 @@ public record ChangePosition(
     return endClock == 0;
   }
 
+  public ChangePosition withEndClock(long value) {
+    return new ChangePosition(sinceClock, logId, batchClock, batchOffset, entryCount, value);
+  }
+
   void encodeTo(ByteBuffer buffer) {
     buffer.putLong(sinceClock).putLong(logId).putLong(batchClock);
     buffer.putInt(batchOffset).putInt(entryCount).putLong(endClock);

@@ -13,18 +13,21 @@ class ChangeCursorTest {
   void completesAPassOnlyAfterEverySlotRange() {
     ChangeCursor cursor = parseCursor("now", "shop");
     for (int firstSlot : new int[] {0, 6000, 12_000}) {
-      cursor = cursor.advanceCursor(INCOMPLETE);
+      cursor = cursor.advanceCursor(cursor.getCurrentRange().withPosition(3, INCOMPLETE));
       assertThat(cursor.getCurrentRange().firstSlot()).isEqualTo(firstSlot);
       assertThat(cursor.isPassComplete()).isFalse();
       assertThat(parseCursor(cursor.formatCursor("shop") + "\r\n", "shop")).isEqualTo(cursor);
-      cursor = cursor.advanceCursor(COMPLETE);
+      cursor = cursor.advanceCursor(cursor.getCurrentRange().withPosition(3, COMPLETE));
       assertThat(cursor.isPassComplete()).isEqualTo(firstSlot == 12_000);
     }
   }
 
   @Test
   void rejectsTruncatedAlteredAndForeignCursors() {
-    String text = parseCursor("NOW", "shop").advanceCursor(COMPLETE).formatCursor("shop");
+    String text =
+        parseCursor("NOW", "shop")
+            .advanceCursor(new ChangeCursor.Range(0, 6000, 3, COMPLETE))
+            .formatCursor("shop");
     assertThatIllegalArgumentException().isThrownBy(() -> parseCursor(text, "other"));
     for (int index = 0; index < text.length() - 1; index++) {
       String prefix = text.substring(0, index);

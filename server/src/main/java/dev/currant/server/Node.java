@@ -115,7 +115,10 @@ public final class Node implements AutoCloseable {
   /** Starts to ask other nodes for replacements that this one has missed. */
   synchronized void startTopologySync() {
     if (tls != null) {
-      closeSteps.push(new TopologySync(membership, tls, supervisor::takeSilentPeerMask)::close);
+      closeSteps.push(
+          new TopologySync(
+                  membership, tls, supervisor::takeSilentPeerMask, forwarder::takeUnreachableFlag)
+              ::close);
     }
   }
 
@@ -249,6 +252,7 @@ public final class Node implements AutoCloseable {
             () -> leaving,
             () -> !listening);
     closeSteps.push(new HandbackMonitor(services, ioThreads)::close);
+    closeSteps.push(new MoveMonitor(services)::close);
     ListenerTls listenerTls =
         tls == null
             ? null

@@ -1,7 +1,7 @@
 package dev.currant.cluster.reshard;
 
 import dev.currant.cluster.status.NodeStatus;
-import dev.currant.server.config.SlotMove;
+import dev.currant.core.move.SlotMove;
 import java.time.Duration;
 import java.util.List;
 

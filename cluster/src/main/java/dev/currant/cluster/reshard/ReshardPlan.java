@@ -1,10 +1,9 @@
 package dev.currant.cluster.reshard;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
 import dev.currant.server.config.SlotMap;
-import dev.currant.server.config.SlotMove;
 import dev.currant.server.config.Topology;
-import dev.currant.server.config.Topology.SlotRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -58,7 +57,7 @@ final class ReshardPlan {
         streamMovingSlots()
             .filter(slot -> current.getOwner(slot) == source && plannedOwners[slot] == destination)
             .forEach(slots::set);
-        moves.add(new SlotMove(epoch, SlotRange.listRanges(slots), source, destination));
+        moves.add(new SlotMove(epoch, source, destination, slots));
       }
     }
     return moves;
@@ -118,12 +117,13 @@ final class ReshardPlan {
     }
   }
 
-  /** The shards with the most slots keep the remainder of the division. */
+  /** The first shards with a surplus keep the remainder of the division. */
   private int[] computeQuotas(int sharedSlotCount) {
     int[] quotas = new int[plannedSlotCounts.length];
     isolatedShards.stream().forEach(shard -> quotas[shard] = 1);
     List<Integer> shards = new ArrayList<>(listSharedShards(shardCount));
-    shards.sort(Comparator.comparingInt(shard -> -plannedSlotCounts[shard]));
+    int minimumQuota = sharedSlotCount / shards.size();
+    shards.sort(Comparator.comparing(shard -> plannedSlotCounts[shard] <= minimumQuota));
     for (int rank = 0; rank < shards.size(); rank++) {
       quotas[shards.get(rank)] = Math.ceilDiv(sharedSlotCount - rank, shards.size());
     }

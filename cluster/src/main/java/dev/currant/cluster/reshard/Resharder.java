@@ -6,8 +6,8 @@ import dev.currant.cluster.status.NodeProbe;
 import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
 import dev.currant.cluster.status.TopologyPublisher;
+import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.ReshardStep;
-import dev.currant.server.config.SlotMove;
 import dev.currant.server.config.Topology;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -158,7 +158,7 @@ public final class Resharder {
     int voterCount = topology.regions().size();
     for (int index = 0; index < moves.size(); index++) {
       int start = 2 * index * voterCount;
-      unmovedCount += moves.get(index).buildSlotSet().cardinality();
+      unmovedCount += moves.get(index).slots().cardinality();
       copiedCount +=
           MoveProgress.countCopiedSlots(
               moves.get(index), statuses.subList(start, start + voterCount));
@@ -278,7 +278,7 @@ public final class Resharder {
                 move ->
                     "moving %d slots from shard %d to shard %d"
                         .formatted(
-                            move.buildSlotSet().cardinality(),
+                            move.slots().cardinality(),
                             move.sourceShard(),
                             move.destinationShard()))
             .toList());

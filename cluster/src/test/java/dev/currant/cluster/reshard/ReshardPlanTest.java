@@ -6,9 +6,9 @@ import static dev.currant.cluster.reshard.TestTopologies.createTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
 import dev.currant.server.config.ReshardStep;
-import dev.currant.server.config.SlotMove;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.Topology.SlotRange;
 import java.util.IntSummaryStatistics;
@@ -102,7 +102,7 @@ class ReshardPlanTest {
                   ? createResize(topology, plan.getShardCount(), "n")
                   : new ReshardStep(number, 0, shardCount, List.of(), moves));
       for (SlotMove move : topology.listActiveMoves()) {
-        movedCount += move.buildSlotSet().cardinality();
+        movedCount += move.slots().cardinality();
         topology = topology.completeMove(move);
       }
     }

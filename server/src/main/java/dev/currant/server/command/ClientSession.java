@@ -30,6 +30,8 @@ final class ClientSession implements CommandHandler {
   /** Whether the connection sent {@code READONLY}, and so accepts any copy's answers. */
   boolean readOnly;
 
+  boolean hasRequestedLease;
+
   final ClientRedirector.Quota redirectQuota = new ClientRedirector.Quota();
 
   private final CommandExecutor executor;

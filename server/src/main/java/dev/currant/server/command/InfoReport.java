@@ -1,8 +1,10 @@
 package dev.currant.server.command;
 
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.BuildVersion;
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Topology;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.Transport;
 import dev.currant.server.metrics.CpuUsage;
@@ -86,6 +88,12 @@ public final class InfoReport {
     fields.put("node_id", config.getNode().id());
     fields.put("region", config.getNode().region());
     fields.put("shard", config.getNode().shard());
+    fields.put(
+        "slots",
+        Topology.SlotRange.countSlots(
+            config.getTopology().shards().get(config.getNode().shard()).slots()));
+    SlotMove move = config.getTopology().findActiveMove(config.getNode().shard());
+    fields.put("moving_slots", move == null ? 0 : move.slots().cardinality());
     fields.put("regions", String.join(",", config.getTopology().regions()));
   }
 

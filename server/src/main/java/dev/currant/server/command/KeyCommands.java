@@ -66,6 +66,7 @@ final class KeyCommands {
     optionParser.resetParser();
     int firstIndex = type.firstKeyIndex;
     int endIndex = arguments.getCount();
+    settings.usesLeases = session.hasRequestedLease;
     ReadFormat format;
     switch (type) {
       case GET -> format = ReadFormat.GET;
@@ -85,6 +86,7 @@ final class KeyCommands {
         endIndex = firstIndex + parseKeyCount(1);
       }
       case LEASE -> {
+        session.hasRequestedLease = true;
         optionParser.parseOptions(session, 1, false);
         LeaseCommand.executeLease(session, dispatcher.getServingView(), settings.options, writer);
         return null;
@@ -186,6 +188,7 @@ final class KeyCommands {
   }
 
   private PendingReply createChangesRequest(ClientSession session) {
+    boolean isFormerOwner = false;
     ChangeCursor cursor;
     try {
       cursor = dispatcher.parseChangeCursor(new String(arguments.copyBytes(1), US_ASCII));
@@ -198,6 +201,9 @@ final class KeyCommands {
         optionParser.requireValue(index);
         rowLimit = arguments.parseInteger(index + 1, "COUNT", 1, Long.MAX_VALUE);
         index += 2;
+      } else if (arguments.matchesName(index, "FORMEROWNER")) {
+        isFormerOwner = true;
+        index++;
       } else {
         index = optionParser.parseOption(session, index, "COUNT, ");
       }
@@ -209,7 +215,8 @@ final class KeyCommands {
         blockingTasks,
         settings,
         cursor,
-        (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT));
+        (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT),
+        isFormerOwner);
   }
 
   private PendingReply createScan(ClientSession session, boolean withToken) {

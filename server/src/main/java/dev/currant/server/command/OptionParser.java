@@ -27,6 +27,7 @@ final class OptionParser {
     BEFORE,
     MAXVALUE,
     LOCAL,
+    EPOCH,
     MONOTONIC,
     BULK,
     BACKFILL
@@ -123,6 +124,9 @@ final class OptionParser {
       case BEFORE ->
           settings.options.beforeClock =
               Math.min(settings.options.beforeClock, parseNanos(index + 1, option));
+      case EPOCH ->
+          settings.senderEpoch =
+              (int) arguments.parseInteger(index + 1, "EPOCH", 0, Integer.MAX_VALUE);
       case MAXVALUE -> parseMaxValue(index + 1);
       case DEADLINE -> {
         long millis = arguments.parseInteger(index + 1, "DEADLINE", 1, Limits.MAX_DEADLINE_MILLIS);

@@ -61,7 +61,7 @@ final class ReadCommands {
       int slot = Slots.computeSlot(buffer, offset, length);
       row.beginItem();
       if (replica != null
-          && dispatcher.ownsSlot(slot)
+          && replica.slots().canRead(slot)
           && (settings.tagged || !session.keyOrder.containsKey(buffer, offset, length))
           && replica.reader().tryRead(buffer, offset, length, slot, options, result)) {
         readLocally = true;

@@ -1,5 +1,6 @@
 package dev.currant.server.config;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.Topology.SlotRange;
 import java.util.Comparator;
 import java.util.List;
@@ -29,9 +30,11 @@ public record ReshardState(
    * Slots with a common history.
    *
    * @param epoch that of their last move, which was from {@code previousShard}
+   * @param previousEpoch that of the move before, or 0
    * @param initialShard their shard when the cluster was created
    */
-  public record MovedRange(SlotRange slots, int epoch, int previousShard, int initialShard) {}
+  public record MovedRange(
+      SlotRange slots, int epoch, int previousEpoch, int previousShard, int initialShard) {}
 
   public ReshardState {
     activeMoves = List.copyOf(activeMoves);

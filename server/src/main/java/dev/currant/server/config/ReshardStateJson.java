@@ -6,7 +6,9 @@ import static dev.currant.server.config.JsonFields.parseLong;
 import static dev.currant.server.config.JsonFields.removeField;
 import static dev.currant.server.config.JsonFields.requireFields;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.ReshardState.MovedRange;
+import dev.currant.server.config.Topology.SlotRange;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -28,6 +30,7 @@ final class ReshardStateJson {
       ObjectNode item = ranges.addObject();
       TopologyFile.putSlotRange(item.putArray("slots"), range.slots());
       item.put("epoch", range.epoch())
+          .put("previous_epoch", range.previousEpoch())
           .put("previous_shard", range.previousShard())
           .put("initial_shard", range.initialShard());
     }
@@ -57,7 +60,7 @@ final class ReshardStateJson {
   private static void putMoves(ArrayNode json, List<SlotMove> moves) {
     for (SlotMove move : moves) {
       ObjectNode item = json.addObject();
-      TopologyFile.putSlots(item, move.slots());
+      TopologyFile.putSlots(item, SlotRange.listRanges(move.slots()));
       item.put("source", move.sourceShard()).put("destination", move.destinationShard());
     }
   }
@@ -75,18 +78,28 @@ final class ReshardStateJson {
 
   private static SlotMove parseMove(JsonNode json, int epoch) {
     requireFields(json, "a move", "slots", "source", "destination");
+    List<SlotRange> ranges = TopologyFile.parseSlots(json);
+    ranges.forEach(TopologyValidator::validateRange);
     return new SlotMove(
         epoch,
-        TopologyFile.parseSlots(json),
         parseInteger(json.get("source"), "source"),
-        parseInteger(json.get("destination"), "destination"));
+        parseInteger(json.get("destination"), "destination"),
+        SlotRange.buildSlotSet(ranges));
   }
 
   private static MovedRange parseMovedRange(JsonNode json) {
-    requireFields(json, "a moved range", "slots", "epoch", "previous_shard", "initial_shard");
+    requireFields(
+        json,
+        "a moved range",
+        "slots",
+        "epoch",
+        "previous_epoch",
+        "previous_shard",
+        "initial_shard");
     return new MovedRange(
         TopologyFile.parseSlotRange(json.get("slots")),
         parseInteger(json.get("epoch"), "epoch"),
+        parseInteger(json.get("previous_epoch"), "previous_epoch"),
         parseInteger(json.get("previous_shard"), "previous_shard"),
         parseInteger(json.get("initial_shard"), "initial_shard"));
   }

@@ -1,5 +1,6 @@
 package dev.currant.server.config;
 
+import dev.currant.core.move.SlotMove;
 import java.util.List;
 
 /**

@@ -1,5 +1,6 @@
 package dev.currant.server.config;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.Topology.Node;
 import dev.currant.server.config.Topology.Shard;
 import dev.currant.server.config.Topology.SlotRange;
@@ -53,7 +54,7 @@ final class ShardChanges {
     for (int shardIndex : List.of(move.sourceShard(), move.destinationShard())) {
       Shard shard = shards.get(shardIndex);
       BitSet slots = SlotRange.buildSlotSet(shard.slots());
-      slots.xor(move.buildSlotSet());
+      slots.xor(move.slots());
       shards.set(shardIndex, new Shard(SlotRange.listRanges(slots), shard.addedStep()));
     }
     return new Topology(

@@ -1,5 +1,6 @@
 package dev.currant.server.config;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
 import dev.currant.server.config.ReshardState.MovedRange;
 import dev.currant.server.config.Topology.SlotRange;
@@ -13,9 +14,12 @@ public final class SlotMap {
   private final int[] previousOwners;
   private final int[] initialOwners;
   private final int[] epochs = new int[Slots.SLOT_COUNT];
+  private final int[] previousEpochs = new int[Slots.SLOT_COUNT];
   private final int[] highestEpochsByShard;
+  private final List<Topology.Shard> shards;
 
   public SlotMap(Topology topology) {
+    shards = topology.shards();
     owners = topology.buildSlotTable();
     previousOwners = owners.clone();
     initialOwners = owners.clone();
@@ -25,6 +29,7 @@ public final class SlotMap {
         previousOwners[slot] = range.previousShard();
         initialOwners[slot] = range.initialShard();
         epochs[slot] = range.epoch();
+        previousEpochs[slot] = range.previousEpoch();
         highestEpochsByShard[owners[slot]] =
             Math.max(highestEpochsByShard[owners[slot]], range.epoch());
       }
@@ -45,9 +50,16 @@ public final class SlotMap {
     return epochs[slot];
   }
 
+  /** Returns whether the previous owner had the slot in {@code epoch}, and has not been removed. */
+  public boolean hasPreviousOwner(int slot, int epoch) {
+    return previousEpochs[slot] == epoch
+        && previousOwners[slot] < shards.size()
+        && shards.get(previousOwners[slot]).addedStep() < epochs[slot];
+  }
+
   /** Returns the highest epoch among the slots of a shard. */
   public int getHighestEpoch(int shardIndex) {
-    return highestEpochsByShard[shardIndex];
+    return shardIndex < shards.size() ? highestEpochsByShard[shardIndex] : 0;
   }
 
   public int countInitialShards() {
@@ -61,9 +73,10 @@ public final class SlotMap {
   /** Returns {@link ReshardState#movedRanges} as it is once {@code move} is complete. */
   static List<MovedRange> listMovedRanges(Topology topology, SlotMove move) {
     SlotMap map = new SlotMap(topology);
-    for (SlotRange range : move.slots()) {
-      Arrays.fill(map.epochs, range.first(), range.last() + 1, move.epoch());
-      Arrays.fill(map.previousOwners, range.first(), range.last() + 1, move.sourceShard());
+    for (int slot : move.slots().stream().toArray()) {
+      map.previousEpochs[slot] = map.epochs[slot];
+      map.epochs[slot] = move.epoch();
+      map.previousOwners[slot] = move.sourceShard();
     }
     List<MovedRange> ranges = new ArrayList<>();
     int first = 0;
@@ -73,6 +86,7 @@ public final class SlotMap {
             new MovedRange(
                 new SlotRange(first, slot - 1),
                 map.epochs[first],
+                map.previousEpochs[first],
                 map.previousOwners[first],
                 map.initialOwners[first]));
         first = slot;
@@ -82,8 +96,9 @@ public final class SlotMap {
     return ranges;
   }
 
-  private boolean hasSameHistory(int slot, int otherSlot) {
+  public boolean hasSameHistory(int slot, int otherSlot) {
     return epochs[slot] == epochs[otherSlot]
+        && previousEpochs[slot] == previousEpochs[otherSlot]
         && previousOwners[slot] == previousOwners[otherSlot]
         && initialOwners[slot] == initialOwners[otherSlot];
   }

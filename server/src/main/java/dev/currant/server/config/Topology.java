@@ -1,5 +1,6 @@
 package dev.currant.server.config;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -349,6 +350,14 @@ public record Topology(
   /** Returns the moves that have been chosen, and whose slots have not been handed off yet. */
   public List<SlotMove> listActiveMoves() {
     return resharding.activeMoves();
+  }
+
+  /** Returns the active move from or to a shard, or null. */
+  public @Nullable SlotMove findActiveMove(int shardIndex) {
+    return listActiveMoves().stream()
+        .filter(move -> move.sourceShard() == shardIndex || move.destinationShard() == shardIndex)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Adds or removes the shards of a chosen step, and makes its moves active. Idempotent. */

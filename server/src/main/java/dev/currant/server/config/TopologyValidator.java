@@ -1,5 +1,6 @@
 package dev.currant.server.config;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
 import dev.currant.server.config.Topology.Node;
@@ -105,7 +106,7 @@ final class TopologyValidator {
     }
   }
 
-  private static void validateRange(SlotRange range) {
+  static void validateRange(SlotRange range) {
     if (range.first() < 0 || range.first() > range.last() || range.last() >= Slots.SLOT_COUNT) {
       throw new ConfigException(
           "slot range [%d, %d] must be ascending and within [0, %d]"
@@ -124,8 +125,8 @@ final class TopologyValidator {
                   .formatted(shardIndex));
         }
       }
-      move.slots().forEach(TopologyValidator::validateRange);
-      BitSet foreignSlots = move.buildSlotSet();
+
+      BitSet foreignSlots = (BitSet) move.slots().clone();
       foreignSlots.andNot(SlotRange.buildSlotSet(shards.get(move.sourceShard()).slots()));
       if (!foreignSlots.isEmpty()) {
         throw new ConfigException(

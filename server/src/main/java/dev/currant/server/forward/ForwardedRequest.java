@@ -16,12 +16,15 @@ public final class ForwardedRequest {
     /** A {@code CMGET}, which a node refuses item by item. */
     PAGE,
     /** Must never be executed twice. */
-    WRITE
+    WRITE,
+    /** A write that goes only to the region's voter, whose link keeps such writes in order. */
+    ORDERED_WRITE
   }
 
   final byte[] encodedArguments;
   final int argumentCount;
   final boolean write;
+  final boolean ordered;
   private final boolean page;
   final long deadlineNanos;
   final Consumer<Reply> callback;
@@ -64,7 +67,8 @@ public final class ForwardedRequest {
       Consumer<Reply> callback) {
     this.encodedArguments = encodedArguments;
     this.argumentCount = argumentCount;
-    this.write = kind == Kind.WRITE;
+    this.ordered = kind == Kind.ORDERED_WRITE;
+    this.write = ordered || kind == Kind.WRITE;
     this.page = kind == Kind.PAGE;
     this.deadlineNanos = deadlineNanos;
     this.callback = callback;

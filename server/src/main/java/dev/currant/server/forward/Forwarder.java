@@ -5,11 +5,11 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.security.PeerTls;
 import io.netty.channel.EventLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,23 +21,51 @@ public final class Forwarder {
   /** After this silence of a region's voter, other nodes answer its monotonic reads by quorum. */
   public static final long TAKEOVER_SILENCE_NANOS = 200_000_000;
 
-  private final List<ShardRouter> routers = new ArrayList<>();
+  /** A removed shard keeps its router, without targets. */
+  private final List<ShardRouter> routers = new CopyOnWriteArrayList<>();
+
+  private final List<EventLoop> eventLoops;
+  private final @Nullable PeerTls tls;
+  private volatile SlotRouting routing;
 
   /** Without {@code tls}, the connections are plaintext. */
   public Forwarder(NodeConfig config, List<EventLoop> eventLoops, @Nullable PeerTls tls) {
-    Topology.Node localNode = config.getNode();
-    String clusterId = config.getTopology().clusterId();
-    for (int shardIndex = 0; shardIndex < config.getTopology().shards().size(); shardIndex++) {
-      Map<Integer, Topology.Node> targets = selectTargets(config, shardIndex);
-      EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
-      routers.add(
-          new ShardRouter(eventLoop, clusterId, shardIndex, localNode.region(), targets, tls));
-    }
+    this.eventLoops = eventLoops;
+    this.tls = tls;
+    addRouters(config);
+    routing = new SlotRouting(config, null);
   }
 
-  public void updateTargets(NodeConfig config) {
+  public synchronized void updateTargets(NodeConfig config) {
     for (int shardIndex = 0; shardIndex < routers.size(); shardIndex++) {
       routers.get(shardIndex).updateTargets(selectTargets(config, shardIndex));
+    }
+    addRouters(config);
+    routing = new SlotRouting(config, routing);
+  }
+
+  public SlotRouting getRouting() {
+    return routing;
+  }
+
+  /** Returns whether a request has found no replica of its shard since the last call. */
+  public boolean takeUnreachableFlag() {
+    boolean wasUnreachable = false;
+    for (ShardRouter router : routers) {
+      wasUnreachable |= router.unreachable.getAndSet(false);
+    }
+    return wasUnreachable;
+  }
+
+  private void addRouters(NodeConfig config) {
+    String clusterId = config.getTopology().clusterId();
+    String region = config.getNode().region();
+    for (int shardIndex = routers.size();
+        shardIndex < config.getTopology().shards().size();
+        shardIndex++) {
+      Map<Integer, Topology.Node> targets = selectTargets(config, shardIndex);
+      EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
+      routers.add(new ShardRouter(eventLoop, clusterId, shardIndex, region, targets, tls));
     }
   }
 

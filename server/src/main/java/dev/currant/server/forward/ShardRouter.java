@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class ShardRouter implements Link.Listener {
           .thenComparingInt(link -> link.bit);
 
   final WriteFence writeFence = new WriteFence();
+  final AtomicBoolean unreachable = new AtomicBoolean();
 
   private final EventLoop eventLoop;
   private final int shardIndex;
@@ -214,8 +216,12 @@ final class ShardRouter implements Link.Listener {
   private void routeRequest(ForwardedRequest request, long nowNanos) {
     if (request.deadlineNanos - nowNanos <= 0
         || (request.write && request.awaitedLinks != 0)
-        || (request.monotonic && tryRouteToRegionVoter(request, nowNanos))
+        || ((request.monotonic || request.ordered) && tryRouteToRegionVoter(request, nowNanos))
         || isAwaiting(request, Health.HEALTHY)) {
+      return;
+    }
+    if (request.ordered) {
+      failRequest(request, ErrorCode.UNAVAILABLE, "this region's voter takes no write");
       return;
     }
     boolean mayRecover = request.awaitedLinks != 0;
@@ -245,8 +251,9 @@ final class ShardRouter implements Link.Listener {
 
   /** Returns false if the voter has refused the read or is absent, so another node may answer. */
   private boolean tryRouteToRegionVoter(ForwardedRequest request, long nowNanos) {
-    Link voter = links.getFirst();
-    if (!voter.isRegionVoter()
+    Link voter = links.isEmpty() ? null : links.getFirst();
+    if (voter == null
+        || !voter.isRegionVoter()
         || (voter.nodeHealth != null && voter.nodeHealth != NodeHealth.HEALTHY)) {
       return false;
     }
@@ -299,6 +306,7 @@ final class ShardRouter implements Link.Listener {
   }
 
   private void failRequest(ForwardedRequest request, ErrorCode code, String reason) {
+    unreachable.set(true);
     Reply error =
         Reply.createError(code, "shard " + shardIndex + ": " + reason + request.lastRefusal);
     if (code == ErrorCode.UNKNOWN) {

@@ -66,6 +66,11 @@ public final class Membership {
     return config;
   }
 
+  /** Like {@link #getConfig}, but waits for a change whose listeners are running. */
+  public synchronized NodeConfig awaitConfig() {
+    return config;
+  }
+
   /** Listeners run in the order in which they were added, and may block. */
   public void addListener(Consumer<NodeConfig> listener) {
     listeners.add(listener);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ public final class TopologySync implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_SILENT_CHECK_COUNT = 8;
   private static final int IDLE_CHECK_COUNT = 60;
+  private static final int OTHER_SHARD_BIT = 1 << 31;
   private static final int TIMEOUT_MILLIS = 2_000;
 
   private final Membership membership;
@@ -33,11 +35,19 @@ public final class TopologySync implements AutoCloseable {
   private final IntSupplier silentPeerMasks;
   private final Thread thread;
 
-  /** {@code silentPeerMasks} gives one bit per peer that sent nothing since its last call. */
-  public TopologySync(Membership membership, PeerTls tls, IntSupplier silentPeerMasks) {
+  /**
+   * {@code silentPeerMasks} gives one bit per peer that sent nothing since its last call, and
+   * {@code unreachableFlags} whether a whole shard was unreachable, which may have been removed.
+   */
+  public TopologySync(
+      Membership membership,
+      PeerTls tls,
+      IntSupplier silentPeerMasks,
+      BooleanSupplier unreachableFlags) {
     this.membership = membership;
     this.tls = tls;
-    this.silentPeerMasks = silentPeerMasks;
+    this.silentPeerMasks =
+        () -> silentPeerMasks.getAsInt() | (unreachableFlags.getAsBoolean() ? OTHER_SHARD_BIT : 0);
     this.thread = Thread.ofPlatform().name("currant-topology").daemon().start(this::runExchanges);
   }
 

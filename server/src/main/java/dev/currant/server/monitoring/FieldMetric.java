@@ -40,6 +40,14 @@ record FieldMetric(String field, String name, double unitsPerBaseUnit, String he
               "gap_seconds",
               1e3,
               "The gate's gap; negative while watermarks prove reads current."),
+          new FieldMetric("slots", "slots", 1, "Slots that this node's shard owns."),
+          new FieldMetric(
+              "moving_slots", "moving_slots", 1, "Slots that are moving from or to that shard."),
+          new FieldMetric(
+              "move_copied_slots",
+              "move_copied_slots",
+              1,
+              "Slots of its last move that this node has copied."),
           new FieldMetric(
               "catch_up_percent",
               "catch_up_progress_ratio",

@@ -45,20 +45,7 @@ public record ReplicaInstance(
 
   /** Tells the replica which of the topology's active moves involves its shard. */
   void updateActiveMove(NodeConfig config) {
-    int shardIndex = config.getNode().shard();
-    SlotMove activeMove =
-        config.getTopology().listActiveMoves().stream()
-            .filter(
-                move -> move.sourceShard() == shardIndex || move.destinationShard() == shardIndex)
-            .map(
-                move ->
-                    new SlotMove(
-                        move.epoch(),
-                        move.sourceShard(),
-                        move.destinationShard(),
-                        move.buildSlotSet()))
-            .findFirst()
-            .orElse(null);
+    SlotMove activeMove = config.getTopology().findActiveMove(config.getNode().shard());
     executor.execute(() -> replica.setActiveMove(activeMove));
   }
 

@@ -3,8 +3,11 @@ package dev.currant.server.request;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.ChangeCursor;
+import dev.currant.protocol.ChangeCursor.Range;
+import dev.currant.protocol.ChangePosition;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.server.config.SlotMap;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
 import dev.currant.storage.log.ChangeReader;
@@ -19,8 +22,11 @@ import java.util.concurrent.TimeoutException;
 
 /** One page of {@code CHANGES}, from the cursor's current slot range. Owned by one I/O thread. */
 public final class ChangesRequest extends ShardPageRequest {
-  private final ChangeCursor cursor;
+  /** Whether the range's owner asks for the keys that this shard logged before the handoff. */
+  private final boolean isFormerOwner;
+
   private final int rowLimit;
+  private ChangeCursor cursor;
   private boolean isExpiredLocally;
 
   public ChangesRequest(
@@ -29,10 +35,12 @@ public final class ChangesRequest extends ShardPageRequest {
       BlockingTasks blockingTasks,
       RequestSettings settings,
       ChangeCursor cursor,
-      int rowLimit) {
+      int rowLimit,
+      boolean isFormerOwner) {
     super(queue, dispatcher, blockingTasks, settings, cursor.getCurrentRange().firstSlot());
     this.cursor = cursor;
     this.rowLimit = rowLimit;
+    this.isFormerOwner = isFormerOwner;
   }
 
   @Override
@@ -54,11 +62,63 @@ public final class ChangesRequest extends ShardPageRequest {
   }
 
   @Override
+  boolean canReadLocally(LocalReplicaView replica) {
+    return isFormerOwner || (dispatcher.ownsSlot(slot) && super.canReadLocally(replica));
+  }
+
+  @Override
+  boolean mayForward() {
+    return !isFormerOwner && super.mayForward();
+  }
+
+  @Override
   void readLocalPage(LocalReplicaView replica) {
-    readRows(
-        replica,
-        () -> readPage(replica),
-        page -> page.ifPresentOrElse(this::completeLocalPage, this::handleExpiry));
+    Range range = cursor.getCurrentRange();
+    if (isFormerOwner) {
+      readRows(replica, () -> readPage(replica), page -> completeLogPage(page, range.epoch()));
+      return;
+    }
+    SlotMap map = dispatcher.getSlotMap();
+    int endSlot = slot + 1;
+    while (endSlot < range.endSlot() && map.hasSameHistory(slot, endSlot)) {
+      endSlot++;
+    }
+    SlotSpan span = new SlotSpan(replica.slots(), slot, endSlot, map.getEpoch(slot));
+    cursor = cursor.splitCurrentRange(endSlot);
+    MovedChanges moved = new MovedChanges(replica, cursor.getCurrentRange(), span.epoch());
+    if (range.epoch() > span.epoch()) {
+      refuseSlot();
+    } else if (range.epoch() == span.epoch() || range.position().equals(ChangePosition.NOW)) {
+      readSpan(replica, span, () -> readPage(replica), page -> completeLogPage(page, span.epoch()));
+    } else if (!moved.isScanning() && map.hasPreviousOwner(slot, range.epoch())) {
+      isExpiredLocally = true;
+      readFormerLog(moved, span, map.getPreviousOwner(slot), rowLimit);
+    } else {
+      readSpan(
+          replica,
+          span,
+          () -> moved.scanRows(rowLimit),
+          page -> page.ifPresentOrElse(this::completeMovedPage, this::handleExpiry));
+    }
+  }
+
+  private void readFormerLog(MovedChanges moved, SlotSpan span, int formerShard, int keyLimit) {
+    addCommand(dispatcher.getRemoteCalls(), keyLimit);
+    dispatcher.getRemoteCalls().addArgument("FORMEROWNER");
+    sendCommand(
+        formerShard,
+        reply -> {
+          Range next = parseCursor(reply).ranges().get(cursor.rangeIndex());
+          ChangeReader.Page logged = new ChangeReader.Page(parseRows(reply), next.position());
+          readSpan(
+              moved.replica(),
+              span,
+              () -> moved.lookUpRows(logged),
+              page ->
+                  page.ifPresentOrElse(
+                      this::completeMovedPage,
+                      () -> readFormerLog(moved, span, formerShard, logged.rows().size() / 2)));
+        });
   }
 
   /** Runs on a worker thread. */
@@ -75,8 +135,17 @@ public final class ChangesRequest extends ShardPageRequest {
             .readPage(cursor.getCurrentRange(), flushedClock, rowLimit));
   }
 
-  private void completeLocalPage(ChangeReader.Page page) {
-    completePage(cursor.advanceCursor(page.position()), page.rows());
+  private void completeLogPage(Optional<ChangeReader.Page> result, int epoch) {
+    result.ifPresentOrElse(
+        page ->
+            completePage(
+                cursor.advanceCursor(cursor.getCurrentRange().withPosition(epoch, page.position())),
+                page.rows()),
+        this::handleExpiry);
+  }
+
+  private void completeMovedPage(MovedChanges.Page page) {
+    completePage(cursor.advanceCursor(page.nextRange()), page.rows());
   }
 
   private void handleExpiry() {
@@ -86,10 +155,14 @@ public final class ChangesRequest extends ShardPageRequest {
 
   @Override
   void addForwardedArguments(RemoteCalls calls) {
+    addCommand(calls, rowLimit);
+  }
+
+  private void addCommand(RemoteCalls calls, int count) {
     calls.addArgument("CHANGES");
     calls.addArgument(cursor.formatCursor(dispatcher.getClusterId()));
     calls.addArgument("COUNT");
-    calls.addArgument(Integer.toString(rowLimit));
+    calls.addArgument(Integer.toString(count));
   }
 
   @Override
@@ -107,9 +180,15 @@ public final class ChangesRequest extends ShardPageRequest {
 
   @Override
   void completeForwardedPage(Reply reply) {
-    completePage(
-        dispatcher.parseChangeCursor(reply.getElement(0).getText()),
-        reply.getElement(2).getElements().stream().map(ChangesRequest::parseRow).toList());
+    completePage(parseCursor(reply), parseRows(reply));
+  }
+
+  private ChangeCursor parseCursor(Reply reply) {
+    return dispatcher.parseChangeCursor(reply.getElement(0).getText());
+  }
+
+  private static List<Entry> parseRows(Reply reply) {
+    return reply.getElement(2).getElements().stream().map(ChangesRequest::parseRow).toList();
   }
 
   private static Entry parseRow(Reply item) {

@@ -7,18 +7,17 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.NodeConfig;
-import dev.currant.server.config.Topology;
+import dev.currant.server.config.SlotMap;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
 import dev.currant.server.resp.Confidence;
-import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,21 +36,24 @@ public final class Dispatcher {
   /** The fence of this node's own shard, whose writes may also be forwarded. */
   private final WriteFence writeFence;
 
-  private final int[] shardBySlot;
-  private final BitSet ownedSlots = new BitSet();
+  private final Forwarder forwarder;
+  private final HandoffQueue handoffQueue;
+  private final int shardIndex;
   private final int memberId;
   private final boolean isReadReplica;
   private final HandbackFence handbackFence;
 
-  /** Any other region if this node replaced one, else -1. */
+  private final boolean hasReplacedNode;
+
+  /** Any other region. */
   private final int fenceRegionIndex;
 
   private final String clusterId;
   private final String nodeId;
-  private final List<String> regionNodeIds;
 
   private @Nullable LocalReplicaView view;
   private boolean serving;
+  private long lastSequence;
 
   public Dispatcher(
       NodeConfig config,
@@ -63,24 +65,16 @@ public final class Dispatcher {
     this.isReadReplica = config.getNode().isReadReplica();
     this.thread = thread;
     this.supervisor = supervisor;
-    this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder);
+    this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder, this::getSlotMap);
     this.writeFence = forwarder.getWriteFence(config.getNode().shard());
-    this.shardBySlot = config.getTopology().buildSlotTable();
-
-    for (int slot = 0; slot < shardBySlot.length; slot++) {
-      ownedSlots.set(slot, shardBySlot[slot] == config.getNode().shard());
-    }
+    this.forwarder = forwarder;
+    this.handoffQueue = new HandoffQueue(this, thread.getEventLoop());
+    this.shardIndex = config.getNode().shard();
     this.memberId = config.getReplicaConfig().replicaIndex();
-    this.fenceRegionIndex =
-        config.getNode().joinedVersion() > 0 && !isReadReplica
-            ? (memberId + 1) % config.getReplicaConfig().replicaCount()
-            : -1;
+    this.hasReplacedNode = config.getNode().joinedVersion() > 0 && !isReadReplica;
+    this.fenceRegionIndex = (memberId + 1) % config.getReplicaConfig().replicaCount();
     this.clusterId = config.getTopology().clusterId();
     this.nodeId = config.getNode().id();
-    this.regionNodeIds =
-        config.getTopology().getRegionNodes(config.getNode().region()).stream()
-            .map(Topology.Node::id)
-            .toList();
   }
 
   /**
@@ -96,7 +90,8 @@ public final class Dispatcher {
           new LocalReplicaView(
               instance,
               instance.replica().createReader(thread.getEventLoop()),
-              instance.storage().createPrefetcher());
+              instance.storage().createPrefetcher(),
+              instance.replica().getSlotAccess());
     }
     serving = view != null && view.instance().isServing();
     if (view != null && serving) {
@@ -109,8 +104,29 @@ public final class Dispatcher {
     return serving ? view : null;
   }
 
+  /**
+   * Returns whether requests for {@code slot} belong to this shard. Its replica may still refuse.
+   */
   public boolean ownsSlot(int slot) {
-    return ownedSlots.get(slot);
+    return getShardIndex(slot) == shardIndex;
+  }
+
+  SlotMap getSlotMap() {
+    return forwarder.getRouting().selectMap(view == null ? null : view.slots());
+  }
+
+  boolean wasOwnedRecently(int slot, long nowNanos) {
+    return forwarder.getRouting().wasOwnedRecently(slot, nowNanos);
+  }
+
+  boolean isInHandoff(int slot) {
+    LocalReplicaView replica = getServingView();
+    return replica != null && !isReadReplica && replica.slots().isInHandoff(slot);
+  }
+
+  /** Returns whether another shard has the slot by a move that the sender does not know. */
+  boolean hasMovedAway(int slot, RequestSettings settings) {
+    return !ownsSlot(slot) && getSlotMap().getEpoch(slot) > settings.senderEpoch;
   }
 
   /** Decides whether a read is monotonic, and whether the local copy then needs a quorum for it. */
@@ -131,7 +147,8 @@ public final class Dispatcher {
   /** Makes {@code token} cover all that was read from or written through {@code replica}. */
   public void mergeSessionClock(SessionToken token, LocalReplicaView replica) {
     token.mergeLocalClock(memberId, replica.instance().replica().getSessionClock());
-    if (fenceRegionIndex >= 0) {
+    token.mergeClock(fenceRegionIndex, replica.slots().getFenceClock());
+    if (hasReplacedNode) {
       // A replaced node that still runs takes this region's entry for its own. Its streams ended
       // before this clock, so it fails the session's reads; every member is already past it.
       token.mergeClock(fenceRegionIndex, replica.instance().replica().getVotingStartClock());
@@ -178,15 +195,18 @@ public final class Dispatcher {
   }
 
   int getShardIndex(int slot) {
-    return shardBySlot[slot];
+    return getSlotMap().getOwner(slot);
   }
 
   /** Says why this node cannot serve {@code slot} itself. */
   String describeRefusal(int slot) {
-    return ownsSlot(slot)
-        ? "node %s is not serving: %s".formatted(nodeId, supervisor.describeOutage())
-        : "node %s does not store slot %d; in this region, node %s does"
-            .formatted(nodeId, slot, regionNodeIds.get(getShardIndex(slot)));
+    if (!ownsSlot(slot)) {
+      return "node %s does not store slot %d; in this region, node %s does"
+          .formatted(nodeId, slot, forwarder.getRouting().getRegionVoterId(getShardIndex(slot)));
+    }
+    return serving
+        ? "node %s has no copy of slot %d yet".formatted(nodeId, slot)
+        : "node %s is not serving: %s".formatted(nodeId, supervisor.describeOutage());
   }
 
   /** Returns true if a write that starts now is stamped after {@code operation}. */
@@ -197,6 +217,7 @@ public final class Dispatcher {
   }
 
   void startOperation(Operation operation) {
+    operation.sequence = ++lastSequence;
     long nowNanos = System.nanoTime();
     operation.deadlineNanos = operation.request.settings.computeDeadlineNanos(nowNanos);
     attemptOperation(operation, nowNanos);
@@ -209,15 +230,19 @@ public final class Dispatcher {
 
   void attemptOperation(Operation operation, long nowNanos) {
     RequestSettings settings = operation.request.settings;
-    if (rejectLateOperation(operation, nowNanos)) {
+    if (rejectLateOperation(operation, nowNanos)
+        || (operation.write && handoffQueue.tryDeferWrite(operation))) {
       return;
+    }
+    if (operation.write) {
+      inheritWriteFence(operation.slot);
     }
     LocalReplicaView replica = getServingView();
     if (replica == null
-        || !ownsSlot(operation.slot)
+        || !(operation.write ? ownsSlot(operation.slot) : replica.slots().canRead(operation.slot))
         || prefersPeer(operation, replica)
         || defersToVoter(settings)) {
-      forwardOperation(operation, settings.local ? describeRefusal(operation.slot) : "");
+      forwardOperation(operation, null);
       return;
     }
     RequestOptions options = copyOptions(settings, operation.deadlineNanos - nowNanos);
@@ -231,6 +256,17 @@ public final class Dispatcher {
       replica
           .reader()
           .readAsync(operation.key, operation.slot, options, new LocalRead(operation, replica));
+    }
+  }
+
+  /** Orders the writes of a moved slot after those that were abandoned at its previous owner. */
+  private void inheritWriteFence(int slot) {
+    SlotMap map = getSlotMap();
+    if (map.getEpoch(slot) > 0) {
+      forwarder
+          .getWriteFence(map.getOwner(slot))
+          .recordAbandonedWrite(
+              forwarder.getWriteFence(map.getPreviousOwner(slot)).getAfterClock());
     }
   }
 
@@ -264,9 +300,14 @@ public final class Dispatcher {
     return false;
   }
 
-  private void forwardOperation(Operation operation, String refusal) {
-    if (operation.request.settings.local || operation.overlapping) {
-      operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, refusal));
+  private void forwardOperation(Operation operation, @Nullable String refusal) {
+    RequestSettings settings = operation.request.settings;
+    if ((settings.local || operation.overlapping) && !hasMovedAway(operation.slot, settings)) {
+      String detail = refusal == null ? describeRefusal(operation.slot) : refusal;
+      operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
+    } else if (settings.local && settings.usesLeases && !operation.write) {
+      operation.completeOperation(
+          Outcome.createFailure(ErrorCode.UNAVAILABLE, LeaseGrant.FORWARDING_REQUIRED));
     } else {
       remoteCalls.forwardOperation(
           getShardIndex(operation.slot), operation, outcome -> receiveOutcome(operation, outcome));
@@ -288,6 +329,8 @@ public final class Dispatcher {
     operation.coordinator = null;
     if (code != ErrorCode.UNAVAILABLE) {
       finishAttempt(operation, Outcome.createFailure(code, message));
+    } else if (operation.write && isInHandoff(operation.slot)) {
+      handoffQueue.addWrite(operation);
     } else if (!rejectLateOperation(operation, System.nanoTime())) {
       forwardOperation(operation, message);
     }
@@ -353,7 +396,7 @@ public final class Dispatcher {
 
     /** A newer version is stale in no more cases, so the read keeps its confidence and path. */
     private void completeFetch(Outcome gated, @Nullable Row row) {
-      if (row == null || row.version < gated.version) {
+      if (row == null || row.version < gated.version || !replica.slots().canRead(operation.slot)) {
         onFailure(ErrorCode.UNAVAILABLE, "node " + nodeId + " cannot read the value now");
       } else {
         mergeSessionClock(operation.request.settings.token, replica);

@@ -33,7 +33,7 @@ public final class ExplainRequest extends BarrierReply
     int slot = Slots.computeSlot(key);
     dispatcher.beginPipeline();
     LocalReplicaView replica = dispatcher.getServingView();
-    if (replica == null || !dispatcher.ownsSlot(slot)) {
+    if (replica == null || !replica.slots().canRead(slot)) {
       completeError(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));
     } else {
       replica.reader().explainRead(key, slot, dispatcher.prepareOptions(settings), this);

@@ -2,10 +2,13 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.RequestCallback;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
 import dev.currant.server.io.Connection;
 import dev.currant.storage.rows.RowCodec;
 import dev.currant.storage.rows.RowScanner;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * {@code DBSIZE}: counts this shard's keys, one page per task, so that scans share the workers.
@@ -19,6 +22,7 @@ public final class KeyCountRequest extends BarrierReply {
   private final BlockingTasks blockingTasks;
   private final RequestSettings settings;
   private long keyCount;
+  private BitSet countedSlots = new BitSet();
 
   public KeyCountRequest(
       Connection connection,
@@ -52,7 +56,14 @@ public final class KeyCountRequest extends BarrierReply {
             new RequestCallback<>() {
               @Override
               public void onSuccess(Long sessionClock) {
-                countKeysFrom(replica, 0);
+                keyCount = 0;
+                countedSlots = listOwnedSlots();
+                if (countedSlots.stream().allMatch(replica.slots()::canRead)) {
+                  countKeysFrom(replica, 0);
+                } else {
+                  completeError(
+                      ErrorCode.UNAVAILABLE, "this node has no copy of some of its slots yet");
+                }
               }
 
               @Override
@@ -63,7 +74,9 @@ public final class KeyCountRequest extends BarrierReply {
   }
 
   private void countKeysFrom(LocalReplicaView replica, long position) {
-    if (position == RowCodec.END_POSITION) {
+    if (position == RowCodec.END_POSITION && !countedSlots.equals(listOwnedSlots())) {
+      startRequest();
+    } else if (position == RowCodec.END_POSITION) {
       completeWith(writer -> writer.writeInteger(keyCount));
     } else if (connection.isOpen()) {
       blockingTasks.runTask(
@@ -73,6 +86,12 @@ public final class KeyCountRequest extends BarrierReply {
     } else {
       completeError(ErrorCode.UNAVAILABLE, "the connection has closed");
     }
+  }
+
+  private BitSet listOwnedSlots() {
+    BitSet slots = new BitSet();
+    IntStream.range(0, Slots.SLOT_COUNT).filter(dispatcher::ownsSlot).forEach(slots::set);
+    return slots;
   }
 
   private long countPage(LocalReplicaView replica, long position) throws IOException {
@@ -86,7 +105,7 @@ public final class KeyCountRequest extends BarrierReply {
             PAGE_ROW_COUNT,
             RowScanner.MAX_PAGE_BYTES,
             row -> {
-              if (!row.isTombstone() && dispatcher.ownsSlot(RowCodec.getSlot(row.getPosition()))) {
+              if (!row.isTombstone() && countedSlots.get(RowCodec.getSlot(row.getPosition()))) {
                 keyCount++;
               }
             });

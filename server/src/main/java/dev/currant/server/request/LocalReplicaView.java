@@ -1,9 +1,10 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.move.SlotAccess;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.storage.cache.RowPrefetcher;
 
 /** One I/O thread's access to one incarnation of the local replica. */
 public record LocalReplicaView(
-    ReplicaInstance instance, ReplicaReader reader, RowPrefetcher prefetcher) {}
+    ReplicaInstance instance, ReplicaReader reader, RowPrefetcher prefetcher, SlotAccess slots) {}

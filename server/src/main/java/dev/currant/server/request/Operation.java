@@ -25,6 +25,9 @@ final class Operation {
 
   long deadlineNanos;
 
+  /** Orders the operations of one I/O thread by their start. */
+  long sequence;
+
   /** How often the write was refused with {@code BUSY} and kept for another attempt. */
   int busyCount;
 

@@ -6,6 +6,7 @@ import dev.currant.protocol.Limits;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
+import dev.currant.server.config.SlotMap;
 import dev.currant.server.forward.ForwardedRequest;
 import dev.currant.server.forward.ForwardedRequest.Kind;
 import dev.currant.server.forward.Forwarder;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Translates operations to commands for other nodes, and back. Owned by one I/O thread. */
@@ -41,12 +43,14 @@ final class RemoteCalls {
 
   private final Executor ioExecutor;
   private final Forwarder forwarder;
+  private final Supplier<SlotMap> slotMaps;
   private final RespWriter writer = new RespWriter();
   private final Map<Integer, ArrayDeque<PageItem>> itemsByShard = new HashMap<>();
   private @Nullable KeyRequest pagedRequest;
   private int argumentCount;
 
-  RemoteCalls(Executor ioExecutor, Forwarder forwarder) {
+  RemoteCalls(Executor ioExecutor, Forwarder forwarder, Supplier<SlotMap> slotMaps) {
+    this.slotMaps = slotMaps;
     this.ioExecutor = ioExecutor;
     this.forwarder = forwarder;
   }
@@ -95,9 +99,19 @@ final class RemoteCalls {
     sendCommand(
         shardIndex,
         settings,
-        operation.write ? Kind.WRITE : Kind.READ,
+        selectKind(operation),
         operation.deadlineNanos,
         reply -> callback.accept(parseOutcome(operation, reply)));
+  }
+
+  /** The sender of a {@code LOCAL} write, like a key's lane, relies on the connection's order. */
+  private static Kind selectKind(Operation operation) {
+    if (!operation.write) {
+      return Kind.READ;
+    }
+    return operation.request.settings.local || operation.overlapping
+        ? Kind.ORDERED_WRITE
+        : Kind.WRITE;
   }
 
   /** Its reply sends the next page, with a new default deadline if the shard has answered. */
@@ -194,6 +208,11 @@ final class RemoteCalls {
       Kind kind,
       long deadlineNanos,
       Consumer<Reply> callback) {
+    int epoch = slotMaps.get().getHighestEpoch(shardIndex);
+    if (epoch > 0) {
+      addArgument("EPOCH");
+      addArgument(epoch);
+    }
     addArgument("SESSION");
     writer.writeToken(settings.token);
     ForwardedRequest request =

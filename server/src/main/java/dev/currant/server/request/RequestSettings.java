@@ -23,8 +23,16 @@ public final class RequestSettings {
   public int confidenceBillionths;
   public boolean tagged;
 
-  /** Whether the request must not be forwarded. */
+  /**
+   * Whether the request must not be forwarded, unless its slot has moved after {@link
+   * #senderEpoch}.
+   */
   public boolean local;
+
+  public int senderEpoch;
+
+  /** Whether the connection has asked for a lease. */
+  public boolean usesLeases;
 
   /** Whether a read must not return an older version than earlier such reads in this region. */
   public boolean monotonic;
@@ -53,6 +61,7 @@ public final class RequestSettings {
   public void resetOptions() {
     confidenceBillionths = DEFAULT_BILLIONTHS;
     local = false;
+    senderEpoch = 0;
     maxReplyValueBytes = Limits.MAX_VALUE_BYTES;
     monotonic = false;
     explicitDeadline = false;
@@ -71,6 +80,7 @@ public final class RequestSettings {
   public void adoptOptions(RequestSettings source) {
     confidenceBillionths = source.confidenceBillionths;
     local = source.local;
+    senderEpoch = source.senderEpoch;
     maxReplyValueBytes = source.maxReplyValueBytes;
     monotonic = source.monotonic;
     explicitDeadline = source.explicitDeadline;
@@ -97,6 +107,8 @@ public final class RequestSettings {
     copy.confidenceBillionths = confidenceBillionths;
     copy.tagged = tagged;
     copy.local = local;
+    copy.senderEpoch = senderEpoch;
+    copy.usesLeases = usesLeases;
     copy.maxReplyValueBytes = maxReplyValueBytes;
     copy.monotonic = monotonic;
     copy.explicitDeadline = explicitDeadline;

@@ -62,15 +62,12 @@ public final class ScanRequest extends ShardPageRequest {
 
   @Override
   void readLocalPage(LocalReplicaView replica) {
-    readRows(replica, () -> readPage(replica), this::completePage);
+    SlotSpan span = SlotSpan.findReadableSpan(replica.slots(), slot, Slots.SLOT_COUNT);
+    readSpan(replica, span, () -> readPage(replica, span.endSlot()), this::completePage);
   }
 
   /** Runs on a worker thread. */
-  private Page readPage(LocalReplicaView replica) throws IOException {
-    int endSlot = slot;
-    while (endSlot < Slots.SLOT_COUNT && dispatcher.ownsSlot(endSlot)) {
-      endSlot++;
-    }
+  private Page readPage(LocalReplicaView replica, int endSlot) throws IOException {
     ScanPage page = replica.instance().storage().scanRows(cursor, endSlot, query.rowLimit());
     List<byte[]> elements = new ArrayList<>();
     for (Entry row : page.rows()) {
@@ -107,7 +104,11 @@ public final class ScanRequest extends ShardPageRequest {
 
   private static long skipExcludedSlots(long startCursor, Query query, Dispatcher dispatcher) {
     int nextSlot = (int) (startCursor >>> Integer.SIZE);
-    while (query.ownShardOnly() && nextSlot < Slots.SLOT_COUNT && !dispatcher.ownsSlot(nextSlot)) {
+    long nowNanos = System.nanoTime();
+    while (query.ownShardOnly()
+        && nextSlot < Slots.SLOT_COUNT
+        && !dispatcher.ownsSlot(nextSlot)
+        && !dispatcher.wasOwnedRecently(nextSlot, nowNanos)) {
       nextSlot++;
     }
     return Math.max(startCursor, (long) nextSlot << Integer.SIZE);

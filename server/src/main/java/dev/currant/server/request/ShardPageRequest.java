@@ -49,8 +49,8 @@ abstract class ShardPageRequest extends BarrierReply {
     deadlineNanos = settings.computeDeadlineNanos(nowNanos);
     dispatcher.beginPipeline();
     LocalReplicaView replica = dispatcher.getServingView();
-    if (replica == null || !dispatcher.ownsSlot(slot)) {
-      handleFailure(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));
+    if (replica == null || !canReadLocally(replica)) {
+      refuseSlot();
       return;
     }
     replica
@@ -70,6 +70,10 @@ abstract class ShardPageRequest extends BarrierReply {
             });
   }
 
+  boolean canReadLocally(LocalReplicaView replica) {
+    return replica.slots().canRead(slot);
+  }
+
   RequestOptions createGateOptions(long remainingNanos) {
     return dispatcher.copyOptions(settings, remainingNanos);
   }
@@ -85,26 +89,59 @@ abstract class ShardPageRequest extends BarrierReply {
         this::handleFailure);
   }
 
+  /** Like {@link #readRows}, but refuses the request if {@code span} moves away meanwhile. */
+  final <T> void readSpan(
+      LocalReplicaView replica, SlotSpan span, Callable<T> task, Consumer<T> onSuccess) {
+    if (!span.isReadable()) {
+      refuseSlot();
+      return;
+    }
+    readRows(
+        replica,
+        task,
+        result -> {
+          if (span.isReadable()) {
+            onSuccess.accept(result);
+          } else {
+            refuseSlot();
+          }
+        });
+  }
+
+  final void refuseSlot() {
+    handleFailure(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));
+  }
+
   final void handleFailure(ErrorCode code, String detail) {
-    if (code != ErrorCode.UNAVAILABLE || settings.local) {
+    if (code != ErrorCode.UNAVAILABLE || !mayForward()) {
       completeError(code, detail);
       return;
     }
-    RemoteCalls calls = dispatcher.getRemoteCalls();
-    addForwardedArguments(calls);
-    calls.sendCommand(
-        dispatcher.getShardIndex(slot),
-        settings,
-        ForwardedRequest.Kind.READ,
-        deadlineNanos,
-        this::receiveReply);
+    addForwardedArguments(dispatcher.getRemoteCalls());
+    sendCommand(dispatcher.getShardIndex(slot), this::completeForwardedPage);
+  }
+
+  boolean mayForward() {
+    return !settings.local || dispatcher.hasMovedAway(slot, settings);
+  }
+
+  /** Sends the added arguments. {@code onSuccess} may throw {@link IllegalArgumentException}. */
+  final void sendCommand(int shardIndex, Consumer<Reply> onSuccess) {
+    dispatcher
+        .getRemoteCalls()
+        .sendCommand(
+            shardIndex,
+            settings,
+            ForwardedRequest.Kind.READ,
+            deadlineNanos,
+            reply -> receiveReply(reply, onSuccess));
   }
 
   void completeForwardedError(ErrorCode code, String detail) {
     completeError(code, detail);
   }
 
-  private void receiveReply(Reply reply) {
+  private void receiveReply(Reply reply, Consumer<Reply> onSuccess) {
     ErrorCode errorCode = reply.getErrorCode();
     if (errorCode != null) {
       completeForwardedError(errorCode, reply.getText());
@@ -112,7 +149,7 @@ abstract class ShardPageRequest extends BarrierReply {
     }
     try {
       RemoteCalls.mergeReplyToken(settings.token, reply);
-      completeForwardedPage(reply);
+      onSuccess.accept(reply);
     } catch (IllegalArgumentException exception) {
       completeError(ErrorCode.UNAVAILABLE, RemoteCalls.describeInvalidReply(exception));
     }

@@ -4,6 +4,7 @@ import static dev.currant.server.config.ReadReplicaTopologyTest.createConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.Topology.SlotRange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,9 +23,10 @@ class ReshardTopologyTest {
           List.of(createNode("a0", 0, 0), createNode("a1", 1, 0)));
   private static final Topology GROWN =
       applyNextStep(INITIAL, 4, List.of(createNode("a2", 2, 0), createNode("a3", 3, 0)));
-  private static final SlotMove FIRST_MOVE = new SlotMove(2, List.of(new SlotRange(5, 9)), 0, 2);
+  private static final SlotMove FIRST_MOVE =
+      new SlotMove(2, 0, 2, SlotRange.buildSlotSet(List.of(new SlotRange(5, 9))));
   private static final SlotMove SECOND_MOVE =
-      new SlotMove(2, List.of(new SlotRange(9000, 9000)), 1, 3);
+      new SlotMove(2, 1, 3, SlotRange.buildSlotSet(List.of(new SlotRange(9000, 9000))));
   private static final Topology MOVING =
       applyNextStep(GROWN, 4, List.of(), FIRST_MOVE, SECOND_MOVE);
   private static final Topology MOVED = MOVING.completeMove(FIRST_MOVE).completeMove(SECOND_MOVE);
@@ -64,7 +66,7 @@ class ReshardTopologyTest {
 
   @Test
   void versionsConvergeInAnyOrderAndSurviveTheFile() {
-    SlotMove returningMove = new SlotMove(3, SECOND_MOVE.slots(), 3, 1);
+    SlotMove returningMove = new SlotMove(3, 3, 1, SECOND_MOVE.slots());
     Topology emptied =
         applyNextStep(MOVED, 4, List.of(), returningMove).completeMove(returningMove);
     Topology shrunk = applyNextStep(emptied, 3, List.of());
@@ -104,7 +106,7 @@ class ReshardTopologyTest {
     assertThatThrownBy(() -> applyNextStep(MOVED, 3, List.of()))
         .hasMessage("slot 9000 is in no shard");
     assertThatThrownBy(
-            () -> applyNextStep(GROWN, 4, List.of(), new SlotMove(2, FIRST_MOVE.slots(), 1, 2)))
+            () -> applyNextStep(GROWN, 4, List.of(), new SlotMove(2, 1, 2, FIRST_MOVE.slots())))
         .hasMessageContaining("takes slot 5 from shard 1, which does not own it");
     assertThatThrownBy(() -> applyNextStep(GROWN, 4, List.of(), FIRST_MOVE, FIRST_MOVE))
         .hasMessageContaining("is named twice");

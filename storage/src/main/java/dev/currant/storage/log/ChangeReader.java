@@ -68,6 +68,11 @@ public final class ChangeReader {
     return new Page(List.copyOf(builder.rowsByKey.values()), builder.position);
   }
 
+  /** Returns the current row or tombstone of a key, as a page has it. Waits for the disk. */
+  public Entry peekRow(byte[] key) throws IOException {
+    return rowStore.peekRow(key);
+  }
+
   private final class PageBuilder {
     private final ChangeCursor.Range range;
     private final long endClock;

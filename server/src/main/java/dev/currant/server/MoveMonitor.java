@@ -1,0 +1,67 @@
+package dev.currant.server;
+
+import dev.currant.core.move.SlotMove;
+import dev.currant.server.command.NodeServices;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.replica.ReplicaInstance;
+import java.io.IOException;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records the end of this shard's slot move in the topology. Its thread sleeps between moves. */
+final class MoveMonitor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveMonitor.class);
+  private static final long CHECK_INTERVAL_NANOS = 50_000_000;
+  private static final long RETRY_DELAY_NANOS = 5_000_000_000L;
+
+  private final NodeServices services;
+  private final Thread thread =
+      Thread.ofPlatform().name("currant-moves").daemon().unstarted(this::runChecks);
+
+  MoveMonitor(NodeServices services) {
+    this.services = services;
+    services.membership().addListener(_ -> LockSupport.unpark(thread));
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runChecks() {
+    while (!Thread.currentThread().isInterrupted()) {
+      NodeConfig config = services.membership().awaitConfig();
+      SlotMove move = config.getTopology().findActiveMove(config.getNode().shard());
+      if (move == null) {
+        LockSupport.park();
+        continue;
+      }
+      try {
+        checkMove(config, move);
+        LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+      } catch (IOException exception) {
+        LOG.warn(
+            "cannot record the end of the move with epoch {}: {}",
+            move.epoch(),
+            exception.toString());
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      }
+    }
+  }
+
+  private void checkMove(NodeConfig config, SlotMove move) throws IOException {
+    // The first request that is forwarded after the handoff must not wait for a TLS handshake.
+    var _ = services.forwarder().probeShard(move.destinationShard());
+    ReplicaInstance instance = services.supervisor().getInstance();
+    if (instance != null && move.equals(instance.replica().getSlotAccess().findCompletedMove())) {
+      services.membership().mergeTopology(config.getTopology().completeMove(move));
+    }
+  }
+}
