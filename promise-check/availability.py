@@ -11,6 +11,7 @@ from safety_checks import find_denial
 
 MINIMUM_SUCCESS_RATIO = 0.99
 REQUEST_KINDS = ("reads", "writes", "bulk writes")
+UNDISTURBED_MOVE_PHASES = ("reshard_without_fault", "isolate_key_during_flash_sale")
 # Allows for the client's link, retransmissions on it, and scheduling delay.
 REPLY_GRACE_MS = 2000
 # From docs/commands.md: after a pause of 300 ms, a node refuses writes for 100 ms.
@@ -35,7 +36,7 @@ def is_quorum_reachable(request: Request, timeline: Timeline) -> bool:
     regions = [name for name in timeline.regions if is_connected(request.node_id[0], name, cuts)]
     return all(
         sum(f"{region}{shard}" not in not_serving for region in regions) >= timeline.write_quorum
-        for shard in request.shards
+        for shard in timeline.moving_shards or request.shards
     )
 
 
@@ -129,6 +130,13 @@ def check_availability(outcomes: dict[str, Counter[str]]) -> Iterator[str]:
     for name, counts in outcomes.items():
         if counts[OK] < MINIMUM_SUCCESS_RATIO * counts.total():
             yield f"{counts[OK] / counts.total():.2%} of {name} succeeded: {counts.most_common(5)}"
+
+
+def check_undisturbed_moves(outcomes: dict[str, Counter[str]]) -> Iterator[str]:
+    """Without a fault, a move fails no request. A write that waits for a second would fail."""
+    for name, counts in outcomes.items():
+        if name.startswith(UNDISTURBED_MOVE_PHASES) and counts[OK] < counts.total():
+            yield f"{counts.total() - counts[OK]} of {name} failed: {counts.most_common(5)}"
 
 
 def check_deadlines(requests: list[Request], timeline: Timeline) -> Iterator[str]:

@@ -96,8 +96,12 @@ class Cluster:
 
     async def start_cluster(self, settings: list[str], *options: str) -> None:
         await self.run_command("start", *options, *self._build_setting_options(settings))
+        self.nodes = self.list_current_nodes()
+
+    def list_current_nodes(self) -> list[Node]:
+        """Unlike `nodes`, includes those that a phase has added."""
         fields = ("id", "region", "shard", "slots", "addresses")
-        self.nodes = [
+        return [
             Node(*(node[name] for name in fields), self._secrets_directory)
             for node in self._read_nodes().values()
         ]
@@ -112,8 +116,17 @@ class Cluster:
         return Path(self._read_nodes()[node_id]["data_directory"])
 
     async def call_node(self, node_id: str, *arguments: str) -> Any:
-        node = next(node for node in self.nodes if node.node_id == node_id)
+        nodes_by_id = {node.node_id: node for node in self.nodes}
+        if node_id not in nodes_by_id:
+            nodes_by_id = {node.node_id: node for node in self.list_current_nodes()}
+        node = nodes_by_id[node_id]
         return await call_once(Route(node.region, node).get_endpoint(), list(arguments))
+
+    async def read_info(self, node_id: str) -> dict[str, str]:
+        """Returns no fields if the node does not reply."""
+        reply = await self.call_node(node_id, "INFO")
+        lines = reply.decode().splitlines() if isinstance(reply, bytes) else []
+        return dict(line.split(":", 1) for line in lines if ":" in line)
 
     def read_log(self, node_id: str) -> str:
         return Path(self._read_nodes()[node_id]["log_file"]).read_text()
@@ -130,6 +143,9 @@ class Cluster:
     def record_start_of_outage(self, node_id: str) -> None:
         self.log_event(f"  outage of {node_id}")
         self._down_since_ns.setdefault(node_id, time.monotonic_ns())
+
+    def forget_outage(self, node_id: str) -> None:
+        self._down_since_ns.pop(node_id, None)
 
     async def recreate_read_replica(self, node_id: str) -> None:
         self.record_start_of_outage(node_id)

@@ -31,6 +31,7 @@ from replies import (
 )
 from resp import Argument, ErrorReply
 
+SLOT_COUNT = 16384
 SET_COMMANDS = ("CSET", "CMSET", "SET", "MSET")
 WRITE_COMMANDS = (*SET_COMMANDS, "CDEL", "DEL")
 
@@ -104,7 +105,7 @@ class Recorder:
         self._outstanding: dict[asyncio.Future[Result], Connection] = {}
 
     def get_shard(self, key: str) -> int:
-        slot = binascii.crc_hqx(key.encode(), 0) % 16384
+        slot = binascii.crc_hqx(key.encode(), 0) % SLOT_COUNT
         return next(n.shard for n in self.nodes for low, high in n.slots if low <= slot <= high)
 
     def submit_command(

@@ -155,3 +155,5 @@ class Timeline:
     # A node that stops beside another copy in its region may redirect untagged commands.
     redirections: list[Interval] = field(default_factory=list)
     cuts: list[Interval] = field(default_factory=list)
+    # The shards that exchange slots. A request may need any of them.
+    moving_shards: tuple[int, ...] = ()

@@ -58,7 +58,7 @@ the last are recorded.
   wakes.
 - `erase_all_read_replicas`, `erase_one_region`: `kill -9`, and a restart on empty disks.
 
-purge_faults.py describes the phases of the `purge` scenarios.
+purge_faults.py and reshard_faults.py describe the phases of their scenarios.
 """
 
 import asyncio
@@ -91,6 +91,8 @@ from read_replica_faults import ReadReplicaFaults
 from recorder import Command, Node, Recorder, Route
 from records import OK, History, Interval, Read, Timeline
 from replacement import ConfiguredCluster
+from reshard_faults import ReshardFaults
+from roaming_load import RoamingLoad
 from transfers import Transfers
 from turnover_load import TOMBSTONE_RETENTION_S, TurnoverLoad
 from upgrade import Upgrade
@@ -101,6 +103,7 @@ LOAD_EXIT_TIMEOUT_S = 180
 DEFAULT_RETENTION_S = 3600
 
 Phase = Callable[[], Awaitable[None]]
+PhaseSet = Literal["faults", "operations", "replacement", "upgrade", "mixed", "purge", "reshard"]
 LoadType = type[Workload | BulkLoad | JavaLoad | MigrationLoad | MirrorLoad | TurnoverLoad]
 
 
@@ -111,9 +114,7 @@ class Scenario:
     round_trips_ms: str = "12,70,62"
     shard_count: int = 1
     settings: tuple[str, ...] = ()
-    phase_set: Literal["faults", "operations", "replacement", "upgrade", "mixed", "purge"] = (
-        "faults"
-    )
+    phase_set: PhaseSet = "faults"
     has_bulk_load: bool = False
     is_secure: bool = False
     has_java_load: bool = False
@@ -169,6 +170,19 @@ SCENARIOS = {
         has_migration_load=True,
         has_read_replicas=True,
         is_purging=True,
+    ),
+    "reshard": Scenario(
+        "always", shard_count=2, phase_set="reshard", has_java_load=True, has_migration_load=True
+    ),
+    "reshard-purge": Scenario(
+        "off", settings=NO_REPAIR, phase_set="reshard", has_migration_load=True, is_purging=True
+    ),
+    "reshard-read-replicas": Scenario(
+        "always",
+        settings=(*NO_REPAIR, "cache_size_mb=1"),
+        phase_set="reshard",
+        has_migration_load=True,
+        has_read_replicas=True,
     ),
 }
 
@@ -268,6 +282,8 @@ async def run_faults_under_load(
         load_types["java"] = JavaLoad
     if scenario.has_migration_load:
         load_types |= {"migration": MigrationLoad, "mirror": MirrorLoad, "turnover": TurnoverLoad}
+    if scenario.phase_set == "reshard":
+        load_types["roaming"] = RoamingLoad
     files = {name: cluster.directory / f"history-{name}" for name in load_types}
     processes = [
         context.Process(
@@ -379,6 +395,23 @@ def list_phases(
         ]
         if scenario.has_read_replicas:
             phases.append(purge_faults.stop_read_replicas_across_purge)
+    last_phases: list[Phase] = []
+    if scenario.phase_set == "reshard":
+        reshard_faults = ReshardFaults(cluster, recorder, seed)
+        phases = [
+            reshard_faults.reshard_without_fault,
+            reshard_faults.isolate_key_during_flash_sale,
+            reshard_faults.kill_reshard_command,
+            reshard_faults.run_two_reshard_commands,
+            reshard_faults.kill_source_voter,
+            reshard_faults.erase_destination_voter,
+            reshard_faults.kill_source_shard,
+            reshard_faults.kill_destination_shard,
+            reshard_faults.freeze_region_across_move,
+            reshard_faults.isolate_region_across_move,
+            reshard_faults.restore_disks_from_before_moves,
+        ]
+        last_phases = [reshard_faults.grow_for_final_reads]
     random.Random(seed).shuffle(phases)
     if scenario.has_java_load:
         phases.append(lease_faults.alternate_misses_and_hits)
@@ -397,7 +430,7 @@ def list_phases(
         ]
     if scenario.phase_names:
         phases = [phase for phase in phases if phase.__name__ in scenario.phase_names]
-    return [faults.run_without_fault, *phases]
+    return [faults.run_without_fault, *phases, *last_phases]
 
 
 async def are_digests_equal(cluster: Cluster) -> bool:

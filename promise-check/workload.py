@@ -60,6 +60,7 @@ class Workload:
         self._region = region
         self._nodes = nodes
         self._random = random.Random(f"{seed}:{region}")
+        self._signals = signals
         self._stop_event, self._suspend_event = signals.stop, signals.suspend
         self._is_secure = nodes[0].secrets_directory is not None
         self._serial_numbers = itertools.count()
