@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from recorder import WRITE_COMMANDS
 from records import DEFAULT_DEADLINE_MS, OK, Interval, Request, Timeline, find_overlapping
-from safety_checks import find_denial
+from safety_checks import find_denial, is_late_backfill
 
 MINIMUM_SUCCESS_RATIO = 0.99
 REQUEST_KINDS = ("reads", "writes", "bulk writes")
@@ -94,8 +94,8 @@ def count_outcomes(
 ) -> dict[str, Counter[str]]:
     """Counts the replies to the requests that have to succeed, per phase and kind.
 
-    LOCAL, a deadline below the default and a missing password ask for errors, so these requests
-    are left out.
+    LOCAL, a deadline below the default, a missing password and a backfill after a purge ask for
+    errors, so these requests are left out.
     """
     outcomes: dict[str, Counter[str]] = defaultdict(Counter)
     requests = sorted(requests, key=lambda request: request.send_ns)
@@ -108,6 +108,7 @@ def count_outcomes(
                 not request.is_local
                 and request.deadline_ms >= DEFAULT_DEADLINE_MS
                 and find_denial(request) is None
+                and not is_late_backfill(request)
                 and not is_documented_refusal(request, timeline)
                 and is_node_reachable(request, faults)
                 and is_quorum_reachable(request, faults)

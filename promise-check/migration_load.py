@@ -32,6 +32,8 @@ class MigrationLoad:
         await self.recorder.finish_requests(timeout_s=5)
 
     async def _backfill_key(self) -> None:
+        if self._signals.suspend_backfills.is_set():
+            return
         keys = [f"backfill:{next(self._serial_numbers)}"]
         commands = [
             Command("CSET", keys, is_backfill=True),

@@ -7,16 +7,24 @@ import random
 from cluster import Cluster, wait_until
 from recorder import Command, Recorder, Route
 from records import OK, is_purge_bound
+from workload import Signals
 
 
 class PurgeFaults:
-    def __init__(self, cluster: Cluster, recorder: Recorder, seed: str) -> None:
+    def __init__(self, cluster: Cluster, recorder: Recorder, signals: Signals, seed: str) -> None:
         self._cluster = cluster
         self._recorder = recorder
+        self._signals = signals
         self._random = random.Random(f"{seed}:purge")
         self._nodes = [node for node in cluster.nodes if node.shard == 0]
         keys = (f"purged:{index}" for index in itertools.count())
         self._probe_keys = (key for key in keys if recorder.get_shard(key) == 0)
+
+    async def purge_after_backfills(self) -> None:
+        """Backfills defer the first purge. Afterwards they resume, and must revive no key."""
+        self._signals.suspend_backfills.set()
+        await self.wait_for_purge()
+        self._signals.suspend_backfills.clear()
 
     async def restore_region_from_before_purge(self) -> None:
         """Then kills its nodes twice during their rebuild."""

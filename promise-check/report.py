@@ -99,7 +99,9 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
             history, index, scenario.get_retention_s() * 10**9
         ),
         "writes of leased keys": client_checks.check_leased_writes(history),
-        "reply shapes and codes": safety_checks.check_replies(history, timeline.redirections),
+        "reply shapes and codes": safety_checks.check_replies(
+            history, timeline.redirections, scenario.is_purging
+        ),
         "permissions": safety_checks.check_permissions(history, index),
         "availability": availability.check_availability(outcomes),
         "moves without a fault": availability.check_undisturbed_moves(outcomes),

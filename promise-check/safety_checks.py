@@ -23,6 +23,7 @@ from records import (
 from write_index import REFUSED_OUTCOMES, LowerBound, WriteIndex, get_lower_bound
 
 WINDOW_READ_COUNT = 100_000
+LATE_BACKFILL_MESSAGE = "ERR BACKFILL could revive deleted keys"
 READ_OUTCOMES = (OK, "DEADLINE", "UNAVAILABLE", "BUSY", "LOST", "NOT_SENT")
 WRITE_OUTCOMES = (OK, "UNKNOWN", "UNAVAILABLE", "BUSY", "LOST", "NOT_SENT")
 
@@ -262,14 +263,22 @@ def check_exports(history: History, index: WriteIndex) -> Iterator[str]:
             yield f"row is stale or missing: {read}"
 
 
-def check_replies(history: History, redirections: Sequence[Interval] = ()) -> Iterator[str]:
+def check_replies(
+    history: History, redirections: Sequence[Interval] = (), is_purging: bool = False
+) -> Iterator[str]:
     """Every reply has the documented shape, and an error code that fits its command."""
     for request in {*history.requests, *(write.request for write in history.writes)}:
         outcomes = WRITE_OUTCOMES if request.command in WRITE_COMMANDS else READ_OUTCOMES
         if not request.is_tagged and request.node_id in find_overlapping(redirections, request):
             outcomes = (*outcomes, "MOVED")
+        if is_purging and is_late_backfill(request):
+            continue
         if find_denial(request) is None and request.outcome not in outcomes:
             yield f"unexpected reply: {request}"
+
+
+def is_late_backfill(request: Request) -> bool:
+    return request.is_backfill and request.message.startswith(LATE_BACKFILL_MESSAGE)
 
 
 def find_denial(request: Request) -> str | None:

@@ -380,8 +380,8 @@ def list_phases(
             replica_faults.erase_one_region,
             replica_faults.remove_and_add_read_replica,
         ]
+    purge_faults = PurgeFaults(cluster, recorder, signals, seed)
     if scenario.phase_set == "purge":
-        purge_faults = PurgeFaults(cluster, recorder, seed)
         phases = [
             purge_faults.restore_region_from_before_purge,
             purge_faults.reboot_shard_with_disk_from_before_purge,
@@ -430,6 +430,8 @@ def list_phases(
         ]
     if scenario.phase_names:
         phases = [phase for phase in phases if phase.__name__ in scenario.phase_names]
+    if scenario.is_purging:
+        phases.insert(0, purge_faults.purge_after_backfills)
     return [faults.run_without_fault, *phases, *last_phases]
 
 

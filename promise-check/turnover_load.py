@@ -57,7 +57,8 @@ class TurnoverLoad:
             Command("CMSET", keys, deadline_ms=BULK_DEADLINE_MS, is_bulk=True),
             Command("CSET", keys, is_backfill=True),
         ]
-        return self._random.choices(commands, [6, 2, 2])[0]
+        backfill_weight = 0 if self._signals.suspend_backfills.is_set() else 2
+        return self._random.choices(commands, [6, 2, backfill_weight])[0]
 
     async def _run_step(self, command: Command) -> None:
         """Each key is a token session. A backfill is outside it, since it has a lower version."""

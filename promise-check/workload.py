@@ -43,6 +43,7 @@ class Signals(NamedTuple):
     suspend: Event
     # Set by the Java load. The phases wait for it.
     java_connected: Event
+    suspend_backfills: Event
 
 
 async def repeat_action(
