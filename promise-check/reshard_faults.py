@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 import random
 import shutil
+import signal
 import sys
+import tempfile
 import time
-from collections.abc import Awaitable, Callable
+from asyncio.subprocess import Process
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from bursts import Bursts
 from cluster import Cluster, ClusterError, wait_until
@@ -63,6 +66,33 @@ class ReshardFaults:
 
         for shard_count in (self._shard_count + 1, self._shard_count):
             await self._reshard(shard_count, reverse_move, command_count=2)
+
+    async def race_commands_of_two_hosts(self) -> None:
+        """No file lock separates them, and they ask for different maps."""
+        await self._reshard(self._shard_count + 1, None)
+        self._set_added_nodes_required(False)
+        isolation = (f"--shards={self._shard_count + 1}", f"--isolate-key={HOT_KEYS[0]}")
+        async with (
+            self._spawn_remote_command(*isolation) as first,
+            self._spawn_remote_command(f"--shards={self._shard_count}") as second,
+        ):
+            await asyncio.wait([asyncio.create_task(p.wait()) for p in (first, second)], timeout=30)
+        await self._reshard(self._shard_count, None)
+
+    async def resume_outdated_reshard_command(self) -> None:
+        """It is paused during its handoff, until another has removed the shard and added it."""
+        await self._reshard(self._shard_count + 1, None)
+        self._set_added_nodes_required(False)
+        epochs = {self._added_shard: (await self._read_move(self._added_shard))[0]}
+        async with self._spawn_remote_command(f"--shards={self._shard_count}") as process:
+            await self._wait_for_phase(epochs, "copying", lambda: process.returncode is not None)
+            process.send_signal(signal.SIGSTOP)
+            await self._reshard(self._shard_count, None)
+            await self._reshard(self._shard_count + 1, None)
+            self._set_added_nodes_required(False)
+            process.send_signal(signal.SIGCONT)
+            await asyncio.wait([asyncio.create_task(process.wait())], timeout=30)
+        await self._reshard(self._shard_count, None)
 
     async def kill_source_voter(self) -> None:
         await self._grow_and_shrink(lambda source, *_: self._kill_voters(source, 1))
@@ -164,6 +194,24 @@ class ReshardFaults:
             raise ClusterError(f"reshard {option} failed: {error!r}") from error
         self._cluster.log_event(f"  reshard {option} returned: {output!r}")
         return output
+
+    @contextlib.asynccontextmanager
+    async def _spawn_remote_command(self, *options: str) -> AsyncIterator[Process]:
+        """Runs the command for several hosts, on a copy of the topology file."""
+        directory = tempfile.mkdtemp(prefix="operator-", dir=self._cluster.directory)
+        file = shutil.copy(self._cluster.directory / "topology.json", directory)
+        self._cluster.log_event(f"  reshard {options} in {directory}")
+        with open(f"{directory}/output.txt", "w") as output:
+            arguments = ("cluster", "reshard", f"--topology={file}", *options)
+            process = await asyncio.create_subprocess_exec(
+                LAUNCHER, *arguments, stdout=output, stderr=output
+            )
+        try:
+            yield process
+        finally:
+            if process.returncode is None:
+                process.kill()
+            await process.wait()
 
     async def _read_move(self, shard: int) -> tuple[int, str]:
         """Returns the epoch and the phase of the shard's latest move."""

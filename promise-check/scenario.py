@@ -403,6 +403,8 @@ def list_phases(
             reshard_faults.isolate_key_during_flash_sale,
             reshard_faults.kill_reshard_command,
             reshard_faults.run_two_reshard_commands,
+            reshard_faults.race_commands_of_two_hosts,
+            reshard_faults.resume_outdated_reshard_command,
             reshard_faults.kill_source_voter,
             reshard_faults.erase_destination_voter,
             reshard_faults.kill_source_shard,
