@@ -12,7 +12,7 @@ from asyncio.subprocess import Process
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from bursts import Bursts
-from cluster import Cluster, ClusterError, wait_until
+from cluster import LAUNCHER, Cluster, ClusterError, wait_until
 from recorder import SLOT_COUNT, Recorder
 from records import Interval
 from workload import HOT_KEYS
@@ -34,6 +34,26 @@ class ReshardFaults:
         self._shard_count = self._added_shard = len({node.shard for node in cluster.nodes})
         self._timeline.moving_shards = tuple(range(self._shard_count + 1))
         self._set_added_nodes_required(False)
+
+    def list_phases(self, has_node_faults: bool) -> list[Callable[[], Awaitable[None]]]:
+        if has_node_faults:
+            return [
+                self.kill_source_voter,
+                self.erase_destination_voter,
+                self.kill_source_shard,
+                self.kill_destination_shard,
+                self.freeze_region_across_move,
+                self.isolate_region_across_move,
+                self.restore_disks_from_before_moves,
+            ]
+        return [
+            self.reshard_without_fault,
+            self.isolate_key_during_flash_sale,
+            self.kill_reshard_command,
+            self.run_two_reshard_commands,
+            self.race_commands_of_two_hosts,
+            self.resume_outdated_reshard_command,
+        ]
 
     async def reshard_without_fault(self) -> None:
         await self._grow_and_shrink(None)
@@ -162,6 +182,7 @@ class ReshardFaults:
         option = option or f"--shards={shard_count}"
         if not is_growing:
             self._set_added_nodes_required(False)
+        has_succeeded = False
         if fault is not None:
             sources = range(self._shard_count) if is_growing else [self._added_shard]
             epochs = {shard: (await self._read_move(shard))[0] for shard in sources}
@@ -175,10 +196,11 @@ class ReshardFaults:
                 self._cluster.log_event(f"  shard {source} has reached {phase}")
                 await asyncio.sleep(self._random.uniform(0, 0 if first_phase else 0.08))
                 await fault(source, self._added_shard if is_growing else 0, commands[0])
-                await completion
+                has_succeeded = isinstance((await completion)[0], str) and command_count == 1
             finally:
                 completion.cancel()
-        await self._run_command(option)
+        if not has_succeeded:
+            await self._run_command(option)
         await wait_until(f"all nodes list {shard_count} shards", lambda: self._has_map(shard_count))
         if is_growing:
             self._set_added_nodes_required(True)

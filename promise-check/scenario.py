@@ -103,7 +103,9 @@ LOAD_EXIT_TIMEOUT_S = 180
 DEFAULT_RETENTION_S = 3600
 
 Phase = Callable[[], Awaitable[None]]
-PhaseSet = Literal["faults", "operations", "replacement", "upgrade", "mixed", "purge", "reshard"]
+PhaseSet = Literal[
+    "faults", "operations", "replacement", "upgrade", "mixed", "purge", "reshard", "moves"
+]
 LoadType = type[Workload | BulkLoad | JavaLoad | MigrationLoad | MirrorLoad | TurnoverLoad]
 
 
@@ -126,6 +128,9 @@ class Scenario:
 
     def needs_previous_release(self) -> bool:
         return self.phase_set in ("upgrade", "mixed")
+
+    def is_resharding(self) -> bool:
+        return self.phase_set in ("reshard", "moves")
 
     def get_retention_s(self) -> int:
         return TOMBSTONE_RETENTION_S if self.is_purging else DEFAULT_RETENTION_S
@@ -171,16 +176,17 @@ SCENARIOS = {
         has_read_replicas=True,
         is_purging=True,
     ),
-    "reshard": Scenario(
-        "always", shard_count=2, phase_set="reshard", has_java_load=True, has_migration_load=True
+    "reshard": Scenario("always", phase_set="reshard", has_java_load=True, has_migration_load=True),
+    "moves": Scenario(
+        "always", shard_count=2, phase_set="moves", has_java_load=True, has_migration_load=True
     ),
-    "reshard-purge": Scenario(
-        "off", settings=NO_REPAIR, phase_set="reshard", has_migration_load=True, is_purging=True
+    "moves-purge": Scenario(
+        "off", settings=NO_REPAIR, phase_set="moves", has_migration_load=True, is_purging=True
     ),
-    "reshard-read-replicas": Scenario(
+    "moves-read-replicas": Scenario(
         "always",
         settings=(*NO_REPAIR, "cache_size_mb=1"),
-        phase_set="reshard",
+        phase_set="moves",
         has_migration_load=True,
         has_read_replicas=True,
     ),
@@ -282,7 +288,7 @@ async def run_faults_under_load(
         load_types["java"] = JavaLoad
     if scenario.has_migration_load:
         load_types |= {"migration": MigrationLoad, "mirror": MirrorLoad, "turnover": TurnoverLoad}
-    if scenario.phase_set == "reshard":
+    if scenario.is_resharding():
         load_types["roaming"] = RoamingLoad
     files = {name: cluster.directory / f"history-{name}" for name in load_types}
     processes = [
@@ -396,23 +402,9 @@ def list_phases(
         if scenario.has_read_replicas:
             phases.append(purge_faults.stop_read_replicas_across_purge)
     last_phases: list[Phase] = []
-    if scenario.phase_set == "reshard":
+    if scenario.is_resharding():
         reshard_faults = ReshardFaults(cluster, recorder, seed)
-        phases = [
-            reshard_faults.reshard_without_fault,
-            reshard_faults.isolate_key_during_flash_sale,
-            reshard_faults.kill_reshard_command,
-            reshard_faults.run_two_reshard_commands,
-            reshard_faults.race_commands_of_two_hosts,
-            reshard_faults.resume_outdated_reshard_command,
-            reshard_faults.kill_source_voter,
-            reshard_faults.erase_destination_voter,
-            reshard_faults.kill_source_shard,
-            reshard_faults.kill_destination_shard,
-            reshard_faults.freeze_region_across_move,
-            reshard_faults.isolate_region_across_move,
-            reshard_faults.restore_disks_from_before_moves,
-        ]
+        phases = reshard_faults.list_phases(has_node_faults=scenario.phase_set == "moves")
         last_phases = [reshard_faults.grow_for_final_reads]
     random.Random(seed).shuffle(phases)
     if scenario.has_java_load:
