@@ -9,8 +9,10 @@ import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
+import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +23,16 @@ class CatchUpBoundTest {
   @ParameterizedTest
   @CsvSource({"1500, 1500", "9000, 2000"})
   void fetchCoversNoSessionClockPastTheLastPacket(long donorVisibleThrough, long expectedClock) {
+    assertThat(completeFetch(donorVisibleThrough, 0)).isEqualTo(expectedClock);
+  }
+
+  @Test
+  void fetchCoversNoSessionThatSawAnUnknownPurgeBound() {
+    assertThat(completeFetch(1500, Versions.computePurgeBound(1000))).isZero();
+  }
+
+  /** Returns the local {@code visibleThrough} afterwards. */
+  private static long completeFetch(long donorVisibleThrough, long donorPurgeBound) {
     List<CatchUpSource.Listener> fetches = new ArrayList<>();
     ReplicaParts parts =
         createParts(
@@ -42,9 +54,8 @@ class CatchUpBoundTest {
     donor.adoptReachedWatermark(0);
     parts.catchUp.startFetchIfNeeded(0);
 
-    fetches.getFirst().completeFetch(donorVisibleThrough, 0);
-
-    assertThat(parts.local.getVisibleThrough()).isEqualTo(expectedClock);
+    fetches.getFirst().completeFetch(donorVisibleThrough, donorPurgeBound);
+    return parts.local.getVisibleThrough();
   }
 
   private static ReplicaParts createParts(CatchUpSource source) {

@@ -110,7 +110,9 @@ public final class PurgeAgreement {
   /** Returns by how much the oldest tombstone above the bound has outlived the retention, or 0. */
   public long getOverdueNanos() {
     long version = local.environment.rowStore().getOldestTombstoneVersion();
-    return purgeBound.coversVersion(version) ? 0 : Math.max(0, computeCandidate() - version);
+    return purgeBound.coversVersion(version)
+        ? 0
+        : Math.max(0, computeCandidate() - Versions.getStamp(version));
   }
 
   private boolean isBlocked() {

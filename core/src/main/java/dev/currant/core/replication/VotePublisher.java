@@ -93,11 +93,26 @@ public final class VotePublisher {
   }
 
   void openMissingStreams(long nowNanos) {
+    if (mayBeBehindAPurge(nowNanos)) {
+      return;
+    }
     for (Peer peer : peers.getAllPeers()) {
       if (peer.getOutgoing() == null && peer.isReachable(nowNanos)) {
         openStream(peer, nowNanos);
       }
     }
+  }
+
+  /**
+   * Another old disk must not take this one's pending entries. Of any W disks one is intact, and
+   * shows in its packets whether this one is behind a purge.
+   */
+  private boolean mayBeBehindAPurge(long nowNanos) {
+    return !local.isDiskComplete()
+        && !local.config.isReadReplica()
+        && table.getPendingCount() > 0
+        && peers.countPeers(peer -> peer.isReachable(nowNanos))
+            < local.config.getWriteQuorumPeerCount();
   }
 
   private void openStream(Peer peer, long nowNanos) {

@@ -1,0 +1,167 @@
+package dev.currant.simulation.node;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.Replica;
+import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.simulation.network.Link;
+import dev.currant.simulation.runtime.EventQueue;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.runtime.Trace;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.storage.Disk;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A shard without traffic, which a test drives step by step. */
+final class ScriptedShard {
+  private static final long TIMEOUT_NANOS = 20 * SECOND;
+
+  private final EventQueue events = new EventQueue();
+  private final Shard shard;
+
+  /** Returns once every node serves. */
+  ScriptedShard(Scenario scenario) {
+    SimulationContext context =
+        new SimulationContext(events, new SplittableRandom(1), new Trace(events, null));
+    shard = new Cluster(context, scenario).getShard(0);
+    runUntilServing();
+  }
+
+  private static <T> RequestCallback<T> createCallback(CompletableFuture<T> outcome) {
+    return new RequestCallback<>() {
+      @Override
+      public void onSuccess(T result) {
+        outcome.complete(result);
+      }
+
+      @Override
+      public void onFailure(ErrorCode code, String message) {
+        outcome.completeExceptionally(new IllegalStateException(code + " " + message));
+      }
+    };
+  }
+
+  void runFor(long durationMillis) {
+    events.runUntil(events.getNowNanos() + durationMillis * MILLISECOND);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    long deadlineNanos = events.getNowNanos() + TIMEOUT_NANOS;
+    while (!condition.getAsBoolean()) {
+      assertThat(events.getNowNanos()).as("time while waiting").isLessThan(deadlineNanos);
+      runFor(1);
+    }
+  }
+
+  void runUntilServing() {
+    runUntil(() -> shard.getNodes().stream().allMatch(Node::isServing));
+  }
+
+  <T> T awaitSuccess(CompletableFuture<T> outcome) {
+    runUntil(outcome::isDone);
+    assertThat(outcome).isCompleted();
+    return outcome.join();
+  }
+
+  CompletableFuture<Long> startWrite(
+      int nodeIndex, int keyIndex, byte @Nullable [] value, RequestOptions options) {
+    CompletableFuture<Long> outcome = new CompletableFuture<>();
+    getReplica(nodeIndex).submitWrite(getKey(keyIndex), value, options, createCallback(outcome));
+    return outcome;
+  }
+
+  /** Writes through voter 0, and returns the version. */
+  long writeKey(int keyIndex, byte @Nullable [] value) {
+    return awaitSuccess(startWrite(0, keyIndex, value, new RequestOptions()));
+  }
+
+  CompletableFuture<ReadResult> startRead(int nodeIndex, int keyIndex, Executor readerThread) {
+    CompletableFuture<ReadResult> outcome = new CompletableFuture<>();
+    RequestOptions options = new RequestOptions();
+    options.confidence = 1;
+    ReplicaReader reader = getReplica(nodeIndex).createReader(readerThread);
+    reader.beginBatch();
+    reader.readAsync(
+        getKey(keyIndex), shard.getKeySpace().getSlot(keyIndex), options, createCallback(outcome));
+    return outcome;
+  }
+
+  /** Changes the links from {@code nodeIndex} to every other node. */
+  void changeLinksFrom(int nodeIndex, Consumer<Link> change) {
+    listPeers(nodeIndex).forEach(peerIndex -> change.accept(getLink(nodeIndex, peerIndex)));
+  }
+
+  void changeLinksTo(int nodeIndex, Consumer<Link> change) {
+    listPeers(nodeIndex).forEach(peerIndex -> change.accept(getLink(peerIndex, nodeIndex)));
+  }
+
+  void killNode(int nodeIndex, long downMillis) {
+    getNode(nodeIndex).delayRestartUntil(events.getNowNanos() + downMillis * MILLISECOND);
+    getNode(nodeIndex).killProcess();
+  }
+
+  void restartWithDisk(int nodeIndex, Disk disk) {
+    getNode(nodeIndex).rebootMachine();
+    getNode(nodeIndex).replaceDisk(disk);
+  }
+
+  void pauseCatchUp(int nodeIndex, long durationMillis) {
+    getProcess(nodeIndex)
+        .getCatchUpThread()
+        .pauseUntil(events.getNowNanos() + durationMillis * MILLISECOND);
+  }
+
+  /** Returns the nodes whose store has a value of the key, after time for any rebuild. */
+  List<Integer> listHoldersAfterRecovery(int keyIndex) {
+    runFor(4000);
+    runUntilServing();
+    return IntStream.range(0, shard.getNodes().size())
+        .filter(
+            index -> {
+              Entry row =
+                  getProcess(index).getStorage().getRowStore().getVisibleRows().getRow(keyIndex);
+              return row != null && row.getValue() != null;
+            })
+        .boxed()
+        .toList();
+  }
+
+  byte[] getKey(int keyIndex) {
+    return shard.getKeySpace().getKey(keyIndex);
+  }
+
+  Link getLink(int fromIndex, int toIndex) {
+    return shard.getNetwork().getLink(fromIndex, toIndex);
+  }
+
+  Node getNode(int nodeIndex) {
+    return shard.getNode(nodeIndex);
+  }
+
+  NodeProcess getProcess(int nodeIndex) {
+    return Objects.requireNonNull(getNode(nodeIndex).getProcess());
+  }
+
+  Replica getReplica(int nodeIndex) {
+    return getProcess(nodeIndex).getReplica();
+  }
+
+  private IntStream listPeers(int nodeIndex) {
+    return IntStream.range(0, shard.getNodes().size()).filter(index -> index != nodeIndex);
+  }
+}
