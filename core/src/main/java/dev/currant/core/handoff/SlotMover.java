@@ -131,7 +131,7 @@ public final class SlotMover {
     if (activeMove != null && activeMove.epoch() >= known.getEpoch()) {
       return activeMove;
     }
-    return known.phase() == MovePhase.RELEASED || known.phase() == MovePhase.OPEN
+    return known.phase() == MovePhase.RELEASED || (known.phase() == MovePhase.OPEN && !known.isAfter(local.slots.getView().saved))
         ? null
         : known.move();
   }

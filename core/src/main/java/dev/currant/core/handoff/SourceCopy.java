@@ -54,7 +54,7 @@ final class SourceCopy {
   boolean isNeeded() {
     SlotView view = local.slots.getView();
     if (view.known.getEpoch() == move.epoch()) {
-      return view.known.phase() == MovePhase.READABLE
+      return !move.equals(local.slots.findCompletedMove())
           && view.incompleteSlots.intersects(move.slots());
     }
     return view.known.getEpoch() < move.epoch()

@@ -84,7 +84,10 @@ public final class LocalSlots implements SlotAccess {
     return payload.hasRowIn(current.closedSlots);
   }
 
-  public boolean refusesWrite(Payload payload) {
+  /** As {@link #getEpoch}, without pending steps. Rows of a later epoch are obsolete here. */
+public int getSavedEpoch(int slot) { return view.saved.ownership().getValue(slot).epoch(); }
+
+public boolean refusesWrite(Payload payload) {
     return payload.hasRowIn(view.unwritableSlots);
   }
 
