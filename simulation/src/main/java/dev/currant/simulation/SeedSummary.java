@@ -19,6 +19,7 @@ public final class SeedSummary {
   private long failedSeedCount;
   private long timingSeedCount;
   private long readReplicaSeedCount;
+  private long moveSeedCount;
   private long wholeWindowSeedCount;
   private long simulatedNanos;
   private long writeCount;
@@ -33,6 +34,7 @@ public final class SeedSummary {
     readReplicaSeedCount +=
         result.scenario().getNodeCount() > result.scenario().replicaCount ? 1 : 0;
     wholeWindowSeedCount += result.fillsWindowWithAllPaths() ? 1 : 0;
+    moveSeedCount += result.scenario().moves.isEmpty() ? 0 : 1;
     simulatedNanos += result.simulatedNanos();
     writeCount += result.acknowledgedWriteCount();
     eligibleRequestCount += result.eligibleRequestCount();
@@ -40,6 +42,10 @@ public final class SeedSummary {
     worstBudgetShare = Math.max(worstBudgetShare, result.worstBudgetShare());
     result.dynamicReadCounts().forEach((path, count) -> readCounts.merge(path, count, Long::sum));
     result.scenario().faults.forEach(fault -> faultCounts.merge(fault.kind(), 1L, Long::sum));
+    result
+        .scenario()
+        .moveFaults
+        .forEach(each -> faultCounts.merge(each.fault().kind(), 1L, Long::sum));
     String quorum = result.scenario().writeQuorum + "-of-" + result.scenario().replicaCount;
     seedCountsByQuorum.merge(quorum, 1L, Long::sum);
   }
@@ -59,6 +65,7 @@ public final class SeedSummary {
     lines.add(formatLine("  within the timing assumption", timingSeedCount));
     lines.add(formatLine("  with a whole window and all three paths", wholeWindowSeedCount));
     lines.add(formatLine("  with read replicas", readReplicaSeedCount));
+    lines.add(formatLine("  with slot moves", moveSeedCount));
     seedCountsByQuorum.forEach((quorum, count) -> lines.add(formatLine("  " + quorum, count)));
     lines.add(formatLine("simulated seconds", simulatedNanos / Durations.SECOND));
     lines.add(formatLine("acknowledged writes", writeCount));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One voter's writes of control rows in one move. Any voter may take any step. To save duplicates,
- * each leaves some time to the reachable voters with lower indexes.
+ * each leaves some time to the live voters with lower indexes.
  */
 final class ControlWriter {
   private static final long TAKEOVER_MARGIN_NANOS = 60 * Times.MILLISECOND;
@@ -164,7 +164,7 @@ final class ControlWriter {
         peers.countPeers(
             peer ->
                 (peer.index < local.config.replicaIndex() || peer.index == holderIndex)
-                    && peer.isReachableVoter(nowNanos));
+                    && !peer.isSuspectedVoter(nowNanos));
     return rank * (TAKEOVER_MARGIN_NANOS + 2 * peers.getLongestRoundTripNanos(nowNanos));
   }
 

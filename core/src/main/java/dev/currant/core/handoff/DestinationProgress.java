@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * it briefly waits for the other live members, whose reads would otherwise cross a link.
  */
 final class DestinationProgress {
-  private static final long SILENCE_NANOS = 6 * StatusSender.INTERVAL_NANOS;
+  private static final long SILENCE_NANOS = 8 * StatusSender.INTERVAL_NANOS;
 
   /** The time within which every live member has learned of a move. */
   private static final long DISCOVERY_NANOS = Times.SECOND;

@@ -131,7 +131,8 @@ public final class SlotMover {
     if (activeMove != null && activeMove.epoch() >= known.getEpoch()) {
       return activeMove;
     }
-    return known.phase() == MovePhase.RELEASED || (known.phase() == MovePhase.OPEN && !known.isAfter(local.slots.getView().saved))
+    return known.phase() == MovePhase.RELEASED
+            || (known.phase() == MovePhase.OPEN && !known.isAfter(local.slots.getView().saved))
         ? null
         : known.move();
   }

@@ -1,7 +1,6 @@
 package dev.currant.core.handoff;
 
 import dev.currant.core.api.ReplicaState;
-import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.move.SlotManifest;
 import dev.currant.core.move.SlotMove;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a status to another shard's voters when it changes, and repeats it. */
 final class StatusSender {
-  static final long INTERVAL_NANOS = 50 * Times.MILLISECOND;
+  static final long INTERVAL_NANOS = 20 * Times.MILLISECOND;
 
   private final LocalReplica local;
   private @Nullable Object lastContent;

@@ -85,9 +85,11 @@ public final class LocalSlots implements SlotAccess {
   }
 
   /** As {@link #getEpoch}, without pending steps. Rows of a later epoch are obsolete here. */
-public int getSavedEpoch(int slot) { return view.saved.ownership().getValue(slot).epoch(); }
+  public int getSavedEpoch(int slot) {
+    return view.saved.ownership().getValue(slot).epoch();
+  }
 
-public boolean refusesWrite(Payload payload) {
+  public boolean refusesWrite(Payload payload) {
     return payload.hasRowIn(view.unwritableSlots);
   }
 

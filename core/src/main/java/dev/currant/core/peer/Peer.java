@@ -230,7 +230,7 @@ public final class Peer {
   }
 
   /** Is true much sooner than {@link #isReachableVoter} is false, and more often by mistake. */
-  boolean isSuspectedVoter(long nowNanos) {
+  public boolean isSuspectedVoter(long nowNanos) {
     return !isReachableVoter(nowNanos)
         || nowNanos - lastContactNanos
             > SUSPICION_TIMEOUT_NANOS

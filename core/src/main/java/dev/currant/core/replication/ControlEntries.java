@@ -78,7 +78,7 @@ public final class ControlEntries {
   public boolean hasAllReachableVotes(long version, long nowNanos) {
     int voterMask = getVoterMask(version);
     return peers.countPeers(
-            peer -> peer.isReachableVoter(nowNanos) && (voterMask & (1 << peer.index)) == 0)
+            peer -> !peer.isSuspectedVoter(nowNanos) && (voterMask & (1 << peer.index)) == 0)
         == 0;
   }
 

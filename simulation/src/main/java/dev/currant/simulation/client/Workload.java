@@ -19,7 +19,7 @@ import java.util.function.IntSupplier;
 public final class Workload {
   private static final int SESSION_COUNT = 16;
   private static final double SESSION_PROBABILITY = 0.3;
-  private static final double SHORT_TIMEOUT_PROBABILITY = 0.01;
+
   private static final double BATCH_PROBABILITY = 0.15;
   private static final int MAX_BATCH_ROW_COUNT = 5;
   private static final double BACKFILL_PROBABILITY = 0.03;
@@ -134,7 +134,7 @@ public final class Workload {
       call.session = sessions.get(sessionId < scenario.replicaCount ? call.nodeIndex : sessionId);
       call.pinned = sessionId < scenario.replicaCount;
     }
-    if (context.drawBoolean(SHORT_TIMEOUT_PROBABILITY)) {
+    if (context.drawBoolean(scenario.shortTimeoutProbability)) {
       call.timeoutNanos = Durations.MILLISECOND * random.nextInt(1, 100);
     }
     return call;

@@ -144,7 +144,10 @@ public final class RequestHandler {
     }
     byte[] key = keySpace.getKey(request.getKeyIndex());
     int slot = keySpace.getSlot(request.getKeyIndex());
-    if (request.getBatchId() != Request.NO_BATCH) {
+    if (request.isWrite() && !replica.getSlotAccess().canWrite(slot)) {
+      exchange.closeExchange();
+      request.replyWithError(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);
+    } else if (request.getBatchId() != Request.NO_BATCH) {
       while (!batchedRows.tryAddRow(key, request.getValue(), slot)) {
         submitBatchedRows();
       }

@@ -84,6 +84,9 @@ public final class Scenario {
   /** The share of replies after which their session reads the same key in another region. */
   public double sessionHopProbability = 0.01;
 
+  /** The share of requests with a timeout below 100 ms. */
+  public double shortTimeoutProbability = 0.01;
+
   /** The share of requests that open a new connection. */
   public double reconnectProbability = 0.001;
 

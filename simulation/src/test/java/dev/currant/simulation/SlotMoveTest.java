@@ -1,0 +1,144 @@
+package dev.currant.simulation;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.move.MovePhase;
+import dev.currant.core.move.SlotMove;
+import dev.currant.protocol.Slots;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
+import dev.currant.simulation.scenario.MoveFault;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ScheduledMove;
+import dev.currant.simulation.scenario.TrafficPhase;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Moves of every slot in the headline geometry. Each run applies every check of the simulation. */
+class SlotMoveTest {
+  private static final int SOURCE = 0;
+  private static final int DESTINATION = 1;
+  private static final long MOVE_NANOS = 2 * SECOND;
+  private static final Pattern CALL =
+      Pattern.compile(
+          " *([\\d.]+) (.*) of key \\d+, region (\\d) .* session (\\w+), sent at ([\\d.]+) ms: (\\w+).*");
+
+  private record TracedCall(
+      String kind, int regionIndex, boolean hasSession, double latencyMillis, boolean succeeded) {}
+
+  private final Scenario scenario = new Scenario(1, 3, 2);
+  private final List<String> trace = new ArrayList<>();
+
+  SlotMoveTest() {
+    scenario.setRoundTripsMillis(12, 70, 62);
+    scenario.keyCount = 100;
+    scenario.remoteRequestProbability = 0;
+    scenario.reconnectProbability = 0;
+    scenario.shortTimeoutProbability = 0;
+    addMove(MOVE_NANOS);
+  }
+
+  @Test
+  void flashSaleOnAMovingSlotDelaysNoReadAndFailsNoWrite() {
+    IntStream.range(0, 3).forEach(scenario::addReadReplica);
+    scenario.cachedCallsPerSecond = 500;
+    addMove(5 * SECOND);
+    scenario.trafficPhases.add(TrafficPhase.createFlashSale(0, 8 * SECOND, 0, 3000, 1000));
+    runAndCheck();
+    assertThat(listCalls())
+        .allMatch(TracedCall::succeeded)
+        .allMatch(call -> call.latencyMillis < 1000);
+    List<TracedCall> reads =
+        listCalls().stream()
+            .filter(call -> call.kind.startsWith("DYNAMIC") && !call.hasSession)
+            .toList();
+    assertThat(reads).hasSizeGreaterThan(10_000);
+    assertThat(reads.stream().filter(call -> call.latencyMillis > 10))
+        .hasSizeLessThan(reads.size() / 1000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(MovePhase.class)
+  void deathOfBothLeadingVotersDelaysNoWriteByASecond(MovePhase phase) {
+    addTraffic(6);
+    addFault(phase, SOURCE, new Fault(FaultKind.CRASH, 5 * MILLISECOND, 5 * SECOND, 0));
+    addFault(phase, DESTINATION, new Fault(FaultKind.CRASH, 5 * MILLISECOND, 5 * SECOND, 0));
+    runAndCheck();
+    assertWritesTakeUnderASecond(1);
+    assertThat(trace.stream().takeWhile(line -> !line.contains("end of Fault")))
+        .anyMatch(line -> line.endsWith("move 1 is OPEN"));
+  }
+
+  @Test
+  void stalledDestinationMakesTheSourceReopenAndTryAgain() {
+    addTraffic(8);
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      addFault(
+          MovePhase.SEALED,
+          DESTINATION,
+          new Fault(FaultKind.OVERLOADED_ROW_STORE, 0, 1500 * MILLISECOND, nodeIndex));
+    }
+    runAndCheck();
+    assertWritesTakeUnderASecond(0);
+    assertThat(trace).filteredOn(line -> line.endsWith("node 0: move 1 is SEALED")).hasSize(2);
+  }
+
+  private void assertWritesTakeUnderASecond(int firstRegionIndex) {
+    List<TracedCall> writes =
+        listCalls().stream()
+            .filter(call -> call.kind.equals("write") && call.regionIndex >= firstRegionIndex)
+            .toList();
+    assertThat(writes.size()).isGreaterThan(300);
+    assertThat(
+            writes.stream().filter(call -> !call.succeeded || call.latencyMillis >= 1000).limit(3))
+        .isEmpty();
+  }
+
+  private void addMove(long startNanos) {
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.SLOT_COUNT);
+    int sourceShard = scenario.moves.size() % 2;
+    scenario.moves.add(
+        new ScheduledMove(
+            startNanos,
+            new SlotMove(scenario.moves.size() + 1, sourceShard, 1 - sourceShard, slots)));
+  }
+
+  private void addFault(MovePhase phase, int shardIndex, Fault fault) {
+    scenario.moveFaults.add(new MoveFault(1, phase, shardIndex, fault));
+  }
+
+  private void addTraffic(int seconds) {
+    scenario.trafficPhases.add(
+        new TrafficPhase(0, seconds * SECOND, 1000, 300, 0, scenario.keyCount, 0.6, 0.6, 0.2));
+  }
+
+  private void runAndCheck() {
+    assertThat(Simulation.runScenario(scenario, trace::add).violations()).isEmpty();
+  }
+
+  /** Returns the calls that were sent from the start of the first move on. */
+  private List<TracedCall> listCalls() {
+    return trace.stream()
+        .map(CALL::matcher)
+        .filter(
+            call -> call.matches() && Double.parseDouble(call.group(5)) * MILLISECOND >= MOVE_NANOS)
+        .map(
+            call ->
+                new TracedCall(
+                    call.group(2),
+                    Integer.parseInt(call.group(3)),
+                    !call.group(4).equals("none"),
+                    Double.parseDouble(call.group(1)) - Double.parseDouble(call.group(5)),
+                    call.group(6).equals("version")))
+        .toList();
+  }
+}
