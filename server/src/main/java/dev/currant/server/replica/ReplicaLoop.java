@@ -99,10 +99,10 @@ final class ReplicaLoop implements Executor {
     detachReplica();
   }
 
-  /** Moves an earlier timer too, since a needless wake-up costs far more than a cancellation. */
+  /** Keeps an earlier timer: a spare poll costs less than a cancellation after every packet. */
   private void scheduleTimer(long dueNanos) {
     if (timer != null) {
-      if (timerNanos == dueNanos) {
+      if (timerNanos <= dueNanos) {
         return;
       }
       timer.cancel(false);
