@@ -129,7 +129,7 @@ public enum Setting {
       createInteger(1, 256).allowAuto(),
       "Threads that serve clients. `auto` is 1 up to 2 cores, else the cores minus 1, at most 16."),
   POLL_INTERVAL_MS(
-      "0.7",
+      "1.1",
       createDecimal("0", "2"),
       "How long a busy I/O thread may collect requests before it answers them. 0 gives the lowest latency, at more CPU time."),
   IO_URING(
