@@ -24,7 +24,7 @@ class DeferredReplyTest {
         long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(readMillis);
         Object reply = "PONG";
         while (reply.equals("PONG") && System.nanoTime() < endNanos) {
-          reply = client.runCommand("PING");
+          reply = client.runCommand("ECHO", "PONG");
         }
         assertThat(List.of(reply, client.readReply()))
             .containsExactlyInAnyOrder("PONG", List.of("7", "OK"));

@@ -42,6 +42,7 @@ public final class Connection {
   private boolean ignoringInput;
   private boolean closingWhenIdle;
   private long receivedBytes;
+  private long bulkBytesBeforeRead;
   private long lastReadNanos;
   private long lastProgressNanos;
 
@@ -125,6 +126,7 @@ public final class Connection {
   }
 
   void beginSocketRead() {
+    bulkBytesBeforeRead = writer.getTotalBulkBytes();
     lastReadNanos = System.nanoTime();
     lastProgressNanos = lastReadNanos;
   }
@@ -218,7 +220,9 @@ public final class Connection {
 
   void sendImmediateReplies() {
     if (writer.getSize() > 0) {
-      replies.appendDeferredReplies(lastReadNanos);
+      // A client that only writes sends probes while it waits, and those promise no further reply.
+      replies.appendDeferredReplies(
+          writer.getTotalBulkBytes() > bulkBytesBeforeRead, lastReadNanos);
       flushes.cancelDeferredFlush();
     }
     output.sendBytes(writer);

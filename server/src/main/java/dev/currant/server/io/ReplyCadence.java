@@ -17,7 +17,7 @@ final class ReplyCadence {
   private long lastReplyNanos;
   private int shortGapCount;
 
-  /** Records input that was answered at once. */
+  /** Records reads that were answered at once. */
   void recordImmediateReply(long nowNanos) {
     boolean isShortGap = nowNanos - lastReplyNanos < MAX_GAP_NANOS;
     shortGapCount = isShortGap ? Math.min(MIN_SHORT_GAP_COUNT, shortGapCount + 1) : 0;

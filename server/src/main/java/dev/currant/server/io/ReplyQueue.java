@@ -200,8 +200,10 @@ public final class ReplyQueue {
   }
 
   /** Appends the completed tagged replies to the immediate replies that the writer holds. */
-  void appendDeferredReplies(long nowNanos) {
-    cadence.recordImmediateReply(nowNanos);
+  void appendDeferredReplies(boolean hasValues, long nowNanos) {
+    if (hasValues) {
+      cadence.recordImmediateReply(nowNanos);
+    }
     while (!completedTaggedReplies.isEmpty() && writer.getSize() < SocketOutput.CHUNK_BYTES / 2) {
       var _ = writeNextReply();
     }

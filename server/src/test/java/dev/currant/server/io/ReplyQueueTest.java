@@ -25,11 +25,11 @@ class ReplyQueueTest {
     // A time in the future keeps the connection busy however slowly this test runs.
     long busyNanos = System.nanoTime() + FUTURE_NANOS;
     for (int count = 0; count <= ReplyCadence.MIN_SHORT_GAP_COUNT; count++) {
-      queue.appendDeferredReplies(busyNanos);
+      queue.appendDeferredReplies(true, busyNanos);
     }
     completeRequest(false, ReplyCadence.MIN_REQUEST_NANOS);
     assertThat(flushRequests).containsExactly("deferred");
-    queue.appendDeferredReplies(busyNanos);
+    queue.appendDeferredReplies(true, busyNanos);
     assertThat(queue.isEmpty()).isTrue();
 
     completeRequest(true, ReplyCadence.MIN_REQUEST_NANOS);
@@ -41,7 +41,7 @@ class ReplyQueueTest {
   void slowWriteReplyLeavesAtOnceWithoutRegularReads() {
     long nowNanos = System.nanoTime() + FUTURE_NANOS;
     for (int count = 0; count <= ReplyCadence.MIN_SHORT_GAP_COUNT; count++) {
-      queue.appendDeferredReplies(nowNanos + count * ReplyCadence.MAX_GAP_NANOS);
+      queue.appendDeferredReplies(true, nowNanos + count * ReplyCadence.MAX_GAP_NANOS);
     }
     completeRequest(false, ReplyCadence.MIN_REQUEST_NANOS);
     assertThat(flushRequests).containsExactly("immediate");
