@@ -107,7 +107,7 @@ public final class TrafficRun {
         LoadGenerator.startTraffic(traffic, clients, timeline, random.split(), tasks);
     List<CompletableFuture<Void>> events =
         new ArrayList<>(faults.startFaults(timeline, random.split(), tasks));
-    long catalogKeyCount = bulk.getSavedKeyCount();
+    long catalogKeyCount = bulk.getCommittedKeyCount();
     for (Traffic entry : listBulkTraffic(scenario)) {
       events.add(tasks.startTask(() -> runBulkTraffic(entry)));
     }
@@ -183,7 +183,7 @@ public final class TrafficRun {
       }
       if (seconds >= nextProgressSeconds) {
         nextProgressSeconds += PROGRESS_INTERVAL_SECONDS;
-        long bulkCount = bulk.getSavedKeyCount() - catalogKeyCount;
+        long bulkCount = bulk.getCommittedKeyCount() - catalogKeyCount;
         progress.printEvent(
             timeline,
             statistics.describeProgress()

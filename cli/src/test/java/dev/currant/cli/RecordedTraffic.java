@@ -31,7 +31,7 @@ final class RecordedTraffic implements AutoCloseable {
       RequestOptions.DEFAULT.withConfidence(1).withDeadline(Duration.ofSeconds(30));
 
   final List<String> readFailures = Collections.synchronizedList(new ArrayList<>());
-  final AtomicLong savedWriteCount = new AtomicLong();
+  final AtomicLong committedWriteCount = new AtomicLong();
 
   private final List<CurrantClient> clients;
   private final double deleteProbability;
@@ -94,7 +94,7 @@ final class RecordedTraffic implements AutoCloseable {
                   ? client.delete(key, OPTIONS)
                   : client.set(key, Integer.toString(writeId), OPTIONS))
               .version();
-      savedWriteCount.incrementAndGet();
+      committedWriteCount.incrementAndGet();
     } catch (CurrantException error) {
       outcome =
           error.getCode() == ErrorCode.UNKNOWN

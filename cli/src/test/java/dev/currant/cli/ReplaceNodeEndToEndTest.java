@@ -256,8 +256,8 @@ class ReplaceNodeEndToEndTest {
   }
 
   private static void awaitWrites(RecordedTraffic traffic) throws IOException {
-    long expectedCount = traffic.savedWriteCount.get() + 500;
-    waitUntil(() -> traffic.savedWriteCount.get() >= expectedCount);
+    long expectedCount = traffic.committedWriteCount.get() + 500;
+    waitUntil(() -> traffic.committedWriteCount.get() >= expectedCount);
   }
 
   private NodeStatus probeNode(String nodeId) throws IOException {

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Writes many rows with a bounded number in flight. One thread at a time may call it. Every row is
- * either saved or passed to the {@link FailureListener}.
+ * either committed or passed to the {@link FailureListener}.
  */
 public interface BulkWriter extends AutoCloseable {
   /** The deadline of each attempt. No node accepts an attempt later than this after sending. */
@@ -33,17 +33,17 @@ public interface BulkWriter extends AutoCloseable {
   /** As {@link #writeRow}, but deletes the key. A failure is reported with an empty value. */
   void deleteRow(byte[] key) throws InterruptedException;
 
-  /** Blocks until every row so far is saved or reported. */
+  /** Blocks until every row so far is committed or reported. */
   void flushRows() throws InterruptedException;
 
   long getSavedRowCount();
 
   long getFailedRowCount();
 
-  /** Returns the index below which every row is saved or reported. */
+  /** Returns the index below which every row is committed or reported. */
   long getFirstUnfinishedRowIndex();
 
-  /** Returns the highest version among the saved rows, or 0 if there is none. */
+  /** Returns the highest version among the committed rows, or 0 if there is none. */
   long getHighestSavedVersion();
 
   /** Like {@link #flushRows()}, but keeps waiting after an interrupt and then restores it. */

@@ -80,12 +80,12 @@ class BulkWriterTest {
       for (String key : List.of("a", "b", "c")) {
         writer.writeRow(key.getBytes(UTF_8), "v".getBytes(UTF_8));
       }
-      String saved = FakeNode.encodeBulk("0000000000000008");
-      cluster.getNode(0).takeCommand().replyItems(8, saved);
+      String committed = FakeNode.encodeBulk("0000000000000008");
+      cluster.getNode(0).takeCommand().replyItems(8, committed);
       cluster.getNode(0).takeCommand().replyItems(8, "-UNAVAILABLE\r\n", "-UNAVAILABLE\r\n");
       FakeNode.Command command = cluster.getNode(1).takeCommand();
       assertThat(command.arguments).startsWith("CMSET", "2", "b", "v", "c", "v", "BULK");
-      command.replyItems(8, saved, saved);
+      command.replyItems(8, committed, committed);
       writer.close();
       assertThat(writer.getSavedRowCount()).isEqualTo(3);
     }
@@ -100,7 +100,7 @@ class BulkWriterTest {
             if (command.arguments.contains("stalled")) {
               node.commands.add(command);
             } else {
-              replyAllSaved(command);
+              replyAllCommitted(command);
             }
           };
       BulkWriter writer =
@@ -110,7 +110,7 @@ class BulkWriterTest {
         writer.writeRow(("key" + index).getBytes(UTF_8), new byte[1]);
       }
       assertThat(writer.getFirstUnfinishedRowIndex()).isZero();
-      replyAllSaved(node.takeCommand());
+      replyAllCommitted(node.takeCommand());
       writer.close();
       assertThat(writer.getSavedRowCount()).isEqualTo(100_001);
     }
@@ -136,8 +136,8 @@ class BulkWriterTest {
       var unused = client.getAsync("marker", FakeCluster.LONG_DEADLINE);
       FakeNode.Command firstBatch = node.takeCommand();
       assertThat(node.takeCommand().getKey()).isEqualTo("marker");
-      replyAllSaved(firstBatch);
-      replyAllSaved(node.takeCommand());
+      replyAllCommitted(firstBatch);
+      replyAllCommitted(node.takeCommand());
       closer.join();
       assertThat(writer.getSavedRowCount()).isEqualTo(201);
     }
@@ -198,10 +198,10 @@ class BulkWriterTest {
 
   private static void replyAfterBacklogLatency(FakeNode.Command command) {
     CompletableFuture.delayedExecutor(BulkBatcher.BACKLOG_LATENCY_NANOS, TimeUnit.NANOSECONDS)
-        .execute(() -> replyAllSaved(command));
+        .execute(() -> replyAllCommitted(command));
   }
 
-  private static void replyAllSaved(FakeNode.Command command) {
+  private static void replyAllCommitted(FakeNode.Command command) {
     String[] items = new String[Integer.parseInt(command.arguments.get(1))];
     Arrays.fill(items, FakeNode.encodeBulk("0000000000000008"));
     command.replyItems(8, items);

@@ -49,7 +49,7 @@ class CommandsTest {
       assertThat(command.arguments)
           .startsWith("CDEL", "key")
           .doesNotContain("QUORUM", "CONFIDENCE");
-      command.replySaved(43);
+      command.replyCommitted(43);
       assertThat(delete.get().version()).isEqualTo(43);
     }
   }
@@ -162,7 +162,7 @@ class CommandsTest {
       node.handler =
           command -> {
             if (rows.putIfAbsent(command.getKey(), command.arguments.get(2)) == null) {
-              command.replySaved(1);
+              command.replyCommitted(1);
             } else {
               command.replyValue(rows.get(command.getKey()), 1);
             }
@@ -247,7 +247,7 @@ class CommandsTest {
       assertThatThrownBy(() -> cluster.connectClient(cluster.createConfig().setPassword("wrong")))
           .isInstanceOf(CurrantException.AuthenticationException.class);
       CurrantClient client = cluster.connectClient(cluster.createConfig().setPassword("secret"));
-      cluster.getNode(0).handler = command -> command.replySaved(5);
+      cluster.getNode(0).handler = command -> command.replyCommitted(5);
       assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(5);
     }
   }

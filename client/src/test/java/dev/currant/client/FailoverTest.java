@@ -114,7 +114,7 @@ class FailoverTest {
       CompletableFuture<WriteResult> next = client.deleteAsync("key", LONG_DEADLINE);
       Command command = node.takeCommand();
       assertThat(command.getOption("AFTER")).isEqualTo(beforeClock);
-      command.replySaved(1);
+      command.replyCommitted(1);
       assertThat(next.get().version()).isEqualTo(1);
     }
   }
@@ -125,7 +125,7 @@ class FailoverTest {
       CurrantClient client = cluster.connectClient();
       FakeNode local = cluster.getNode(0);
       FakeNode remote = cluster.getNode(1);
-      remote.handler = command -> command.replySaved(2);
+      remote.handler = command -> command.replyCommitted(2);
       local.handler =
           command -> {
             local.freezeNode();
@@ -152,7 +152,7 @@ class FailoverTest {
       node.handler =
           command -> {
             receivedKeys.add(command.getKey());
-            command.replySaved(1);
+            command.replyCommitted(1);
           };
       node.freezeNode();
       byte[] value = new byte[300_000];
@@ -181,7 +181,7 @@ class FailoverTest {
       FakeNode remote = cluster.getNode(1);
       local.probeReply = "-LOADING catching up\r\n";
       local.handler = command -> command.replyError("UNAVAILABLE not serving");
-      remote.handler = command -> command.replySaved(2);
+      remote.handler = command -> command.replyCommitted(2);
       assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(2);
       remote.handler = command -> command.replyValue("remote", 2);
       assertThat(client.get("key", LONG_DEADLINE).getValueAsString()).isEqualTo("remote");
@@ -197,8 +197,8 @@ class FailoverTest {
     try (FakeCluster cluster = new FakeCluster(2, 1)) {
       FakeNode local = cluster.getNode(0);
       local.probeReply = "-LOADING catching up\r\n";
-      local.handler = command -> command.replySaved(1);
-      cluster.getNode(1).handler = command -> command.replySaved(2);
+      local.handler = command -> command.replyCommitted(1);
+      cluster.getNode(1).handler = command -> command.replyCommitted(2);
       CurrantClient client = cluster.connectClient();
       assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(2);
     }
@@ -210,7 +210,7 @@ class FailoverTest {
       FakeNode local = cluster.getNode(0);
       local.clusterId = "other";
       local.handler = command -> command.replyError("ERR the token belongs to another cluster");
-      cluster.getNode(1).handler = command -> command.replySaved(2);
+      cluster.getNode(1).handler = command -> command.replyCommitted(2);
       CurrantClient client = cluster.connectClient();
 
       assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(2);
@@ -221,7 +221,7 @@ class FailoverTest {
   void nodeWithoutHealthCommandGetsRequests() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       cluster.getNode(0).probeReply = "-ERR unknown command 'HEALTH'\r\n";
-      cluster.getNode(0).handler = command -> command.replySaved(1);
+      cluster.getNode(0).handler = command -> command.replyCommitted(1);
       CurrantClient client = cluster.connectClient();
       assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(1);
     }

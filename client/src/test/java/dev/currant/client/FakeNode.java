@@ -76,7 +76,7 @@ public final class FakeNode implements AutoCloseable {
       replyRaw(encodeArray(encodeArray(items), encodeToken(clock)));
     }
 
-    public void replySaved(long version) {
+    public void replyCommitted(long version) {
       replyRaw(encodeArray(encodeBulk(Versions.formatVersion(version)), encodeToken(version)));
     }
 

@@ -30,7 +30,7 @@ class OverloadTest {
       while (commands.size() < writes.size()) {
         commands.add(cluster.getNode(0).takeCommand());
       }
-      commands.forEach(command -> command.replySaved(1));
+      commands.forEach(command -> command.replyCommitted(1));
       assertThat(writes).allSatisfy(write -> assertThat(write.join().version()).isEqualTo(1));
     }
   }
@@ -43,7 +43,7 @@ class OverloadTest {
       node.handler =
           command -> {
             receivedKeys.add(command.getKey());
-            command.replySaved(1);
+            command.replyCommitted(1);
           };
       CurrantClient client = cluster.connectClient();
       // The node now confirms at most one window in 100 ms, so it would need 4 s for all writes.
@@ -51,15 +51,15 @@ class OverloadTest {
       RequestOptions options = RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(4));
       List<CompletableFuture<WriteResult>> writes =
           sendWrites(client, 40 * WRITES_PER_WINDOW, options);
-      Set<String> savedKeys = new HashSet<>();
+      Set<String> committedKeys = new HashSet<>();
       for (int index = 0; index < writes.size(); index++) {
         if (writes.get(index).handle((result, failure) -> failure == null).get()) {
-          savedKeys.add("key" + index);
+          committedKeys.add("key" + index);
         } else {
           assertThat(awaitErrorCode(writes.get(index))).isEqualTo(ErrorCode.BUSY);
         }
       }
-      assertThat(savedKeys).hasSizeBetween(1, writes.size() - 1).isEqualTo(receivedKeys);
+      assertThat(committedKeys).hasSizeBetween(1, writes.size() - 1).isEqualTo(receivedKeys);
     }
   }
 

@@ -25,7 +25,7 @@ class SessionTest {
           client
               .setAsync("key", "value", LONG_DEADLINE)
               .thenCompose(result -> client.getAsync("key", LONG_DEADLINE));
-      node.takeCommand().replySaved(7);
+      node.takeCommand().replyCommitted(7);
       Command read = node.takeCommand();
       assertThat(read.getOption("SESSION")).isEqualTo(formatToken(7));
       read.replyValue("value", 5);

@@ -44,9 +44,9 @@ final class SlotMoveTest {
     CompletableFuture<WriteResult> secondWrite = client.deleteAsync(KEY, LONG_DEADLINE);
 
     assertThat(readKey(50).arguments).as("a later read passes the write").startsWith("CGET");
-    first.replySaved(100);
+    first.replyCommitted(100);
     Command second = node.takeCommand();
-    second.replySaved(200);
+    second.replyCommitted(200);
 
     assertThat(second.socket).isNotEqualTo(first.socket);
     assertThat(second.getOption("SESSION")).isEqualTo(formatToken(100));

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
  * How far the changes of a slot range have been read. Only {@code sinceClock} is valid on every
  * replica; the other components save the replica with {@code logId} from repeating changes.
  *
- * @param sinceClock every write that was saved by this hybrid clock has been returned
+ * @param sinceClock every write that was committed by this hybrid clock has been returned
  * @param logId identifies one incarnation of one replica
  * @param batchClock the last log batch that was read, wholly or in part
  * @param batchOffset that batch's offset in its segment, or 0 if unknown

@@ -35,8 +35,9 @@ final class LateWriteTest {
     String past = Long.toString(clock);
     String future = Long.toString(clock + MINUTE_NANOS);
     try (TestClient client = cluster.connectTo("a0")) {
-      List<Object> saved = client.getList("CSET", key, "saved", "AFTER", past, "BEFORE", future);
-      assertThat(Long.parseLong((String) saved.getFirst(), 16))
+      List<Object> committed =
+          client.getList("CSET", key, "saved", "AFTER", past, "BEFORE", future);
+      assertThat(Long.parseLong((String) committed.getFirst(), 16))
           .isBetween(clock, clock + MINUTE_NANOS);
       assertThat(client.getText("CSET", key, "late", "BEFORE", past)).startsWith("-UNAVAILABLE");
       assertThat(client.getText("CDEL", key, "AFTER", future)).startsWith("-UNAVAILABLE");

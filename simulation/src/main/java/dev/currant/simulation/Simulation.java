@@ -44,10 +44,11 @@ public final class Simulation {
   private static final long STAGE_TIMEOUT_NANOS = 20 * Durations.SECOND;
 
   /**
-   * A step after the traffic. It ends when {@code obstacleFinder} finds nothing left to wait for.
+   * A step after the traffic. It ends when {@code unmetConditionFinder} finds nothing left to wait
+   * for.
    */
   private record Stage(
-      String checkName, Runnable start, Supplier<Optional<String>> obstacleFinder) {}
+      String checkName, Runnable start, Supplier<Optional<String>> unmetConditionFinder) {}
 
   private final Scenario scenario;
   private final EventQueue events = new EventQueue();
@@ -148,14 +149,14 @@ public final class Simulation {
 
   private void awaitStage(List<Stage> remainingStages, long deadlineNanos) {
     Stage stage = remainingStages.getFirst();
-    Optional<String> obstacle = stage.obstacleFinder().get();
-    if (obstacle.isEmpty()) {
+    Optional<String> unmetCondition = stage.unmetConditionFinder().get();
+    if (unmetCondition.isEmpty()) {
       startStage(remainingStages.subList(1, remainingStages.size()));
     } else if (events.getNowNanos()
         < Math.max(deadlineNanos, moveFaults.getFaultsEndNanos() + STAGE_TIMEOUT_NANOS)) {
       events.scheduleAfter(SAMPLE_INTERVAL_NANOS, () -> awaitStage(remainingStages, deadlineNanos));
     } else {
-      throw new Violation(stage.checkName(), obstacle.get());
+      throw new Violation(stage.checkName(), unmetCondition.get());
     }
   }
 

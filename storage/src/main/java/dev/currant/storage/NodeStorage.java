@@ -2,11 +2,11 @@ package dev.currant.storage;
 
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.move.SlotCopies;
-import dev.currant.core.spi.BatchTransport;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaLog;
+import dev.currant.core.spi.RowBatchTransport;
 import dev.currant.core.spi.RowStore;
 import dev.currant.storage.cache.RowPrefetcher;
 import dev.currant.storage.io.DurableFiles;
@@ -115,7 +115,7 @@ public final class NodeStorage implements AutoCloseable {
    *     acknowledged afterwards. It must not block; another thread closes and reopens the storage.
    * @throws DirectoryRefusedException if trying again cannot help
    */
-  public static NodeStorage open(
+  public static NodeStorage openStorage(
       StorageOptions options, NodeIdentity identity, Consumer<IOException> failureListener)
       throws IOException {
     try {
@@ -167,7 +167,7 @@ public final class NodeStorage implements AutoCloseable {
     return peerServices.createMoveTransport(network, shardNetworks);
   }
 
-  public BatchTransport createBatchTransport(PeerNetwork network) {
+  public RowBatchTransport createBatchTransport(PeerNetwork network) {
     return peerServices.createBatchTransport(network);
   }
 

@@ -2,12 +2,12 @@ package dev.currant.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.core.spi.BatchTransport;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.core.spi.RowBatchTransport;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
 import dev.currant.storage.peer.PeerNetwork;
@@ -62,7 +62,7 @@ class BatchTest {
   @Test
   void batchesReachAPeerAgainAfterItRestarts() throws IOException {
     try (TestShard shard = new TestShard(root)) {
-      BatchTransport transport =
+      RowBatchTransport transport =
           shard
               .startNode(0)
               .storage

@@ -72,7 +72,7 @@ class DataDirectoryTest extends SingleNodeFixture {
   }
 
   private void assertRefused(NodeIdentity identity, String expectedReason) {
-    assertThatThrownBy(() -> NodeStorage.open(node.createOptions(), identity, error -> {}))
+    assertThatThrownBy(() -> NodeStorage.openStorage(node.createOptions(), identity, error -> {}))
         .isInstanceOf(DirectoryRefusedException.class)
         .hasMessageContaining(expectedReason);
   }

@@ -117,7 +117,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
     NodeIdentity identity = createIdentity(nodeId);
     storage =
         flusher.equals(FileFlusher.FDATASYNC)
-            ? NodeStorage.open(createOptions(), identity, failure::complete)
+            ? NodeStorage.openStorage(createOptions(), identity, failure::complete)
             : new NodeStorage(createOptions(), identity, failure::complete, flusher);
     visibleThrough = storage.getRecoveredState().visibleThrough();
     purgeState = storage.getRecoveredState().purgeState();

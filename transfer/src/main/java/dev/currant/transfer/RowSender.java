@@ -66,7 +66,7 @@ final class RowSender {
     }
   }
 
-  /** Returns once every row is saved or superseded. */
+  /** Returns once every row is committed or superseded. */
   void flushRows() throws IOException, InterruptedException {
     long versionBound = getVersionBound();
     for (int round = 0; ; round++) {

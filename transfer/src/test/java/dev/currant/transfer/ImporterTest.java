@@ -55,7 +55,7 @@ class ImporterTest {
   void savesTheLastRowOfEachKeyDespiteUnknownOutcomes(Outcome outcome) throws Exception {
     node.setValue("a", "old");
     Set<String> faultyValues = new HashSet<>(Set.of("a1", "b1", "c2"));
-    node.outcomes = value -> faultyValues.remove(value) ? outcome : Outcome.SAVED;
+    node.outcomes = value -> faultyValues.remove(value) ? outcome : Outcome.COMMITTED;
     importRows("a1", "b1", "b2", "c1", "c2", "d1", "d2");
     node.lateWrites.forEach(CompletableFuture::join);
     assertThat(Stream.of("a", "b", "c", "d").map(node::getValue))
@@ -68,7 +68,7 @@ class ImporterTest {
         _ -> {
           node.setValue("a", "a1");
           node.setValue("a", "live");
-          node.outcomes = _ -> Outcome.SAVED;
+          node.outcomes = _ -> Outcome.COMMITTED;
           return Outcome.UNKNOWN_LOST;
         };
     assertThat(importRows("a1").supersededRowCount()).isEqualTo(1);
@@ -80,7 +80,7 @@ class ImporterTest {
     node.outcomes = _ -> Outcome.REFUSED;
     assertThatThrownBy(() -> importRows("a1")).hasMessageContaining("refused a row");
     node.purgeBound = Versions.computePurgeBound(Long.MAX_VALUE);
-    node.outcomes = _ -> Outcome.SAVED;
+    node.outcomes = _ -> Outcome.COMMITTED;
     importRows("a1");
     assertThat(node.getValue("a")).isEqualTo("a1");
   }
@@ -90,14 +90,15 @@ class ImporterTest {
     node.setValue("f", "old");
     String[] values = {"a1", "b1", "c1", "d1", "e1", "e2", "d2", "f1", "g1"};
     node.outcomes =
-        value -> Set.of("e2", "d2", "f1", "g1").contains(value) ? Outcome.REFUSED : Outcome.SAVED;
+        value ->
+            Set.of("e2", "d2", "f1", "g1").contains(value) ? Outcome.REFUSED : Outcome.COMMITTED;
     assertThatThrownBy(() -> importRows(values))
         .hasMessageContaining("refused a row: ERR injected");
     node.setValue("a", "live");
     node.setValue("b", null);
-    node.outcomes = value -> value.equals("f1") ? Outcome.REFUSED : Outcome.SAVED;
+    node.outcomes = value -> value.equals("f1") ? Outcome.REFUSED : Outcome.COMMITTED;
     assertThatThrownBy(() -> importRows(values)).hasMessageContaining("refused a row");
-    node.outcomes = _ -> Outcome.SAVED;
+    node.outcomes = _ -> Outcome.COMMITTED;
     importRows(values);
     assertThat(Stream.of("a", "b", "c", "d", "e", "f", "g").map(node::getValue))
         .containsExactly("live", null, "c1", "d2", "e2", "f1", "g1");
@@ -118,7 +119,7 @@ class ImporterTest {
     node.outcomes =
         value -> {
           sentValues.add(value);
-          return Outcome.SAVED;
+          return Outcome.COMMITTED;
         };
     assertThat(importRows("a1", "b1", "a2", "a3", "b2").rowCount()).isEqualTo(5);
     assertThat(sentValues).containsExactly("b1", "a3", "b2");

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 final class MockNode implements AutoCloseable {
   /** The outcome of one write. */
   enum Outcome {
-    SAVED,
+    COMMITTED,
     UNKNOWN_APPLIED,
     UNKNOWN_LOST,
     /** Applied after {@link #LATE_WRITE_DELAY}. */
@@ -48,7 +48,7 @@ final class MockNode implements AutoCloseable {
   volatile long purgeBound;
 
   /** Chooses the outcome of a write from its value. */
-  volatile Function<String, Outcome> outcomes = _ -> Outcome.SAVED;
+  volatile Function<String, Outcome> outcomes = _ -> Outcome.COMMITTED;
 
   final List<CompletableFuture<?>> lateWrites = Collections.synchronizedList(new ArrayList<>());
 
@@ -158,7 +158,7 @@ final class MockNode implements AutoCloseable {
 
   private String executeWrite(String key, String value) {
     Outcome outcome = outcomes.apply(value);
-    if (outcome == Outcome.SAVED) {
+    if (outcome == Outcome.COMMITTED) {
       return formatBulk(Versions.formatVersion(setValue(key, value)));
     }
     if (outcome == Outcome.UNKNOWN_APPLIED) {

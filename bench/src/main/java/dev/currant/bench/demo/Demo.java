@@ -40,7 +40,7 @@ public final class Demo {
 
           a ---- 12 ms ---- b ---- 62 ms ---- c          (round trips; a to c is 70 ms)
 
-      A write is saved once two of the three copies have it, so the far region c can be behind.
+      A write is committed once two of the three copies have it, so the far region c can be behind.
       Clients in every region read the same keys in four ways at once:
 
         first replica   takes the local copy as it is

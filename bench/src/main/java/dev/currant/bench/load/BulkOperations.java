@@ -38,7 +38,7 @@ public final class BulkOperations {
   private final ClientSet clients;
   private final TaskGroup tasks;
   private final int maxKeysInFlight;
-  private final AtomicLong savedKeyCount = new AtomicLong();
+  private final AtomicLong committedKeyCount = new AtomicLong();
 
   public BulkOperations(ClientSet clients, TaskGroup tasks, int maxKeysInFlight) {
     this.maxKeysInFlight = maxKeysInFlight;
@@ -46,9 +46,9 @@ public final class BulkOperations {
     this.tasks = tasks;
   }
 
-  /** Returns how many keys {@link #writeKeys} has saved so far. */
-  public long getSavedKeyCount() {
-    return savedKeyCount.get();
+  /** Returns how many keys {@link #writeKeys} has committed so far. */
+  public long getCommittedKeyCount() {
+    return committedKeyCount.get();
   }
 
   /** Writes each key until one write of it is acknowledged, taking turns among the regions. */
@@ -123,7 +123,8 @@ public final class BulkOperations {
             offset ->
                 write
                     .apply(offset)
-                    .thenApply(isSaved -> isSaved && savedKeyCount.incrementAndGet() > 0));
+                    .thenApply(
+                        isCommitted -> isCommitted && committedKeyCount.incrementAndGet() > 0));
     if (failedCount > 0) {
       throw new IllegalStateException(
           "no bulk write succeeded for 30 s; %d of %d keys are not saved"

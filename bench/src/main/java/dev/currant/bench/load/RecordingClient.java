@@ -137,7 +137,9 @@ final class RecordingClient implements AutoCloseable {
         });
   }
 
-  /** Writes catalog values in batches, outside the history. Returns the keys that are not saved. */
+  /**
+   * Writes catalog values in batches, outside the history. Returns the keys that are not committed.
+   */
   IntList writeCatalogKeys(int keyCount, IntUnaryOperator keyIndexes) throws InterruptedException {
     IntList failedKeyIndexes = new IntArrayList();
     BulkWriter writer =

@@ -124,6 +124,6 @@ public interface Replica {
    */
   void submitBatch(RowBatch rows, RequestOptions options, RequestCallback<Long> callback);
 
-  /** Receives what a peer passed to its {@code BatchTransport}. Thread-safe. */
+  /** Receives what a peer passed to its {@code RowBatchTransport}. Thread-safe. */
   void stageBatch(long stagingId, RowBatch rows);
 }

@@ -32,7 +32,7 @@ final class WriteAdmission {
   private final Consumer<WriteRequest> consumer;
   private final WriteThrottle throttle = new WriteThrottle();
   private final BulkPacer bulkPacer;
-  private final BatchQueue batches;
+  private final RowBatchQueue batches;
   private final ArrayDeque<WriteRequest> ordinaryWrites = new ArrayDeque<>();
   private final ArrayDeque<WriteRequest> bulkWrites = new ArrayDeque<>();
   private long latestExpiryNanos = Times.DISTANT_PAST;
@@ -43,7 +43,7 @@ final class WriteAdmission {
       EntryTable table,
       GroupCommit commit,
       BulkPacer bulkPacer,
-      BatchQueue batches,
+      RowBatchQueue batches,
       Consumer<WriteRequest> consumer) {
     this.timers = local.timers;
     this.peers = peers;

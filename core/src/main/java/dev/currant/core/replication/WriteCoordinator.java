@@ -83,7 +83,7 @@ public final class WriteCoordinator {
             table,
             commit,
             bulkPacer,
-            new BatchQueue(local, peers),
+            new RowBatchQueue(local, peers),
             this::resumeQueuedWrite);
     this.lastActivityNanos = local.getNowNanos();
   }

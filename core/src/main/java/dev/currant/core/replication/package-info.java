@@ -12,7 +12,8 @@
  *
  * <ol>
  *   <li>Before the stamp, the coordinator sends the rows to its peers over TCP ({@code
- *       BatchQueue}). Each keeps them in memory and says so in its streams ({@code StagedBatches}).
+ *       RowBatchQueue}). Each keeps them in memory and says so in its streams ({@code
+ *       StagedBatches}).
  *   <li>A stream then only names the batch, so no watermark waits behind the rows. To a peer that
  *       has not announced them, the stream carries them.
  *   <li>A replica that has discarded the rows which a stream names requests a new stream, and

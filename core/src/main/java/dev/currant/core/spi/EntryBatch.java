@@ -18,7 +18,7 @@ public final class EntryBatch implements Payload {
   private final long stagingId;
   private final long version;
 
-  /** {@code stagingId} names the rows at the peers that got them by {@link BatchTransport}. */
+  /** {@code stagingId} names the rows at the peers that got them by {@link RowBatchTransport}. */
   public EntryBatch(RowBatch rows, long stagingId, long version) {
     this.stagingId = stagingId;
     this.rows = rows;

@@ -15,7 +15,7 @@ public record ReplicaEnvironment(
     RandomGenerator random,
     Executor executor,
     PeerTransport transport,
-    BatchTransport batchTransport,
+    RowBatchTransport batchTransport,
     ReplicaLog log,
     RowStore rowStore,
     CatchUpSource catchUpSource) {}

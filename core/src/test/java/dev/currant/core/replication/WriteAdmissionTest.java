@@ -41,7 +41,7 @@ class WriteAdmissionTest {
             new EntryTable(3, 2),
             commit,
             new BulkPacer(local, peers, commit, () -> 0),
-            new BatchQueue(local, peers),
+            new RowBatchQueue(local, peers),
             _ -> outcomes.add("admitted"));
     WriteRequest second = createBulkWrite("second", isBatch, 2 * SECOND);
     admission.admitOrQueueWrite(createBulkWrite("first", isBatch, 20 * SECOND), 0);

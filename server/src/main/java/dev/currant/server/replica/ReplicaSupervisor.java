@@ -183,7 +183,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     ReplicaLoop loop = factory.createLoop(cause -> failure.compareAndSet(null, cause));
     try (NodeStorage storage =
-        NodeStorage.open(
+        NodeStorage.openStorage(
             config.getStorageOptions(),
             config.getNodeIdentity(),
             cause -> failure.compareAndSet(null, cause))) {

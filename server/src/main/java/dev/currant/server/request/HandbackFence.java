@@ -4,7 +4,7 @@ import dev.currant.server.forward.Forwarder;
 
 /**
  * Keeps a region's reads without a token monotonic while they move between a voter and its read
- * replicas. Other nodes answer them by quorum while the voter is absent, and may return a saved
+ * replicas. Other nodes answer them by quorum while the voter is absent, and may return a committed
  * version that the voter lacks. So the voter also answers by quorum until it has been continuously
  * present for {@link #FENCE_NANOS}. See journal/read-replica-routing.md. Thread-safe.
  */

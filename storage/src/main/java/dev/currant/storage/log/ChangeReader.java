@@ -91,7 +91,7 @@ public final class ChangeReader {
 
     /** Returns whether the page needs another record. */
     boolean addRecord(LogRecord record, long offset) throws IOException {
-      BatchHeader batch = record.getHeader();
+      LogBatchHeader batch = record.getHeader();
       boolean isResumed = batch.clock() == position.batchClock();
       int skippedCount = isResumed ? position.entryCount() : 0;
       ByteBuffer entries = record.getSavedEntries();

@@ -12,7 +12,8 @@ final class LogIndex {
   record SizedSegment(Segment segment, long sizeBytes) {}
 
   /** One consistent view. */
-  record View(List<SizedSegment> segments, BatchHeader durableBatch, BatchHeader installedBatch) {
+  record View(
+      List<SizedSegment> segments, LogBatchHeader durableBatch, LogBatchHeader installedBatch) {
     /** Returns the segments that can hold batches after {@code clock}. */
     List<SizedSegment> getSegmentsAfter(long clock) {
       int first = segments.size() - 1;
@@ -32,10 +33,10 @@ final class LogIndex {
   }
 
   private final List<SizedSegment> segments = new ArrayList<>();
-  private BatchHeader durableBatch;
-  private BatchHeader installedBatch;
+  private LogBatchHeader durableBatch;
+  private LogBatchHeader installedBatch;
 
-  LogIndex(List<Segment> recoveredSegments, BatchHeader recoveredBatch) throws IOException {
+  LogIndex(List<Segment> recoveredSegments, LogBatchHeader recoveredBatch) throws IOException {
     for (Segment segment : recoveredSegments) {
       segments.add(new SizedSegment(segment, Files.size(segment.path())));
     }
@@ -56,7 +57,7 @@ final class LogIndex {
     installedBatch = durableBatch;
   }
 
-  synchronized void recordBatchDurable(BatchHeader batch, long activeSegmentBytes) {
+  synchronized void recordBatchDurable(LogBatchHeader batch, long activeSegmentBytes) {
     durableBatch = batch;
     segments.set(
         segments.size() - 1, new SizedSegment(segments.getLast().segment(), activeSegmentBytes));

@@ -56,8 +56,8 @@ record LogRecord(ByteBuffer bytes) {
     return bytes.getInt(CHECKSUM_OFFSET) == computeChecksum();
   }
 
-  BatchHeader getHeader() {
-    return new BatchHeader(
+  LogBatchHeader getHeader() {
+    return new LogBatchHeader(
         bytes.getLong(CLOCK_OFFSET),
         bytes.getLong(VISIBLE_THROUGH_OFFSET),
         bytes.getLong(OLDEST_PENDING_OFFSET),

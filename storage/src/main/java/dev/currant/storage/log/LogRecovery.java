@@ -84,7 +84,7 @@ public final class LogRecovery {
     boolean diskComplete = damage == null && isProvenComplete(scan);
     marker.recordClock(diskComplete ? scan.getLastClock() : 0);
 
-    BatchHeader trustedBatch = scan.getLastBatchBeforeDamage();
+    LogBatchHeader trustedBatch = scan.getLastBatchBeforeDamage();
     List<Entry> pendingEntries = replayLog(scan, checkpointClock, trustedBatch);
     long visibleThrough =
         Math.max(
@@ -147,7 +147,7 @@ public final class LogRecovery {
   }
 
   /** Installs the saved entries after the checkpoint, and returns the entries still pending. */
-  private List<Entry> replayLog(LogScan scan, long checkpointClock, BatchHeader trustedBatch)
+  private List<Entry> replayLog(LogScan scan, long checkpointClock, LogBatchHeader trustedBatch)
       throws IOException {
     long firstClock = Math.min(checkpointClock + 1, trustedBatch.oldestPendingClock());
     Map<EntryId, Entry> pendingEntries = new LinkedHashMap<>();

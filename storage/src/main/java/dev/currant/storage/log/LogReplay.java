@@ -12,12 +12,12 @@ import java.util.function.Consumer;
  */
 public final class LogReplay {
   /** Receives batches in order. */
-  public interface BatchVisitor {
+  public interface LogBatchVisitor {
     /** Must not retain {@code savedEntries}, which holds encoded entries. */
     void visitBatch(long clock, ByteBuffer savedEntries) throws IOException;
   }
 
-  /** As {@link BatchVisitor}, with the offset of each batch in its segment. */
+  /** As {@link LogBatchVisitor}, with the offset of each batch in its segment. */
   public interface OffsetVisitor {
     void visitBatch(long clock, long offset, ByteBuffer savedEntries) throws IOException;
   }
@@ -63,7 +63,7 @@ public final class LogReplay {
   }
 
   /** Fails if retention deletes a segment before it is read. */
-  public void visitBatches(long sinceClock, BatchVisitor visitor) throws IOException {
+  public void visitBatches(long sinceClock, LogBatchVisitor visitor) throws IOException {
     visitBatchesAfter(sinceClock, 0, (clock, _, entries) -> visitor.visitBatch(clock, entries));
   }
 

@@ -92,7 +92,7 @@ final class LogRetention {
   }
 
   void writeCheckpoint() throws IOException {
-    BatchHeader batch = index.getView().installedBatch();
+    LogBatchHeader batch = index.getView().installedBatch();
     if (batch.clock() > checkpointClock) {
       rowStore.writeInstalledRows();
       rowStore.getDatabase().raiseNumber(Metadata.CHECKPOINT_CLOCK, batch.clock());

@@ -19,8 +19,8 @@ final class LogScan {
 
   private final int skippedCount;
   private final List<Segment> segments = new ArrayList<>();
-  private BatchHeader lastBatch = BatchHeader.NONE;
-  private BatchHeader lastBatchBeforeDamage = BatchHeader.NONE;
+  private LogBatchHeader lastBatch = LogBatchHeader.NONE;
+  private LogBatchHeader lastBatchBeforeDamage = LogBatchHeader.NONE;
   private PurgeState purgeState = PurgeState.NONE;
   private long lastClock;
   private long previousClock;
@@ -87,12 +87,12 @@ final class LogScan {
     return segments;
   }
 
-  BatchHeader getLastBatch() {
+  LogBatchHeader getLastBatch() {
     return lastBatch;
   }
 
   /** Returns the last batch whose claims no damage contradicts. */
-  BatchHeader getLastBatchBeforeDamage() {
+  LogBatchHeader getLastBatchBeforeDamage() {
     return lastBatchBeforeDamage;
   }
 

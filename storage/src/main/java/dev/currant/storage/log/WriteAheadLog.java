@@ -68,7 +68,7 @@ public final class WriteAheadLog implements ReplicaLog {
     index =
         new LogIndex(
             segments,
-            new BatchHeader(
+            new LogBatchHeader(
                 lastClock,
                 recovered.getState().visibleThrough(),
                 scan.getLastBatch().oldestPendingClock(),
@@ -188,7 +188,7 @@ public final class WriteAheadLog implements ReplicaLog {
     }
     lastClock = batch.clock();
     marker.recordClock(lastClock);
-    index.recordBatchDurable(BatchHeader.fromBatch(batch), writer.getWrittenBytes());
+    index.recordBatchDurable(LogBatchHeader.fromBatch(batch), writer.getWrittenBytes());
     flushCount.increment();
     flushNanos.add(System.nanoTime() - startNanos);
   }

@@ -1,8 +1,8 @@
 package dev.currant.storage.peer;
 
 import dev.currant.core.move.MoveTransport;
-import dev.currant.core.spi.BatchTransport;
 import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.RowBatchTransport;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.log.WriteAheadLog;
@@ -26,7 +26,7 @@ public final class PeerServices implements AutoCloseable {
   private final StorageThreads threads =
       new StorageThreads(error -> LOG.error("A transfer between replicas failed", error));
   private volatile @Nullable TcpCatchUpSource catchUpSource;
-  private @Nullable TcpBatchTransport batchTransport;
+  private @Nullable TcpRowBatchTransport batchTransport;
   private volatile @Nullable TcpMoveTransport moveTransport;
   private volatile @Nullable DonorServer donorServer;
   private volatile @Nullable DriftRepair driftRepair;
@@ -56,11 +56,11 @@ public final class PeerServices implements AutoCloseable {
     return source;
   }
 
-  public synchronized BatchTransport createBatchTransport(PeerNetwork network) {
+  public synchronized RowBatchTransport createBatchTransport(PeerNetwork network) {
     if (batchTransport != null) {
       throw new IllegalStateException("the batch transport was already created");
     }
-    batchTransport = new TcpBatchTransport(network, threads);
+    batchTransport = new TcpRowBatchTransport(network, threads);
     return batchTransport;
   }
 

@@ -133,7 +133,7 @@ final class SnapshotImport {
     for (int index = 0; index < threadCount; index++) {
       threads.startThread("snapshot-download", () -> downloadRanges(destination));
     }
-    noteThreadEnd();
+    recordThreadExit();
   }
 
   private void downloadRanges(RangeDownload.Destination destination) {
@@ -149,11 +149,11 @@ final class SnapshotImport {
     } catch (RuntimeException | Error error) {
       recordFailure(new IOException("the download failed: " + error, error));
     } finally {
-      noteThreadEnd();
+      recordThreadExit();
     }
   }
 
-  private void noteThreadEnd() {
+  private void recordThreadExit() {
     if (runningThreadCount.decrementAndGet() == 0) {
       threads.requestStop();
     }

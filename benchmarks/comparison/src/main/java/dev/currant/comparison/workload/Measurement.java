@@ -5,7 +5,7 @@ import org.HdrHistogram.Histogram;
 /**
  * The outcome of one timed run.
  *
- * @param itemCount the items that were read and checked, or saved
+ * @param itemCount the items that were read and checked, or committed
  * @param latencyMicros per request; a failed request has {@link #FAILED_MICROS}
  */
 public record Measurement(

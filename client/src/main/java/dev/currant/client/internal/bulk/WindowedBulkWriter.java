@@ -17,8 +17,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link BulkWriter} whose window grows with each saved row and halves when rows are refused. The
- * calling thread owns all state; I/O threads only add to {@code completedRequests}.
+ * A {@link BulkWriter} whose window grows with each committed row and halves when rows are refused.
+ * The calling thread owns all state; I/O threads only add to {@code completedRequests}.
  */
 public final class WindowedBulkWriter implements BulkWriter {
   public static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -33,7 +33,7 @@ public final class WindowedBulkWriter implements BulkWriter {
   /** Bounds the rows that an interrupted import must read before it resumes. */
   private static final int MAX_SCALED_WINDOW_ROWS = 1 << 19;
 
-  /** The growth per saved row after the first refusal; before it, the growth is one row. */
+  /** The growth per committed row after the first refusal; before it, the growth is one row. */
   private static final double SLOW_GROWTH_ROWS = 1.0 / 16;
 
   private final ClientSession session;
@@ -53,12 +53,12 @@ public final class WindowedBulkWriter implements BulkWriter {
 
   private SlotRoutes routes;
   private List<BulkBatcher> batchers;
-  private long highestSavedVersion;
+  private long highestCommittedVersion;
   private double windowRows;
   private int unfinishedRowCount;
   private long unfinishedBytes;
   private long nextRowIndex;
-  private long savedRowCount;
+  private long committedRowCount;
   private long failedRowCount;
 
   /** Counts window reductions, so that the refusals of one window reduce it only once. */
@@ -67,7 +67,7 @@ public final class WindowedBulkWriter implements BulkWriter {
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long resumeNanos;
 
-  /** Whether a row was refused past its retry deadline, and none has been saved since. */
+  /** Whether a row was refused past its retry deadline, and none has been committed since. */
   private boolean retriesExhausted;
 
   public WindowedBulkWriter(
@@ -150,7 +150,7 @@ public final class WindowedBulkWriter implements BulkWriter {
 
   @Override
   public long getSavedRowCount() {
-    return savedRowCount;
+    return committedRowCount;
   }
 
   @Override
@@ -165,7 +165,7 @@ public final class WindowedBulkWriter implements BulkWriter {
 
   @Override
   public long getHighestSavedVersion() {
-    return highestSavedVersion;
+    return highestCommittedVersion;
   }
 
   @Override
@@ -218,7 +218,7 @@ public final class WindowedBulkWriter implements BulkWriter {
 
   /** Settles every row of the request, even if the listener throws for one. */
   private void handleCompletion(BulkRequest request) {
-    highestSavedVersion = Math.max(highestSavedVersion, request.highestVersion);
+    highestCommittedVersion = Math.max(highestCommittedVersion, request.highestVersion);
     RuntimeException listenerFailure = null;
     for (int index = 0; index < request.errors.length; index++) {
       try {
@@ -248,7 +248,7 @@ public final class WindowedBulkWriter implements BulkWriter {
       recentRows.remove();
     }
     if (error == null) {
-      savedRowCount++;
+      committedRowCount++;
       retriesExhausted = false;
       windowRows = Math.min(maxWindowRows, windowRows + (generation == 0 ? 1 : SLOW_GROWTH_ROWS));
       backoffNanos = MIN_BACKOFF_NANOS;

@@ -24,7 +24,7 @@ public final class BulkRequest extends Request {
 
   public final List<BulkRow> rows;
 
-  /** By row; null for a saved one. Valid once the future is complete. */
+  /** By row; null for a committed one. Valid once the future is complete. */
   public final @Nullable CurrantException[] errors;
 
   public long highestVersion;

@@ -33,7 +33,7 @@ class LocalCopiesTest {
       cluster.getNode(0).handler =
           command -> {
             if (command.arguments.get(0).equals("CSET")) {
-              command.replySaved(1);
+              command.replyCommitted(1);
             } else {
               command.replyValue("voter", 1);
             }
@@ -119,7 +119,7 @@ class LocalCopiesTest {
               command.replyValue(
                   "value",
                   command.getOption("SESSION").equals(FakeCluster.formatToken(16)) ? 16 : 8);
-      cluster.getNode(0).handler = command -> command.replySaved(16);
+      cluster.getNode(0).handler = command -> command.replyCommitted(16);
       CurrantClient client = cluster.connectClient();
       client.set("key", "value", LONG_DEADLINE);
       cluster.getNode(0).freezeNode();

@@ -35,7 +35,7 @@ class WriteOrderTest {
 
       CompletableFuture<WriteResult> second = client.setAsync("key", "second", LONG_DEADLINE);
       Command command = cluster.getNode(1).takeCommand();
-      command.replySaved(2);
+      command.replyCommitted(2);
 
       assertThat(command.getOption("AFTER")).isEqualTo(unanswered.getOption("BEFORE"));
       assertThat(second.get().version()).isEqualTo(2);
@@ -53,7 +53,7 @@ class WriteOrderTest {
           List.of(cluster.getNode(0).takeCommand(), cluster.getNode(0).takeCommand());
 
       commands.get(0).replyError("UNAVAILABLE the node was paused");
-      commands.get(1).replySaved(2);
+      commands.get(1).replyCommitted(2);
 
       assertThat(second.get().version()).isEqualTo(2);
       assertThat(awaitErrorCode(first)).isEqualTo(ErrorCode.UNAVAILABLE);
@@ -77,7 +77,7 @@ class WriteOrderTest {
       for (int index = 0; index < writes.size(); index++) {
         Command command = cluster.getNode(0).takeCommand();
         assertThat(command.arguments.get(2)).isEqualTo("value " + index);
-        command.replySaved(index + 1);
+        command.replyCommitted(index + 1);
         assertThat(writes.get(index).get().version()).isEqualTo(index + 1);
       }
     }

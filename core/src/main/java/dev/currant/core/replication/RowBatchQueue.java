@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The batches that wait for their stamp. It sends their rows to the peers first, and releases a
  * batch once all voters hold it. Owned by the replica thread. See journal/bulk-writes.md.
  */
-final class BatchQueue {
+final class RowBatchQueue {
   /** Rows are sent this much earlier than the round trip requires. */
   private static final long SEND_AHEAD_NANOS = 100 * MILLISECOND;
 
@@ -38,7 +38,7 @@ final class BatchQueue {
   private int timeoutCount;
   private long suspensionEndNanos = Times.DISTANT_PAST;
 
-  BatchQueue(LocalReplica local, PeerSet peers) {
+  RowBatchQueue(LocalReplica local, PeerSet peers) {
     this.local = local;
     this.peers = peers;
   }

@@ -1,7 +1,7 @@
 package dev.currant.storage.peer;
 
-import dev.currant.core.spi.BatchTransport;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.core.spi.RowBatchTransport;
 import dev.currant.storage.io.StorageThreads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends batches over connections that exist only while there are batches. Thread-safe. */
-final class TcpBatchTransport implements BatchTransport, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(TcpBatchTransport.class);
+final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpRowBatchTransport.class);
 
   /** With Linux's default buffers, one connection moves about 50 MB/s at a 70 ms round trip. */
   private static final int CONNECTIONS_PER_PEER = 4;
@@ -39,7 +39,7 @@ final class TcpBatchTransport implements BatchTransport, AutoCloseable {
   /** Guarded by this. */
   private final Map<Integer, BlockingQueue<Transfer>> queueByPeer = new HashMap<>();
 
-  TcpBatchTransport(PeerNetwork network, StorageThreads threads) {
+  TcpRowBatchTransport(PeerNetwork network, StorageThreads threads) {
     this.threads = threads;
     this.connections = new OpenConnections(network);
     threads.startThread("batch-timeouts", this::runTimeoutLoop);
