@@ -230,7 +230,7 @@ final class PacketReceiver {
   private static void receiveSegment(Peer peer, PacketSection.Segment segment) {
     IncomingStream stream = peer.resolveIncoming(segment.streamId());
     if (stream != null) {
-      stream.receiver.receiveSegment(segment.number(), segment.data());
+      stream.receiver.receiveSegment(segment);
     }
   }
 }

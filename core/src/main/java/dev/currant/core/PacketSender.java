@@ -96,9 +96,6 @@ final class PacketSender {
         parts.hold.announcePromise(peer, promisedExtensionNanos[peer.index], nowNanos);
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
-      if (parts.peers.hasSuspectedVoterOtherThan(peer, nowNanos)) {
-        peer.pacer.recordVoterOutage(nowNanos);
-      }
       sender.sealSegment();
       sender.sendSegments(peer.writer, nowNanos);
       new Watermark(

@@ -186,16 +186,6 @@ public final class PeerSet implements Iterable<Peer> {
     return countPeers(peer -> peer.isReachableVoter(nowNanos));
   }
 
-  /** Includes a voter that has returned, but whose watermarks do not count yet. */
-  public boolean hasSuspectedVoterOtherThan(Peer receiver, long nowNanos) {
-    return countPeers(
-            peer ->
-                peer.index != receiver.index
-                    && (peer.isSuspectedVoter(nowNanos)
-                        || peer.getSafeUntilNanos(nowNanos) == Times.DISTANT_PAST))
-        > 0;
-  }
-
   /** Returns whether fewer voters are reachable than a read needs. */
   public boolean isIsolated(long nowNanos) {
     return countReachableVoters(nowNanos) < local.config.getRequiredPeerCount();

@@ -139,11 +139,6 @@ public final class Pacer {
     return true;
   }
 
-  /** Records that another voter is down, so that the peer may have no stream to spare. */
-  public void recordVoterOutage(long nowNanos) {
-    redundancy.recordVoterOutage(nowNanos);
-  }
-
   void countNewSegment(int byteCount) {
     intervalSegmentCount++;
     intervalNewBytes += byteCount;

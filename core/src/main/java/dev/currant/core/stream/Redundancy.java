@@ -24,27 +24,13 @@ final class Redundancy {
   private static final long BURST_MEMORY_NANOS = 30 * SECOND;
 
   /**
-   * The loss rate that is assumed until more is measured. It needs no copy unless a voter is down.
+   * The share of time for which a stream may stall behind a retransmission. While a voter is down
+   * or slow, every stall delays the receiver's reads.
    */
-  private static final double MIN_LOSS = 5e-6;
-
-  /** The share of time for which a stream may stall behind a retransmission. */
-  private static final double MAX_STALL_SHARE = 0.002;
-
-  /** The same while a voter is down, when every stall delays the receiver's reads. */
-  private static final double MAX_UNCOVERED_STALL_SHARE = 0.0001;
-
-  /** A voter that has returned may need this long until its own streams count again. */
-  private static final long VOTER_OUTAGE_MEMORY_NANOS = 3 * SECOND;
+  private static final double MAX_STALL_SHARE = 0.0001;
 
   /** Copies never take a link past this rate: a bulk load needs throughput more than low delay. */
   private static final double MAX_BYTES_PER_SECOND = 16e6;
-
-  /**
-   * On a busy link a third copy costs the replica thread more than the stalls that it prevents, as
-   * long as another stream covers them. It is then sent while this many copies would fit.
-   */
-  private static final double MIN_HEADROOM_FOR_THIRD_COPY = 8;
 
   private static final double USABLE_CAPACITY_SHARE = 0.95;
   private static final long MIN_CAPACITY_MEMORY_NANOS = SECOND;
@@ -52,15 +38,20 @@ final class Redundancy {
 
   private long[] delaysNanos = RANDOM_LOSS_DELAYS_NANOS;
   private int repeatCount = 1;
+  private boolean usesParity;
   private long lastGapNanos = Times.DISTANT_PAST;
   private long burstNanos = Times.DISTANT_PAST;
-  private long voterOutageNanos = Times.DISTANT_PAST;
   private double capacityBytesPerSecond;
   private long capacityMemoryNanos = MIN_CAPACITY_MEMORY_NANOS;
   private long capacityExpiryNanos = Times.DISTANT_PAST;
 
   int getRepeatCount() {
     return repeatCount;
+  }
+
+  /** Returns whether a repeat is the {@link SegmentParity} instead of a copy. */
+  boolean usesParity() {
+    return usesParity;
   }
 
   long getRepeatDelayNanos(int repeatIndex) {
@@ -98,10 +89,6 @@ final class Redundancy {
     capacityExpiryNanos = nowNanos + capacityMemoryNanos;
   }
 
-  void recordVoterOutage(long nowNanos) {
-    voterOutageNanos = nowNanos;
-  }
-
   /** Returns the rate, copies included, above which no copy is added. */
   double getMaxBytesPerSecond(long nowNanos) {
     return nowNanos < capacityExpiryNanos
@@ -115,16 +102,15 @@ final class Redundancy {
     boolean bursty = nowNanos - burstNanos < BURST_MEMORY_NANOS;
     delaysNanos = bursty ? BURST_LOSS_DELAYS_NANOS : RANDOM_LOSS_DELAYS_NANOS;
     int maxRepeatCount = (int) Math.min(delaysNanos.length, maxCopyCount - 1);
-    boolean covered = nowNanos - voterOutageNanos >= VOTER_OUTAGE_MEMORY_NANOS;
-    double maxStallShare = covered ? MAX_STALL_SHARE : MAX_UNCOVERED_STALL_SHARE;
-    if (covered && !bursty && maxCopyCount < MIN_HEADROOM_FOR_THIRD_COPY) {
-      maxRepeatCount = Math.min(1, maxRepeatCount);
-    }
-    double loss = Math.max(MIN_LOSS, averageLoss);
+    double loss = Math.max(0, averageLoss);
     double stallShare = loss * segmentsPerRoundTrip;
+    // A parity is as long as the longest of its segments, so a copy is cheaper where it suffices.
+    usesParity = stallShare * loss > MAX_STALL_SHARE;
+    // Two more parities must fail, each by its own loss or that of a later segment in it.
+    double repeatFailure = usesParity ? loss * (2 * loss) * (2 * loss) : loss;
     repeatCount = 0;
-    while (repeatCount < maxRepeatCount && (bursty || stallShare > maxStallShare)) {
-      stallShare *= loss;
+    while (repeatCount < maxRepeatCount && (bursty || stallShare > MAX_STALL_SHARE)) {
+      stallShare *= repeatFailure;
       repeatCount++;
     }
   }

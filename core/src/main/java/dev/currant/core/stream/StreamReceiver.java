@@ -1,10 +1,12 @@
 package dev.currant.core.stream;
 
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamRecord;
 import dev.currant.core.wire.Watermark;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +25,12 @@ public final class StreamReceiver {
   private static final int INITIAL_BUFFER_BYTES = 4_096;
 
   private final int streamId;
-  private final Long2ObjectOpenHashMap<byte[]> unappliedSegments = new Long2ObjectOpenHashMap<>();
+
+  /** The unapplied segments, and the applied ones that later parities contain. */
+  private final Long2ObjectOpenHashMap<byte[]> segments = new Long2ObjectOpenHashMap<>();
+
+  /** The parities that contain two or more missing segments. */
+  private final Long2ObjectOpenHashMap<byte[]> parities = new Long2ObjectOpenHashMap<>();
 
   /** Start to exclusive end of each run of segments below {@link #knownCount} not yet received. */
   private final TreeMap<Long, Long> missingRanges = new TreeMap<>();
@@ -42,17 +49,68 @@ public final class StreamReceiver {
     return streamId;
   }
 
-  public void receiveSegment(long number, byte[] data) {
-    if (number >= appliedCount + StreamSender.WINDOW_SEGMENTS) {
+  /** Takes ownership of the array in {@code segment}. */
+  public void receiveSegment(PacketSection.Segment segment) {
+    long number = segment.number();
+    if (number < appliedCount || number >= appliedCount + StreamSender.WINDOW_SEGMENTS) {
       return;
     }
+    if (segment.isParity()) {
+      receiveParity(number, segment.data());
+    } else {
+      receiveData(number, segment.data());
+    }
+  }
+
+  private void receiveData(long number, byte[] data) {
     if (number >= knownCount) {
       markTransmitted(number);
       knownCount = number + 1;
     } else if (!removeMissing(number)) {
       return;
     }
-    unappliedSegments.put(number, data);
+    segments.put(number, data);
+    if (!parities.isEmpty()) {
+      decodeParities(number);
+    }
+  }
+
+  private void receiveParity(long number, byte[] parity) {
+    markTransmitted(number + 1);
+    if (!missingRanges.isEmpty()) {
+      parities.put(number, parity);
+      decodeParities(number);
+    }
+  }
+
+  /** Decodes the parities that contain segment {@code firstNumber} or a segment decoded here. */
+  private void decodeParities(long firstNumber) {
+    LongArrayList changedNumbers = LongArrayList.of(firstNumber);
+    while (!changedNumbers.isEmpty()) {
+      long changedNumber = changedNumbers.popLong();
+      for (int offset : SegmentParity.OFFSETS) {
+        decodeParity(changedNumber + offset, changedNumbers);
+      }
+    }
+  }
+
+  private void decodeParity(long number, LongArrayList decodedNumbers) {
+    int missingCount = 0;
+    long missingNumber = 0;
+    for (int offset : SegmentParity.OFFSETS) {
+      if (number - offset >= appliedCount && !segments.containsKey(number - offset)) {
+        missingCount++;
+        missingNumber = number - offset;
+      }
+    }
+    byte[] parity = missingCount > 1 ? null : parities.remove(number);
+    if (parity != null && missingCount == 1) {
+      byte[] data = SegmentParity.decodeSegment(parity, number, segments::get);
+      if (data != null && removeMissing(missingNumber)) {
+        segments.put(missingNumber, data);
+        decodedNumbers.add(missingNumber);
+      }
+    }
   }
 
   public void receiveWatermark(Watermark watermark) {
@@ -70,10 +128,11 @@ public final class StreamReceiver {
 
   /** Delivers the records of the next segment, or returns false if it has not arrived. */
   public boolean applyNextSegment(Consumer<StreamRecord> recordConsumer) {
-    byte[] data = unappliedSegments.remove(appliedCount);
+    byte[] data = segments.get(appliedCount);
     if (data == null) {
       return false;
     }
+    segments.remove(appliedCount - SegmentParity.MAX_OFFSET);
     appliedCount++;
     if (partialRecords.remaining() < data.length) {
       partialRecords =

@@ -21,10 +21,13 @@ public final class StreamSender {
   static final int WINDOW_SEGMENTS = 32_768;
 
   private static final int SEGMENT_HEADER_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
-  private static final int SEGMENT_BYTES = PacketWriter.MAX_SECTION_BYTES - SEGMENT_HEADER_BYTES;
+  private static final int SEGMENT_BYTES = PacketWriter.MAX_SECTION_BYTES - SEGMENT_HEADER_BYTES - SegmentParity.TRAILER_BYTES;
   private static final int SEGMENT_OVERHEAD_BYTES = 64;
   private static final int MAX_RETRANSMISSION_SCAN = 4_096;
   private static final long REORDERING_NANOS = Times.MILLISECOND;
+
+  /** A repeat waits this long for the pacer, since a burst is when a loss is most likely. */
+  private static final long MAX_REPEAT_DELAY_NANOS = 40 * Times.MILLISECOND;
 
   private static final class Segment {
     final long number;
@@ -133,10 +136,10 @@ public final class StreamSender {
       bufferedBytes -= getSegment(appliedCount).data.length + SEGMENT_OVERHEAD_BYTES;
     }
     missingRanges = ack.missingRanges();
-    int removableCount = (int) (appliedCount - firstListedNumber);
+    int removableCount = (int) (appliedCount - SegmentParity.MAX_OFFSET - firstListedNumber);
     if (8 * removableCount > segments.size()) {
       segments.subList(0, removableCount).clear();
-      firstListedNumber = appliedCount;
+      firstListedNumber += removableCount;
     }
   }
 
@@ -157,11 +160,22 @@ public final class StreamSender {
       progressNanos = nowNanos;
     }
     while (!repeats.isEmpty() && repeats.element().dueNanos() <= nowNanos) {
-      Segment segment = repeats.remove().segment();
-      if (segment.number >= appliedCount) {
-        trySend(segment, writer, nowNanos);
+      Repeat repeat = repeats.element();
+      if (repeat.segment.number >= appliedCount
+          && nowNanos - repeat.dueNanos < MAX_REPEAT_DELAY_NANOS
+          && !trySendRepeat(repeat.segment, writer, nowNanos)) {
+        return;
       }
+      repeats.remove();
     }
+  }
+
+  private boolean trySendRepeat(Segment segment, PacketWriter writer, long nowNanos) {
+    if (!pacer.redundancy.usesParity()) {
+      return trySend(segment, writer, nowNanos);
+    }
+    byte[] parity = SegmentParity.encodeParity(segment.number, number -> getSegment(number).data);
+    return trySendSection(Section.SEGMENT_PARITY, segment.number, parity, writer, nowNanos);
   }
 
   private void retransmitSegments(PacketWriter writer, long sentBeforeNanos, long nowNanos) {
@@ -191,16 +205,21 @@ public final class StreamSender {
   }
 
   private boolean trySend(Segment segment, PacketWriter writer, long nowNanos) {
-    int bodyBytes = SEGMENT_HEADER_BYTES + segment.data.length;
+    return trySendSection(Section.SEGMENT, segment.number, segment.data, writer, nowNanos);
+  }
+
+  private boolean trySendSection(
+      Section section, long number, byte[] data, PacketWriter writer, long nowNanos) {
+    int bodyBytes = SEGMENT_HEADER_BYTES + data.length;
     if (!pacer.trySpend(bodyBytes, nowNanos)) {
       return false;
     }
     writer
-        .beginSection(Section.SEGMENT, bodyBytes)
+        .beginSection(section, bodyBytes)
         .putInt(identity.streamId())
-        .putLong(segment.number)
-        .putInt(segment.data.length)
-        .put(segment.data);
+        .putLong(number)
+        .putInt(data.length)
+        .put(data);
     return true;
   }
 

@@ -14,9 +14,13 @@ public sealed interface PacketSection
         PacketSection.StreamReset,
         PacketSection.QuorumRequest,
         PacketSection.QuorumReply {
-  /** Bytes of a stream. */
+  /** Bytes of a stream, or their {@link Section#SEGMENT_PARITY}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record Segment(int streamId, long number, byte[] data) implements PacketSection {}
+  record Segment(int streamId, long number, boolean isParity, byte[] data) implements PacketSection {
+    private static Segment decodeFrom(ByteBuffer buffer, boolean isParity) {
+      return new Segment(buffer.getInt(), buffer.getLong(), isParity, EntryRecord.decodeBytes(buffer));
+    }
+  }
 
   /** See {@link Section#STREAM_RESET}. */
   record StreamReset(int streamId) implements PacketSection {}
@@ -43,8 +47,8 @@ public sealed interface PacketSection
             case STATUS -> PeerStatus.decodeFrom(buffer);
             case STREAM_ACK -> StreamAck.decodeFrom(buffer);
             case WATERMARK -> Watermark.decodeFrom(buffer);
-            case SEGMENT ->
-                new Segment(buffer.getInt(), buffer.getLong(), EntryRecord.decodeBytes(buffer));
+            case SEGMENT -> Segment.decodeFrom(buffer, /* isParity= */ false);
+            case SEGMENT_PARITY -> Segment.decodeFrom(buffer, /* isParity= */ true);
             case PURGE_STEP -> PurgeStep.decodeFrom(buffer);
             case STREAM_RESET -> new StreamReset(buffer.getInt());
             case QUORUM_REQUEST ->

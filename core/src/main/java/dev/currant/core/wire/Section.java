@@ -10,7 +10,9 @@ public enum Section {
   QUORUM_REPLY(5),
   /** The id of a stream that the receiver cannot decode, and that must be replaced. */
   STREAM_RESET(6),
-  PURGE_STEP(7);
+  PURGE_STEP(7),
+  /** As {@link #SEGMENT}, with the XOR of that segment and two earlier ones. */
+  SEGMENT_PARITY(8);
 
   private static final Section[] SECTIONS = values();
 

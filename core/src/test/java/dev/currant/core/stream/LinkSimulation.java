@@ -12,7 +12,7 @@ import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
-import dev.currant.core.wire.Section;
+import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
@@ -42,6 +42,9 @@ final class LinkSimulation {
 
   double bytesPerSecond = 125e6;
 
+  /** The records that are appended at once, every second. */
+  int burstRecordCount;
+
   private final StreamSender sender = new StreamSender(IDENTITY, pacer);
   private final StreamReceiver receiver = new StreamReceiver(1);
   private final PeerClock senderClock = new PeerClock(2 * MILLISECOND, 2 * MILLISECOND);
@@ -69,6 +72,9 @@ final class LinkSimulation {
       nowNanos += MILLISECOND;
       while (nextWriteNanos < nowNanos) {
         nextWriteNanos += (long) (random.nextExponential() * SECOND / writesPerSecond);
+        sender.appendRecord(RECORD);
+      }
+      for (int count = nowNanos % SECOND == 0 ? burstRecordCount : 0; count > 0; count--) {
         sender.appendRecord(RECORD);
       }
       receiveReplies();
@@ -152,12 +158,11 @@ final class LinkSimulation {
     receivedCount++;
     receivedHeader.decodeFrom(buffer, 0);
     receiverClock.recordPacket(receivedHeader.sendNanos, 0, nowNanos);
-    while (buffer.hasRemaining()) {
-      if (Section.decodeSection(buffer.get()) == Section.WATERMARK) {
-        receiver.receiveWatermark(Watermark.decodeFrom(buffer));
+    for (PacketSection section : PacketSection.decodeSections(buffer)) {
+      if (section instanceof Watermark watermark) {
+        receiver.receiveWatermark(watermark);
       } else {
-        buffer.getInt();
-        receiver.receiveSegment(buffer.getLong(), EntryRecord.decodeBytes(buffer));
+        receiver.receiveSegment((PacketSection.Segment) section);
       }
     }
   }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RedundancyTest {
@@ -20,21 +19,24 @@ class RedundancyTest {
   private final LinkSimulation link = new LinkSimulation(random);
 
   @ParameterizedTest
-  @CsvSource({"0.01, 7, 1, 2", "0.01, 7, 4, 1", "0.01, 2.5, 1, 1", "0, 7, 1, 1"})
-  void busyLossyLinkSendsThirdCopyOnlyDuringVoterOutage(
-      double loss, double maxCopyCount, int secondsAfterOutage, int expectedRepeatCount) {
-    Redundancy redundancy = new Redundancy();
-    redundancy.recordVoterOutage(0);
-    redundancy.chooseRepeats(loss, 150, maxCopyCount, secondsAfterOutage * SECOND);
-    assertThat(redundancy.getRepeatCount()).isEqualTo(expectedRepeatCount);
+  @ValueSource(ints = {1_000, WRITES_PER_SECOND, 12_000})
+  void masksIndependentLossWithOneRepeat(int writesPerSecond) {
+    link.lossModel = _ -> random.nextDouble() < 0.01;
+    link.measureLateShare(writesPerSecond, 2);
+
+    // One copy instead of the parity would give 0.004 to 0.016.
+    assertThat(link.measureLateShare(writesPerSecond, 100)).isLessThan(0.001);
+    assertThat(link.pacer.getCopyCount()).isEqualTo(2);
   }
 
   @Test
-  void masksIndependentLoss() {
+  void protectsBurstsThatExceedThePacingRate() {
     link.lossModel = _ -> random.nextDouble() < 0.01;
     link.measureLateShare(WRITES_PER_SECOND, 2);
+    link.burstRecordCount = 400;
 
-    assertThat(link.measureLateShare(WRITES_PER_SECOND, 20)).isLessThan(0.005);
+    // Dropping the repeats that the pacer refuses would give 0.04.
+    assertThat(link.measureLateShare(WRITES_PER_SECOND, 100)).isLessThan(0.001);
   }
 
   @ParameterizedTest
@@ -68,7 +70,7 @@ class RedundancyTest {
     link.lossModel = nowNanos -> nowNanos >= 2 * SECOND && nowNanos < 2_300 * MILLISECOND;
     link.measureLateShare(WRITES_PER_SECOND, 10);
 
-    assertThat(link.pacer.getCopyCount()).isOne();
+    assertThat(link.pacer.getCopyCount()).isEqualTo(2);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HeartbeatMode;
 import dev.currant.core.wire.HoldPromise;
+import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.StreamIdentity;
@@ -25,7 +26,7 @@ class StreamTest {
   private static final int RECORD_COUNT = 300;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void deliversRecordsInOrderAndWatermarksAfterThemOverUnreliableLink(long seed) {
     Random random = new Random(seed);
     List<byte[]> packets = new ArrayList<>();
@@ -39,6 +40,8 @@ class StreamTest {
             0,
             _ -> {});
     Pacer pacer = new Pacer();
+    pacer.redundancy.chooseRepeats(seed > 5 ? 0.01 : 0, 100, 2, 0);
+    assertThat(pacer.redundancy.usesParity()).isEqualTo(seed > 5);
     StreamSender sender = new StreamSender(IDENTITY, pacer);
     StreamReceiver receiver = new StreamReceiver(1);
     List<byte[]> sentValues = new ArrayList<>();
@@ -107,9 +110,8 @@ class StreamTest {
   }
 
   private static void receiveSegments(StreamReceiver receiver, ByteBuffer packet) {
-    while (packet.hasRemaining()) {
-      packet.position(packet.position() + 1 + Integer.BYTES);
-      receiver.receiveSegment(packet.getLong(), EntryRecord.decodeBytes(packet));
+    for (PacketSection section : PacketSection.decodeSections(packet)) {
+      receiver.receiveSegment((PacketSection.Segment) section);
     }
   }
 }
