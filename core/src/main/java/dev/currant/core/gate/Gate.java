@@ -11,6 +11,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.EntryTable;
+import dev.currant.core.replication.SessionBound;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.Watermark;
@@ -29,6 +30,7 @@ public final class Gate {
   private final Estimator estimator;
   private final LongUnaryOperator roundTripSource;
   private final ClockConfirmation clockConfirmation;
+  private final SessionBound sessionBound;
   final HeldKeys heldKeys;
   private long horizonNanos = DISTANT_PAST;
   private long streamClock;
@@ -43,6 +45,7 @@ public final class Gate {
     this.estimator = estimator;
     this.roundTripSource = peers::getLiveRoundTripNanos;
     this.clockConfirmation = new ClockConfirmation(peers, table.readReplicaGates, local.config);
+    this.sessionBound = new SessionBound(local, peers, table);
     this.heldKeys = heldKeys;
     this.snapshot = createSnapshot(local.getNowNanos());
   }
@@ -97,6 +100,7 @@ public final class Gate {
               peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), DISTANT_FUTURE));
       streamClock = Math.max(streamClock, peers.getStreamClock());
       local.raiseVisibleThrough(Math.min(streamClock, table.getLowestPendingStamp() - 1));
+      sessionBound.updateBound(streamClock);
       table.setUnvotedGateNanos(findEarliestSafeUntil(nowNanos));
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
       clockConfirmation.updateConfirmation(horizonNanos, holdSequence, nowNanos);
@@ -159,7 +163,7 @@ public final class Gate {
         table.getEarliestGateNanos(),
         expectedHorizonNanos,
         getCausalHorizonNanos(),
-        local.getVisibleThrough(),
+        sessionBound.getCoveredClock(),
         getStreamClock(),
         clockConfirmation.createSnapshot(nowNanos),
         shardOffsetNanos,

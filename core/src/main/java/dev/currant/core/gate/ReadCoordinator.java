@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replica thread's part of {@link WaitingReads}: quorum reads, waits for pending entries, and
@@ -137,13 +138,18 @@ public final class ReadCoordinator {
     } else if (read.key == null) {
       awaitEntries(read, permit, table.listRequiredPending(cutoffNanos, read.sessionClock));
     } else {
-      InFlightEntry highest = table.findHighestPending(read.key, cutoffNanos, read.sessionClock);
+      InFlightEntry highest = findAwaitedEntry(read.key, cutoffNanos, read.sessionClock);
       awaitEntries(read, permit, highest == null ? List.of() : List.of(highest));
     }
     recheckLater(read, permit, local.config.heartbeatNanos());
   }
 
-  /** Later watermarks can show that an entry which waits for the disk was not yet acknowledged. */
+  private @Nullable InFlightEntry findAwaitedEntry(byte[] key, long cutoffNanos, long sessionClock) {
+    boolean isSessionCovered = sessionClock <= gate.getSnapshot().visibleThrough();
+    return table.findHighestPending(key, cutoffNanos, isSessionCovered ? 0 : sessionClock);
+  }
+
+  /** Later watermarks can show that a pending entry was neither acknowledged nor seen. */
   private void recheckLater(WaitingRead read, WaitingRead.Permit permit, long delayNanos) {
     if (read.isDone()) {
       return;
@@ -153,7 +159,7 @@ public final class ReadCoordinator {
         () -> {
           if (!read.isDone()
               && read.key != null
-              && table.findHighestPending(read.key, permit.cutoffNanos(), read.sessionClock)
+              && findAwaitedEntry(read.key, permit.cutoffNanos(), read.sessionClock)
                   == null) {
             awaitEntries(read, permit, List.of());
           } else if (local.getNowNanos() >= read.deadlineNanos) {

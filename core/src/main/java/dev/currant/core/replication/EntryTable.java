@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,6 +178,16 @@ public final class EntryTable {
   boolean hasPendingBackfill() {
     return listPendingEntries().stream()
         .anyMatch(inFlight -> Versions.isBackfill(inFlight.version));
+  }
+
+  /**
+   * Returns the minimum of {@code maxClock} and of {@code clockFunction} over the pending entries,
+   * or less if too many are pending. The function must return at least an entry's stamp minus 1.
+   */
+  long findLowestPendingClock(long maxClock, ToLongFunction<InFlightEntry> clockFunction) {
+    return getPendingCount() > MAX_GATE_SCAN_COUNT
+        ? Math.min(maxClock, getLowestPendingStamp() - 1)
+        : pendingByVersion.findLowestClock(maxClock, clockFunction);
   }
 
   public int getPendingCount() {

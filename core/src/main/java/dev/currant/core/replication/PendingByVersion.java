@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +56,27 @@ final class PendingByVersion {
       }
     }
     return lowestStamp;
+  }
+
+  /** See {@link EntryTable#findLowestPendingClock}. */
+  long findLowestClock(long maxClock, ToLongFunction<InFlightEntry> clockFunction) {
+    long clock = findLowestClock(lateEntries.values(), maxClock, clockFunction);
+    for (PendingQueue queue : orderedByCoordinator) {
+      clock = queue.peekFirst() == null ? clock : findLowestClock(queue.getEntries(), clock, clockFunction);
+    }
+    return clock;
+  }
+
+  private static long findLowestClock(
+      Iterable<InFlightEntry> orderedEntries, long maxClock, ToLongFunction<InFlightEntry> clockFunction) {
+    long clock = maxClock;
+    for (InFlightEntry inFlight : orderedEntries) {
+      if (inFlight.getStamp() > clock) {
+        break;
+      }
+      clock = inFlight.visible ? clock : Math.min(clock, clockFunction.applyAsLong(inFlight));
+    }
+    return clock;
   }
 
   List<InFlightEntry> listEntries() {

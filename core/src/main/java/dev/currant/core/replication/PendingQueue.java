@@ -33,6 +33,11 @@ final class PendingQueue {
     return peekFirst() == null ? null : entries.remove();
   }
 
+  /** Includes the visible entries that are not dropped yet. */
+  Iterable<InFlightEntry> getEntries() {
+    return entries;
+  }
+
   Stream<InFlightEntry> streamEntries() {
     return entries.stream().filter(inFlight -> !inFlight.visible);
   }
