@@ -34,7 +34,8 @@ public final class WriteOrder {
     /** The highest finished write that has, or may have, a version. */
     private long highestStampedSequence;
 
-    private boolean hasBlockedWrite;
+    /** The lowest write that waits for another one, or {@link Long#MAX_VALUE}. */
+    private long firstBlockedSequence = Long.MAX_VALUE;
 
     private Lane(LaneKey key) {
       this.key = key;
@@ -73,7 +74,7 @@ public final class WriteOrder {
       startNanos = nowNanos + NANOS_PER_MILLI;
     }
     if (startNanos > nowNanos) {
-      lane.hasBlockedWrite = true;
+      lane.firstBlockedSequence = Math.min(lane.firstBlockedSequence, write.sequence);
     } else {
       lane.highestAttemptedSequence = Math.max(lane.highestAttemptedSequence, write.sequence);
     }
@@ -109,13 +110,14 @@ public final class WriteOrder {
    */
   void resumeWrites(WriteRequest changedWrite) {
     Lane lane = Objects.requireNonNull(changedWrite.lane);
-    if (!lane.hasBlockedWrite) {
+    long startSequence = lane.firstBlockedSequence;
+    if (startSequence == Long.MAX_VALUE) {
       return;
     }
-    lane.hasBlockedWrite = false;
+    lane.firstBlockedSequence = Long.MAX_VALUE;
     long nowNanos = router.context.clock.getNanos();
-    for (var next = lane.writesBySequence.firstEntry();
-        next != null && !lane.hasBlockedWrite;
+    for (var next = lane.writesBySequence.ceilingEntry(startSequence);
+        next != null && lane.firstBlockedSequence == Long.MAX_VALUE;
         next = lane.writesBySequence.higherEntry(next.getKey())) {
       WriteRequest write = next.getValue();
       if (write.attemptMask == 0) {
@@ -136,7 +138,6 @@ public final class WriteOrder {
   }
 
   private long findStartNanos(WriteRequest write, Lane lane, Node node, long nowNanos) {
-    long startNanos = nowNanos;
     for (WriteRequest earlier :
         lane.writesBySequence.headMap(write.sequence, false).descendingMap().values()) {
       if (earlier.attemptMask == node.attemptBit
@@ -147,11 +148,11 @@ public final class WriteOrder {
       if ((earlier.sentMask == 0 && !earlier.abandoned) || !earlier.hasVersionBounds()) {
         return NEVER;
       }
-      if (earlier.expiryNanos <= nowNanos) {
-        router.writeFence.recordAbandonedWrite(earlier.beforeClock);
+      if (earlier.expiryNanos > nowNanos) {
+        return earlier.expiryNanos;
       }
-      startNanos = Math.max(startNanos, earlier.expiryNanos);
+      router.writeFence.recordAbandonedWrite(earlier.beforeClock);
     }
-    return startNanos;
+    return nowNanos;
   }
 }
