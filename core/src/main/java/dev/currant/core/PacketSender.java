@@ -91,9 +91,22 @@ final class PacketSender {
     return lastHeartbeatNanos[peer.index] + intervalNanos;
   }
 
+  /**
+   * The votes of a large flush queue up ahead of the next watermark, so this one must last longer.
+   * No writer waits for the backlog of a slow read replica.
+   */
+  private long predictBacklogNanos(Peer peer) {
+    if (peer.isReadReplica() && peer.pacer.isCongested()) {
+      return 0;
+    }
+    double sendSeconds = parts.commit.getUnflushedBytes() / peer.pacer.getBytesPerSecond();
+    return Math.max(0, (long) (sendSeconds * Times.SECOND) - local.config.heartbeatNanos());
+  }
+
   private void writeHeartbeat(Peer peer, long nowNanos) {
     HoldPromise promise =
-        parts.hold.announcePromise(peer, promisedExtensionNanos[peer.index], nowNanos);
+        parts.hold.announcePromise(
+            peer, promisedExtensionNanos[peer.index] + predictBacklogNanos(peer), nowNanos);
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
       sender.sealSegment();

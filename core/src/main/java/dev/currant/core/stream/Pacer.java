@@ -117,6 +117,11 @@ public final class Pacer {
     return nowNanos - echoNanos - baseDelayNanos;
   }
 
+  /** Returns whether loss or a queue has lowered the rate below its initial value. */
+  public boolean isCongested() {
+    return bytesPerSecond < INITIAL_BYTES_PER_SECOND;
+  }
+
   public double getAverageLoss() {
     return averageLoss;
   }
