@@ -144,7 +144,8 @@ public final class ReadCoordinator {
     recheckLater(read, permit, local.config.heartbeatNanos());
   }
 
-  private @Nullable InFlightEntry findAwaitedEntry(byte[] key, long cutoffNanos, long sessionClock) {
+  private @Nullable InFlightEntry findAwaitedEntry(
+      byte[] key, long cutoffNanos, long sessionClock) {
     boolean isSessionCovered = sessionClock <= gate.getSnapshot().visibleThrough();
     return table.findHighestPending(key, cutoffNanos, isSessionCovered ? 0 : sessionClock);
   }
@@ -159,8 +160,7 @@ public final class ReadCoordinator {
         () -> {
           if (!read.isDone()
               && read.key != null
-              && findAwaitedEntry(read.key, permit.cutoffNanos(), read.sessionClock)
-                  == null) {
+              && findAwaitedEntry(read.key, permit.cutoffNanos(), read.sessionClock) == null) {
             awaitEntries(read, permit, List.of());
           } else if (local.getNowNanos() >= read.deadlineNanos) {
             failRead(read);

@@ -62,13 +62,18 @@ final class PendingByVersion {
   long findLowestClock(long maxClock, ToLongFunction<InFlightEntry> clockFunction) {
     long clock = findLowestClock(lateEntries.values(), maxClock, clockFunction);
     for (PendingQueue queue : orderedByCoordinator) {
-      clock = queue.peekFirst() == null ? clock : findLowestClock(queue.getEntries(), clock, clockFunction);
+      clock =
+          queue.peekFirst() == null
+              ? clock
+              : findLowestClock(queue.getEntries(), clock, clockFunction);
     }
     return clock;
   }
 
   private static long findLowestClock(
-      Iterable<InFlightEntry> orderedEntries, long maxClock, ToLongFunction<InFlightEntry> clockFunction) {
+      Iterable<InFlightEntry> orderedEntries,
+      long maxClock,
+      ToLongFunction<InFlightEntry> clockFunction) {
     long clock = maxClock;
     for (InFlightEntry inFlight : orderedEntries) {
       if (inFlight.getStamp() > clock) {

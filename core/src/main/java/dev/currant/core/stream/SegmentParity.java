@@ -29,7 +29,7 @@ final class SegmentParity {
       }
     }
     byte[] parity = new byte[TRAILER_BYTES + maxLength];
-    addSegments(parity, number, segmentLookup::apply);
+    addSegments(parity, number, segmentLookup);
     return parity;
   }
 
@@ -49,7 +49,7 @@ final class SegmentParity {
   }
 
   private static void addSegments(
-      byte[] parity, long number, LongFunction<byte @Nullable []> segmentLookup) {
+      byte[] parity, long number, LongFunction<? extends byte @Nullable []> segmentLookup) {
     int trailerIndex = parity.length - TRAILER_BYTES;
     for (int offset : OFFSETS) {
       byte[] data = offset <= number ? segmentLookup.apply(number - offset) : null;

@@ -16,9 +16,11 @@ public sealed interface PacketSection
         PacketSection.QuorumReply {
   /** Bytes of a stream, or their {@link Section#SEGMENT_PARITY}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record Segment(int streamId, long number, boolean isParity, byte[] data) implements PacketSection {
+  record Segment(int streamId, long number, boolean isParity, byte[] data)
+      implements PacketSection {
     private static Segment decodeFrom(ByteBuffer buffer, boolean isParity) {
-      return new Segment(buffer.getInt(), buffer.getLong(), isParity, EntryRecord.decodeBytes(buffer));
+      return new Segment(
+          buffer.getInt(), buffer.getLong(), isParity, EntryRecord.decodeBytes(buffer));
     }
   }
 

@@ -82,6 +82,14 @@ final class LocalCopies {
     return null;
   }
 
+  /** Counts a suspected copy too, since most suspicions end within milliseconds. */
+  boolean hasUsableCopy(int excludedMask) {
+    return copies.stream()
+        .filter(node -> (excludedMask & node.attemptBit) == 0)
+        .anyMatch(
+            node -> node.isReady() || (copies.size() > 1 && node.getSuspectedNanos() != NEVER));
+  }
+
   /** Prepares a read for its first attempt. Later calls do nothing. */
   void startRead(Request read, long nowNanos) {
     if (copies.size() == 1 || read.localHedgeNanos != NEVER || read.attemptMask != 0) {

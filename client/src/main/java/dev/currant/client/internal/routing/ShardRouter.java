@@ -238,7 +238,7 @@ public final class ShardRouter {
     request.lastError = error;
     request.refusedMask |= node.attemptBit;
     boolean hasOtherCopy =
-        request.minimumVersions != null && localCopies.selectCopy(request.refusedMask) != null;
+        request.minimumVersions != null && localCopies.hasUsableCopy(request.refusedMask);
     if (error.getCode() == ErrorCode.UNAVAILABLE
         || (error.getCode() == ErrorCode.BUSY && hasOtherCopy)) {
       routeRequest(request, nowNanos);
