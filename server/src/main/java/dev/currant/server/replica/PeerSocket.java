@@ -59,6 +59,10 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
   private int groupBytes;
   private int groupDatagramBytes;
   private int groupPeerIndex;
+
+  /** Noted at the start of the group, since a replaced peer changes its address with its keys. */
+  private @Nullable InetSocketAddress groupAddress;
+
   private boolean segmenting =
       Transport.isEpoll() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
 
@@ -133,8 +137,8 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
     if (length == 0 || !channel.isWritable()) {
       return;
     }
-    InetSocketAddress address = peerAddresses.get(groupPeerIndex);
-    if (address.isUnresolved()) {
+    InetSocketAddress address = groupAddress;
+    if (address == null || address.isUnresolved()) {
       return;
     }
     ByteBuf content = channel.alloc().directBuffer(length, length).writeBytes(group, 0, length);
@@ -198,6 +202,7 @@ final class PeerSocket implements PeerTransport, AutoCloseable {
       if (!canJoinGroup(peerIndex, length)) {
         writeGroup();
         groupPeerIndex = peerIndex;
+        groupAddress = peerAddresses.get(peerIndex);
         groupDatagramBytes = length;
       }
       System.arraycopy(datagram, 0, group, groupBytes, length);
