@@ -217,7 +217,7 @@ def describe_traffic(
     if bounds := [read.version for read in history.reads if is_purge_bound(read)]:
         yield f"{len(bounds)} reads returned one of {len(set(bounds))} purge bounds"
         yield f"{len(history.rejected_cursors)} cursors were rejected"
-    yield f"drift repair pulled {recording.repaired_row_count} rows"
+    yield f"anti-entropy pulled {recording.repaired_row_count} rows"
     if history.feed_passes:
         yield f"{len(history.feed_passes)} passes of the changes feed"
     for state in sorted({state for state, _ in history.leased_writes}):

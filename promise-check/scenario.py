@@ -138,7 +138,7 @@ class Scenario:
 
 # Forces cache misses, stream overflows and snapshots.
 SMALL_BUFFERS = ("cache_size_mb=1", "stream_buffer_mb=4", "log_retention_mb=1")
-# Drift repair would hide a row that replication, a catch-up or a purge has lost at one node.
+# Anti-entropy would hide a row that replication, a catch-up or a purge has lost at one node.
 NO_REPAIR = ("repair_rows_per_second=0",)
 FIVE_REGIONS = ("abcde", "12,70,62,30,62,55,25,20,45,40")
 SCENARIOS = {

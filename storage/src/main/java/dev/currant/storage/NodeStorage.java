@@ -171,7 +171,7 @@ public final class NodeStorage implements AutoCloseable {
     return peerServices.createBatchTransport(network);
   }
 
-  /** Starts to serve peers as a donor, whatever the replica's state, and to repair drift. */
+  /** Starts to serve peers as a donor, whatever the replica's state, and for anti-entropy. */
   public void startPeerServices(PeerNetwork network, ReplicaAccess replica) throws IOException {
     peerServices.startServices(network, replica);
   }

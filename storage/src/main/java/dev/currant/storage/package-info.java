@@ -38,7 +38,7 @@
  * </ul>
  *
  * <p>Every start verifies the whole log. Table blocks are verified whenever they are read, which
- * drift repair does continually.
+ * anti-entropy does continually.
  *
  * <h2>INFO fields</h2>
  *
@@ -56,7 +56,7 @@
  *   <li>{@code catch_up_received_rows}, {@code catch_up_received_bytes}: Totals since the storage
  *       was opened.
  *   <li>{@code repair_passes}, {@code repair_compared_rows}, {@code repair_mismatched_ranges},
- *       {@code repair_repaired_rows}: Drift repair.
+ *       {@code repair_repaired_rows}: Anti-entropy.
  * </ul>
  */
 package dev.currant.storage;

@@ -259,7 +259,7 @@ class CatchUpTest {
   }
 
   @Test
-  void driftIsRepairedInBothDirectionsWithoutReads() throws IOException {
+  void divergenceIsRepairedInBothDirectionsWithoutReads() throws IOException {
     startRepairingPair();
     donor.saveKeys(5, 3, 50);
     donor.saveKeys(90_000, 1, 50);

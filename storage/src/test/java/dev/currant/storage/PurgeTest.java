@@ -159,7 +159,7 @@ class PurgeTest {
   }
 
   @Test
-  void driftRepairIgnoresTombstonesThatOnlyOneSideHasRemoved() throws IOException {
+  void antiEntropyIgnoresTombstonesThatOnlyOneSideHasRemoved() throws IOException {
     TestNode peer = startOutdatedNode();
     peer.lagging = false;
     List<Entry> tombstones = List.of(new Entry(createKey(0), null, shard.clock.incrementAndGet()));

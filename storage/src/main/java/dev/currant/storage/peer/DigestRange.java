@@ -5,7 +5,7 @@ import dev.currant.protocol.Versions;
 import java.nio.ByteBuffer;
 
 /**
- * The rows that one step of drift repair compares.
+ * The rows that one step of anti-entropy compares.
  *
  * @param settledClock a key with a higher version on either replica is left out
  * @param purgeBound tombstones up to it are left out

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Owns the threads and sockets of catch-up, batches, the donor and drift repair. Thread-safe. */
+/** Owns the threads and sockets of catch-up, batches, the donor and anti-entropy. Thread-safe. */
 public final class PeerServices implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerServices.class);
 
@@ -29,7 +29,7 @@ public final class PeerServices implements AutoCloseable {
   private @Nullable TcpRowBatchTransport batchTransport;
   private volatile @Nullable TcpMoveTransport moveTransport;
   private volatile @Nullable DonorServer donorServer;
-  private volatile @Nullable DriftRepair driftRepair;
+  private volatile @Nullable AntiEntropy antiEntropy;
 
   public PeerServices(
       CachedRowStore rowStore, WriteAheadLog log, Path importDirectory, int repairRowsPerSecond)
@@ -90,8 +90,8 @@ public final class PeerServices implements AutoCloseable {
     donorServer = server;
     server.startServer();
     if (repairRowsPerSecond > 0) {
-      DriftRepair repair =
-          new DriftRepair(
+      AntiEntropy repair =
+          new AntiEntropy(
               network,
               target.rowStore().getScanner(),
               target.rowStore().getSlotCopies(),
@@ -99,7 +99,7 @@ public final class PeerServices implements AutoCloseable {
               replica,
               repairCursor,
               threads);
-      driftRepair = repair;
+      antiEntropy = repair;
       repair.startRepair(repairRowsPerSecond);
     }
   }
@@ -109,8 +109,8 @@ public final class PeerServices implements AutoCloseable {
     if (moveTransport != null) {
       moveTransport.describeStatus(status);
     }
-    if (driftRepair != null) {
-      driftRepair.describeStatus(status);
+    if (antiEntropy != null) {
+      antiEntropy.describeStatus(status);
     }
   }
 
@@ -127,8 +127,8 @@ public final class PeerServices implements AutoCloseable {
       if (moveTransport != null) {
         moveTransport.close();
       }
-      if (driftRepair != null) {
-        driftRepair.close();
+      if (antiEntropy != null) {
+        antiEntropy.close();
       }
       if (donorServer != null) {
         donorServer.close();

@@ -5,7 +5,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowBatch;
 import java.util.List;
 
-/** What the donor and drift repair need from the running replica. Called on any thread. */
+/** What the donor and anti-entropy need from the running replica. Called on any thread. */
 public interface ReplicaAccess {
   /** Returns the replica's hybrid clock, which covers every installed row. */
   long getClock();

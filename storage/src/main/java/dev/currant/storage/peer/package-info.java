@@ -1,5 +1,5 @@
 /**
- * Bulk catch-up and drift repair between replicas, over TCP.
+ * Bulk catch-up and anti-entropy between replicas, over TCP.
  *
  * <h2>Catch-up</h2>
  *
@@ -21,7 +21,7 @@
  *   <li>Every frame carries the shard's fingerprint and a CRC-32C.
  * </ul>
  *
- * <h2>Drift repair</h2>
+ * <h2>Anti-entropy</h2>
  *
  * <p>A serving node compares its rows with each peer, one range at a time, at {@code
  * repair_rows_per_second} in total. The digests cover keys and versions. A key written in the last

@@ -13,7 +13,7 @@
  *
  * <p>Rows reach RocksDB every 100 ms. Above 20 MB/s they are collected in buffers of 32 MiB and
  * ingested as sorted files; level 0 is then compacted in steps of 2 GiB, checkpoints follow every
- * 512 MiB of log, and drift repair slows to a tenth. Bulk writes drop to 3 MB/s while any replica
+ * 512 MiB of log, and anti-entropy slows to a tenth. Bulk writes drop to 3 MB/s while any replica
  * has 96 MiB of unwritten rows or 300 files in level 0. At 144 MiB the replica accepts no more
  * entries.
  */

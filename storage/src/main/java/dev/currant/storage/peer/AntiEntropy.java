@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * has a higher version. Peers repeat a range that differed, which repairs the other direction. Has
  * one thread.
  */
-final class DriftRepair implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(DriftRepair.class);
+final class AntiEntropy implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AntiEntropy.class);
 
   /** Rows this much older than {@code visibleThrough} have reached every healthy replica. */
   private static final long SETTLING_NANOS = 5_000_000_000L;
@@ -53,7 +53,7 @@ final class DriftRepair implements AutoCloseable {
   private final LongAdder mismatchCount = new LongAdder();
   private final LongAdder repairedRowCount = new LongAdder();
 
-  DriftRepair(
+  AntiEntropy(
       PeerNetwork network,
       RowScanner scanner,
       SlotCopies slotCopies,
@@ -79,7 +79,7 @@ final class DriftRepair implements AutoCloseable {
             .toList();
     if (!links.isEmpty()) {
       threads.startThread(
-          "drift-repair", () -> runRepairLoop(links, Math.ceilDiv(rowsPerSecond, links.size())));
+          "anti-entropy", () -> runRepairLoop(links, Math.ceilDiv(rowsPerSecond, links.size())));
     }
   }
 
