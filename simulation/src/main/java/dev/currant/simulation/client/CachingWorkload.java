@@ -2,6 +2,7 @@ package dev.currant.simulation.client;
 
 import dev.currant.history.Operation;
 import dev.currant.protocol.SessionToken;
+import dev.currant.simulation.load.ZipfDistribution;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;

@@ -2,6 +2,9 @@ package dev.currant.simulation.client;
 
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.SessionToken;
+import dev.currant.simulation.load.Flow;
+import dev.currant.simulation.load.LoadGenerator;
+import dev.currant.simulation.load.ZipfDistribution;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Request;
@@ -13,7 +16,6 @@ import dev.currant.simulation.scenario.TrafficPhase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntSupplier;
 
 /** Generates the open-loop traffic of a scenario, and the reads that follow replies. */
 public final class Workload {
@@ -38,6 +40,7 @@ public final class Workload {
   private final SimulationContext context;
   private final SplittableRandom random;
   private final Clients clients;
+  private final LoadGenerator generator;
 
   /** Each of the first N uses one node only, so its token never makes that node wait. */
   private final List<Session> sessions = new ArrayList<>();
@@ -50,6 +53,7 @@ public final class Workload {
     this.context = shard.getContext();
     this.random = context.random();
     this.clients = clients;
+    this.generator = new LoadGenerator(context.events(), random, scenario.replicaCount);
     for (int sessionId = 0; sessionId < SESSION_COUNT; sessionId++) {
       sessions.add(new Session(sessionId, new SessionToken("simulation", scenario.replicaCount)));
     }
@@ -57,34 +61,35 @@ public final class Workload {
 
   public void scheduleTraffic() {
     for (TrafficPhase phase : scenario.trafficPhases) {
-      IntSupplier readKeys = createKeySupplier(phase, phase.readSkew());
-      IntSupplier writeKeys = createKeySupplier(phase, phase.writeSkew());
-      scheduleArrivals(phase, phase.readsPerSecond(), () -> sendRead(readKeys.getAsInt()));
-      scheduleArrivals(phase, phase.writesPerSecond(), () -> sendWrites(writeKeys, phase));
+      generator.scheduleFlow(createFlow(phase, /* isWrite= */ false), this::sendRead);
+      Flow writes = createFlow(phase, /* isWrite= */ true);
+      writes.isFollowedAt = _ -> context.drawBoolean(phase.followerProbability());
+      generator.scheduleFlow(
+          writes, (keyIndex, regionIndex) -> sendWrites(writes, keyIndex, regionIndex));
     }
   }
 
-  private IntSupplier createKeySupplier(TrafficPhase phase, double skew) {
-    ZipfDistribution keys = new ZipfDistribution(phase.keyCount(), skew);
-    return () -> phase.firstKeyIndex() + keys.drawKeyIndex(random);
+  private Flow createFlow(TrafficPhase phase, boolean isWrite) {
+    ZipfDistribution keys =
+        new ZipfDistribution(phase.keyCount(), isWrite ? phase.writeSkew() : phase.readSkew());
+    return new Flow(
+        isWrite,
+        phase.startNanos(),
+        phase.endNanos(),
+        isWrite ? phase.writesPerSecond() : phase.readsPerSecond(),
+        () -> phase.firstKeyIndex() + keys.drawKeyIndex(random));
   }
 
-  private void scheduleArrivals(TrafficPhase phase, double ratePerSecond, Runnable action) {
-    context
-        .events()
-        .scheduleArrivals(random, phase.startNanos(), phase.endNanos(), ratePerSecond, action);
-  }
-
-  private void sendRead(int keyIndex) {
-    Call call = createRoutedCall(false, keyIndex);
+  private void sendRead(int keyIndex, int regionIndex) {
+    Call call = createRoutedCall(false, keyIndex, regionIndex);
     drawReadOptions(call);
     call.completionListener = this::followInSession;
     clients.sendCall(call);
   }
 
   /** Sends one write, or a batch in which a key can occur twice. */
-  private void sendWrites(IntSupplier keys, TrafficPhase phase) {
-    Call first = createRoutedCall(true, keys.getAsInt());
+  private void sendWrites(Flow flow, int keyIndex, int regionIndex) {
+    Call first = createRoutedCall(true, keyIndex, regionIndex);
     first.isBackfill =
         context.getNowNanos() < scenario.backfillEndNanos
             ? isBackfilledKey(first.keyIndex) != context.drawBoolean(BACKFILL_PROBABILITY)
@@ -93,7 +98,7 @@ public final class Workload {
     if (context.drawBoolean(BATCH_PROBABILITY)) {
       first.batchId = ++lastBatchId;
       for (int remaining = random.nextInt(MAX_BATCH_ROW_COUNT); remaining > 0; remaining--) {
-        Call call = new Call(clients, true, keys.getAsInt(), first.regionIndex);
+        Call call = new Call(clients, true, flow.keyIndexes.getAsInt(), first.regionIndex);
         call.nodeIndex = first.nodeIndex;
         call.session = first.session;
         call.timeoutNanos = first.timeoutNanos;
@@ -104,7 +109,7 @@ public final class Workload {
         }
       }
     }
-    calls.forEach(call -> followOutcome(call, phase));
+    calls.forEach(call -> followOutcome(call, flow));
     clients.sendCalls(calls);
   }
 
@@ -112,18 +117,18 @@ public final class Workload {
     return keyIndex % BACKFILLED_KEY_INTERVAL == 2;
   }
 
-  private void followOutcome(Call call, TrafficPhase phase) {
+  private void followOutcome(Call call, Flow flow) {
     call.completionListener =
         _ -> {
           followInSession(call);
-          if (call.hasSucceeded() && context.drawBoolean(phase.followerProbability())) {
-            context.events().scheduleAfter(1, () -> followWrite(call));
+          if (call.hasSucceeded()) {
+            generator.maybeScheduleFollower(flow, () -> followWrite(call));
           }
         };
   }
 
-  private Call createRoutedCall(boolean isWrite, int keyIndex) {
-    Call call = new Call(clients, isWrite, keyIndex, random.nextInt(scenario.replicaCount));
+  private Call createRoutedCall(boolean isWrite, int keyIndex, int regionIndex) {
+    Call call = new Call(clients, isWrite, keyIndex, regionIndex);
     if (context.drawBoolean(scenario.remoteRequestProbability)
         || (isSuspected(shard.getNode(call.nodeIndex))
             && context.drawBoolean(FAILOVER_PROBABILITY))) {

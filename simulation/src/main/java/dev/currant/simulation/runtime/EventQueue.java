@@ -1,7 +1,6 @@
 package dev.currant.simulation.runtime;
 
 import java.util.Arrays;
-import java.util.random.RandomGenerator;
 
 /**
  * True time and the events ahead of it. Events with equal times run in the order of scheduling. One
@@ -50,24 +49,6 @@ public final class EventQueue {
     eventTimes[index] = eventNanos;
     eventSequences[index] = nextSequence++;
     eventActions[index] = action;
-  }
-
-  /** Schedules {@code action} at each arrival of a Poisson process between the two times. */
-  public void scheduleArrivals(
-      RandomGenerator random,
-      long startNanos,
-      long endNanos,
-      double ratePerSecond,
-      Runnable action) {
-    double arrivalNanos = startNanos + random.nextExponential() * Durations.SECOND / ratePerSecond;
-    if (arrivalNanos < endNanos) {
-      scheduleAt(
-          (long) arrivalNanos,
-          () -> {
-            action.run();
-            scheduleArrivals(random, (long) arrivalNanos, endNanos, ratePerSecond, action);
-          });
-    }
   }
 
   /** Runs events until one of them calls {@link #stopRun}. */

@@ -3,7 +3,7 @@ package dev.currant.simulation.traffic;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.protocol.Versions;
-import dev.currant.simulation.client.ZipfDistribution;
+import dev.currant.simulation.load.ZipfDistribution;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.storage.Catalog;

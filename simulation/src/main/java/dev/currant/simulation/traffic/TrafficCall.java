@@ -9,6 +9,7 @@ import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
 import dev.currant.simulation.client.RecordedCall;
+import dev.currant.simulation.load.Flow;
 import dev.currant.simulation.runtime.MachineClock;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;

@@ -2,6 +2,7 @@ package dev.currant.simulation.traffic;
 
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
+import dev.currant.simulation.load.Flow;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
@@ -18,6 +19,8 @@ import java.util.function.IntSupplier;
  * are seconds from the scenario's event. Key index 0 is the most read and most written.
  */
 final class TrafficPlan {
+  static final int FAR_REGION = 2;
+
   /** Latency is measured from the event for this long, and then the traffic ends. */
   static final int MEASURED_SECONDS = 20;
 
@@ -72,12 +75,24 @@ final class TrafficPlan {
   }
 
   Flow addReads(double start, double end, double readsPerSecond, IntSupplier keyIndexes) {
-    flows.add(new Flow(false, Math.max(start, -warmUpSeconds), end, readsPerSecond, keyIndexes));
+    flows.add(
+        new Flow(
+            false,
+            convertToNanos(Math.max(start, -warmUpSeconds)),
+            convertToNanos(end),
+            readsPerSecond,
+            keyIndexes));
     return flows.getLast();
   }
 
   Flow addWrites(double start, double end, double writesPerSecond, IntSupplier keyIndexes) {
-    flows.add(new Flow(true, Math.max(start, -warmUpSeconds), end, writesPerSecond, keyIndexes));
+    flows.add(
+        new Flow(
+            true,
+            convertToNanos(Math.max(start, -warmUpSeconds)),
+            convertToNanos(end),
+            writesPerSecond,
+            keyIndexes));
     return flows.getLast();
   }
 
@@ -98,14 +113,14 @@ final class TrafficPlan {
     Flow writes =
         addWrites(
             start, MEASURED_SECONDS, writesPerSecond, createKeyCycle(coldKeyCount, coldKeyCount));
-    writes.regionCount = Flow.FAR_REGION;
-    writes.isFollowedAt = isFollowedAt;
+    writes.regionCount = TrafficPlan.FAR_REGION;
+    writes.isFollowedAt = nanos -> isFollowedAt.test(convertToSeconds(nanos));
     return writes;
   }
 
   /** Applies a link fault between the far region and each near one. */
   void addFarLinkFaults(FaultKind kind, double start, double durationSeconds, long magnitude) {
-    for (int region = 0; region < Flow.FAR_REGION; region++) {
+    for (int region = 0; region < TrafficPlan.FAR_REGION; region++) {
       addFault(kind, start, durationSeconds, region, magnitude);
     }
   }
@@ -114,7 +129,8 @@ final class TrafficPlan {
   void addFault(FaultKind kind, double start, double durationSeconds, int region, long magnitude) {
     long durationNanos = (long) (durationSeconds * SECOND);
     scenario.faults.add(
-        new Fault(kind, convertToNanos(start), durationNanos, region, Flow.FAR_REGION, magnitude));
+        new Fault(
+            kind, convertToNanos(start), durationNanos, region, TrafficPlan.FAR_REGION, magnitude));
   }
 
   /** Returns the one key outside the catalog, which was never read or written. */
@@ -124,7 +140,7 @@ final class TrafficPlan {
 
   /** Returns after how long the far region notices a stall of both its links. */
   double getFarDelaySeconds() {
-    long[] delayNanos = scenario.delayNanos[Flow.FAR_REGION];
+    long[] delayNanos = scenario.delayNanos[TrafficPlan.FAR_REGION];
     return (double) Math.min(delayNanos[0], delayNanos[1]) / SECOND;
   }
 

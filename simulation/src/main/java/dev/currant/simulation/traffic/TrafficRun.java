@@ -6,6 +6,8 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.OperationBuffer;
 import dev.currant.protocol.Versions;
+import dev.currant.simulation.load.Flow;
+import dev.currant.simulation.load.LoadGenerator;
 import dev.currant.simulation.node.Cluster;
 import dev.currant.simulation.node.FaultInjector;
 import dev.currant.simulation.node.Node;
@@ -32,6 +34,7 @@ public final class TrafficRun {
   private final TrafficPlan plan;
   private final EventQueue events = new EventQueue();
   private final Shard shard;
+  private final LoadGenerator generator;
   private final HistoryChecker checker;
   private final TrafficStatistics statistics;
   private final IdealGate idealGate;
@@ -48,6 +51,7 @@ public final class TrafficRun {
 
   private TrafficRun(TrafficSettings settings) {
     plan = new TrafficPlan(settings);
+    generator = new LoadGenerator(events, plan.random, plan.scenario.replicaCount);
     SplittableRandom random = new SplittableRandom(settings.seed());
     shard =
         new Cluster(new SimulationContext(events, random, new Trace(events, null)), plan.scenario)
@@ -69,15 +73,8 @@ public final class TrafficRun {
     shard.getVoters().forEach(voter -> clients.add(new RegionClient(shard, voter.getIndex())));
     new FaultInjector(shard).scheduleFaults(() -> {});
     for (Flow flow : plan.flows) {
-      events.scheduleArrivals(
-          plan.random,
-          plan.convertToNanos(flow.startSeconds),
-          plan.convertToNanos(flow.endSeconds),
-          flow.requestsPerSecond,
-          () -> {
-            int regionIndex = plan.random.nextInt(flow.regionCount);
-            sendCall(flow, flow.isWrite, flow.keyIndexes.getAsInt(), regionIndex);
-          });
+      generator.scheduleFlow(
+          flow, (keyIndex, regionIndex) -> sendCall(flow, flow.isWrite, keyIndex, regionIndex));
     }
     checkHistoryPeriodically();
     events.scheduleAt(
@@ -101,7 +98,7 @@ public final class TrafficRun {
                 KeySpace.decodeKeyIndex(entry.getKey()), entry.getVersion(), Math::max);
           }
         });
-    if (node.getIndex() == Flow.FAR_REGION) {
+    if (node.getIndex() == TrafficPlan.FAR_REGION) {
       idealGate.sampleGapPeriodically(process.getReplica(), shard);
     }
   }
@@ -132,11 +129,8 @@ public final class TrafficRun {
     statistics.addCall(call);
     if (call.isWrite() && call.errorCode == null) {
       acknowledgedVersions.mergeLong(call.keyIndex, call.version, Math::max);
-      if (call.flow.isFollowedAt.test(plan.convertToSeconds(call.receivedNanos))) {
-        events.scheduleAfter(
-            call.flow.followerDelayNanos,
-            () -> sendCall(call.flow, false, call.keyIndex, Flow.FAR_REGION));
-      }
+      generator.maybeScheduleFollower(
+          call.flow, () -> sendCall(call.flow, false, call.keyIndex, TrafficPlan.FAR_REGION));
     }
   }
 

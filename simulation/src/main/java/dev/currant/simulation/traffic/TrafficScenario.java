@@ -2,11 +2,12 @@ package dev.currant.simulation.traffic;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
-import static dev.currant.simulation.traffic.Flow.FAR_REGION;
 import static dev.currant.simulation.traffic.NodeOutages.addReadReplicasAndSale;
+import static dev.currant.simulation.traffic.TrafficPlan.FAR_REGION;
 import static dev.currant.simulation.traffic.TrafficPlan.MEASURED_SECONDS;
 
 import dev.currant.core.api.IdlePolicy;
+import dev.currant.simulation.load.Flow;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.storage.StorageProfile;
@@ -204,7 +205,7 @@ public enum TrafficScenario {
 
   /** Without writes during the first cut, the calibration has no reason to refuse reads. */
   private static void addFollowersAfterCut(TrafficPlan plan) {
-    plan.standardWrites.endSeconds = -1;
+    plan.standardWrites.endNanos = plan.convertToNanos(-1);
     plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, 0, 2, 0);
     plan.addFarLinkFaults(FaultKind.ONE_WAY_CUT, 2.5, 0.3, 0);
     plan.addFollowedWrites(2.5, 1500, _ -> true);
@@ -220,7 +221,7 @@ public enum TrafficScenario {
     plan.scenario.idlePolicy = new IdlePolicy(SECOND, MILLISECOND);
     plan.addReads(-plan.warmUpSeconds, 0, StandardMix.READS_PER_SECOND / 2, plan::drawColdKey);
     // Other reads would take the share before the followers do.
-    plan.standardReads.endSeconds = 0;
+    plan.standardReads.endNanos = plan.convertToNanos(0);
     long flushNanos = MILLISECOND / 10;
     plan.scenario.storageProfile = new StorageProfile(flushNanos, Integer.MAX_VALUE, 0);
     double voteDelaySeconds = (double) (plan.scenario.delayNanos[0][1] + 2 * flushNanos) / SECOND;

@@ -66,7 +66,8 @@ final class TrafficStatistics {
     long latencyNanos = failed ? Long.MAX_VALUE : call.receivedNanos - call.sentNanos;
     if (call.isWrite()) {
       if (call.flow.equals(plan.standardWrites) && call.nodeIndex == call.regionIndex) {
-        (call.nodeIndex == Flow.FAR_REGION ? farWriteNanos : nearWriteNanos).add(latencyNanos);
+        (call.nodeIndex == TrafficPlan.FAR_REGION ? farWriteNanos : nearWriteNanos)
+            .add(latencyNanos);
       }
       return;
     }
@@ -88,7 +89,7 @@ final class TrafficStatistics {
       firstStaleFollowerNanos = Math.min(firstStaleFollowerNanos, read.sentNanos);
       lastStaleFollowerNanos = Math.max(lastStaleFollowerNanos, read.sentNanos);
     }
-    if (read.regionIndex == Flow.FAR_REGION) {
+    if (read.regionIndex == TrafficPlan.FAR_REGION) {
       boolean estimated = read.path == ReadPath.ESTIMATE && !slow;
       estimatedFarReads.addSample(estimated);
       if (read.flow.equals(plan.standardReads)

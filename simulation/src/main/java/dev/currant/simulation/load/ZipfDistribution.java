@@ -1,4 +1,4 @@
-package dev.currant.simulation.client;
+package dev.currant.simulation.load;
 
 import java.util.random.RandomGenerator;
 
