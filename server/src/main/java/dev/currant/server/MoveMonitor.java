@@ -1,4 +1,5 @@
 package dev.currant.server;
+import dev.currant.server.command.VersionNotice;
 
 import dev.currant.core.move.SlotMove;
 import dev.currant.server.command.NodeServices;
@@ -9,17 +10,19 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Records the end of this shard's slot move in the topology. Its thread sleeps between moves. */
+/** Tells clients of this shard's handoff, and records its end in the topology. Its thread sleeps between moves. */
 final class MoveMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MoveMonitor.class);
-  private static final long CHECK_INTERVAL_NANOS = 50_000_000;
+  private static final long CHECK_INTERVAL_NANOS = 10_000_000;
   private static final long RETRY_DELAY_NANOS = 5_000_000_000L;
 
   private final NodeServices services;
   private final Thread thread =
       Thread.ofPlatform().name("currant-moves").daemon().unstarted(this::runChecks);
 
-  MoveMonitor(NodeServices services) {
+  private long notifiedVersion;
+
+MoveMonitor(NodeServices services) {
     this.services = services;
     services.membership().addListener(_ -> LockSupport.unpark(thread));
     thread.start();
@@ -59,6 +62,11 @@ final class MoveMonitor implements AutoCloseable {
   private void checkMove(NodeConfig config, SlotMove move) throws IOException {
     // The first request that is forwarded after the handoff must not wait for a TLS handshake.
     var _ = services.forwarder().probeShard(move.destinationShard());
+    long version = services.getClientTopology().topologyVersion();
+    if (version > notifiedVersion) {
+      notifiedVersion = version;
+      VersionNotice.notifyClients(services.ioThreads(), version);
+    }
     ReplicaInstance instance = services.supervisor().getInstance();
     if (instance != null && move.equals(instance.replica().getSlotAccess().findCompletedMove())) {
       services.membership().mergeTopology(config.getTopology().completeMove(move));

@@ -69,7 +69,7 @@ final class ClusterCommands {
 
   void executeTopology() {
     NodeConfig config = services.config();
-    Topology topology = config.getTopology();
+    Topology topology = services.getClientTopology();
     boolean listsReadReplicas =
         arguments.getCount() == 3 && arguments.getText(2).equalsIgnoreCase("READREPLICAS");
     if (arguments.getCount() > 2 && !listsReadReplicas) {

@@ -79,7 +79,7 @@ final class NodeCommands {
     if (arguments.getCount() == 3) {
       session.activity.topologyVersion =
           arguments.parseInteger(2, "topology version", 0, Long.MAX_VALUE);
-      topologyVersion = OptionalLong.of(services.config().getTopology().topologyVersion());
+      topologyVersion = OptionalLong.of(services.getClientTopology().topologyVersion());
     }
     session.activity.hasFixedSlotMap = tagged && !namesCluster;
     ReplicaInstance instance = services.supervisor().getInstance();

@@ -1,4 +1,5 @@
 package dev.currant.server.command;
+import dev.currant.server.config.Topology;
 
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
@@ -43,6 +44,12 @@ public record NodeServices(
   /** Returns the current configuration, whose topology changes with the set of nodes. */
   public NodeConfig config() {
     return membership.getConfig();
+  }
+
+  /** Returns the topology by which clients should route, which can be one handoff ahead. */
+  public Topology getClientTopology() {
+    ReplicaInstance instance = supervisor.getInstance();
+    return instance == null ? config().getTopology() : forwarder.getRouting().selectClientTopology(instance.getSlotAccess());
   }
 
   /** Returns whether the node has no unready reason and hears the peers that reads need. */

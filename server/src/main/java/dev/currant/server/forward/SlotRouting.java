@@ -24,6 +24,8 @@ public final class SlotRouting {
   private final @Nullable SlotMove ownMove;
   private final int firstMovingSlot;
   private final SlotMap mapAfterOwnMove;
+private final Topology topology;
+private final Topology topologyAfterOwnMove;
   private final long[] formerSlotEndNanos = new long[Slots.SLOT_COUNT];
 
   SlotRouting(NodeConfig config, @Nullable SlotRouting previous) {
@@ -32,8 +34,10 @@ public final class SlotRouting {
     map = new SlotMap(config.getTopology());
     ownMove = config.getTopology().findActiveMove(shardIndex);
     firstMovingSlot = ownMove == null ? 0 : ownMove.slots().nextSetBit(0);
-    mapAfterOwnMove =
-        ownMove == null ? map : new SlotMap(config.getTopology().completeMove(ownMove));
+    topology = config.getTopology();
+topologyAfterOwnMove = ownMove == null ? topology : topology.completeMove(ownMove);
+mapAfterOwnMove =
+        ownMove == null ? map : new SlotMap(topologyAfterOwnMove);
     long nowNanos = System.nanoTime();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
       if (previous != null && previous.map.getOwner(slot) == shardIndex) {
@@ -49,6 +53,12 @@ public final class SlotRouting {
     return ownMove != null && access != null && access.getEpoch(firstMovingSlot) >= ownMove.epoch()
         ? mapAfterOwnMove
         : map;
+  }
+
+  /** Both shards answer reads for a moment. A client that changes then needs no forwarding. */
+  public Topology selectClientTopology(SlotAccess access) {
+    boolean readsIncomingSlots = ownMove != null && ownMove.destinationShard() == shardIndex && access.getMoveEpoch() == ownMove.epoch() && access.canRead(firstMovingSlot);
+    return readsIncomingSlots || !selectMap(access).equals(map) ? topologyAfterOwnMove : topology;
   }
 
   public boolean wasOwnedRecently(int slot, long nowNanos) {

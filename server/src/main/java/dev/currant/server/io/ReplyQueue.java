@@ -77,6 +77,14 @@ public final class ReplyQueue {
     }
   }
 
+  /** Sends a tagged reply that answers no command. */
+  public void addNotice(byte[] encodedReply) {
+    PendingReply reply = new EncodedReply(this);
+    reply.prefix = encodedReply;
+    completedTaggedReplies.add(reply);
+    flushRequester.run();
+  }
+
   /** Starts a request, or refuses it; the writer holds the tag, if any, from {@code start} on. */
   public void addPendingReply(int start, boolean tagged, PendingReply reply) {
     totalReadCount += reply.isRead() ? 1 : 0;

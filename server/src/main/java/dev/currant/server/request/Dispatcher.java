@@ -229,14 +229,22 @@ public final class Dispatcher {
   }
 
   void attemptOperation(Operation operation, long nowNanos) {
-    RequestSettings settings = operation.request.settings;
-    if (rejectLateOperation(operation, nowNanos)
-        || (operation.write && handoffQueue.tryDeferWrite(operation))) {
-      return;
+    if (!rejectLateOperation(operation, nowNanos) && !(operation.write && handoffQueue.tryDeferWrite(operation))) {
+      routeOperation(operation, nowNanos);
     }
+  }
+
+  void resumeWrite(Operation write, long nowNanos) {
+    if (!rejectLateOperation(write, nowNanos)) {
+      routeOperation(write, nowNanos);
+    }
+  }
+
+  private void routeOperation(Operation operation, long nowNanos) {
     if (operation.write) {
       inheritWriteFence(operation.slot);
     }
+    RequestSettings settings = operation.request.settings;
     LocalReplicaView replica = getServingView();
     if (replica == null
         || !(operation.write ? ownsSlot(operation.slot) : replica.slots().canRead(operation.slot))
@@ -329,9 +337,7 @@ public final class Dispatcher {
     operation.coordinator = null;
     if (code != ErrorCode.UNAVAILABLE) {
       finishAttempt(operation, Outcome.createFailure(code, message));
-    } else if (operation.write && isInHandoff(operation.slot)) {
-      handoffQueue.addWrite(operation);
-    } else if (!rejectLateOperation(operation, System.nanoTime())) {
+    } else if (!rejectLateOperation(operation, System.nanoTime()) && !(operation.write && handoffQueue.tryDeferWrite(operation))) {
       forwardOperation(operation, message);
     }
   }

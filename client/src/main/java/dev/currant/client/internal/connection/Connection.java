@@ -286,7 +286,11 @@ public final class Connection {
       sender.window.recordProbeReply(detector.getShortestRoundTripNanos());
       return;
     }
-    if (tag == RequestEncoder.LEASE_TAG && leases != null) {
+    if (tag == HealthReply.VERSION_NOTICE_TAG && error == null) {
+node.reportTopologyVersion(reader.readInteger());
+return;
+}
+if (tag == RequestEncoder.LEASE_TAG && leases != null) {
       leases.receiveGrant(error == null ? reader.readLeaseGrant() : null);
       return;
     }

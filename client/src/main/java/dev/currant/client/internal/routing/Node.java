@@ -86,9 +86,9 @@ public final class Node extends TimerWheel.Timer {
     loop.timers.scheduleTimer(this, 0);
   }
 
-  /** Tells the client's refresher the version that this node has reported. */
+  /** Another region's node could name an owner whose copy in this region is not readable yet. */
   public void reportTopologyVersion(long version) {
-    context.refresher.reportVersion(version, getAddress().socketAddress());
+    if (isInClientRegion()) {context.refresher.reportVersion(version, getAddress().socketAddress());}
   }
 
   public boolean isInClientRegion() {
