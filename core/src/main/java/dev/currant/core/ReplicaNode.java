@@ -121,6 +121,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public void setAnsweringNodeCount(int nodeCount) {
+    parts.estimator.getErrorBudget().setAnsweringNodeCount(nodeCount);
+  }
+
+  @Override
   public void receiveMoveMessage(byte[] message) {
     parts.mover.receiveMessage(message);
   }

@@ -36,6 +36,9 @@ public interface Replica {
   /** Sets the move from or to this shard that has been chosen and is not complete, or null. */
   void setActiveMove(@Nullable SlotMove move);
 
+  /** Changes {@link ReplicaConfig#answeringNodeCount} when shards are added or removed. */
+  void setAnsweringNodeCount(int nodeCount);
+
   /** Receives what a member of another shard passed to its {@code MoveTransport}. Thread-safe. */
   void receiveMoveMessage(byte[] message);
 

@@ -37,7 +37,7 @@ public final class ErrorBudget {
   private static final long MIN_STATISTICAL_ERROR_RATE = ERROR_RATE_SCALE / 10_000;
 
   private final boolean strict;
-  private final int answeringNodeCount;
+  private volatile int answeringNodeCount;
   private final AtomicInteger unverifiedCount = new AtomicInteger();
   private final StaleCounter overallCounter = new StaleCounter(false);
   private final StaleCounterTable countersByConfidence;
@@ -53,6 +53,10 @@ public final class ErrorBudget {
     this.strict = config.ackHold() == AckHold.ALWAYS;
     this.answeringNodeCount = config.answeringNodeCount();
     this.countersByConfidence = new StaleCounterTable(strict);
+  }
+
+  public void setAnsweringNodeCount(int nodeCount) {
+    answeringNodeCount = nodeCount;
   }
 
   public boolean isStrict() {

@@ -112,6 +112,12 @@ class ErrorBudgetTest {
   }
 
   @Test
+  void shareShrinksWhenShardsAreAdded() {
+    budget.setAnsweringNodeCount(9);
+    assertThat(spendShare(CONFIDENCE)).isEqualTo(SHARE / 3);
+  }
+
+  @Test
   void assumesThatAnEvictedConfidenceSpentTheShare() {
     spendShare(CONFIDENCE);
     for (int index = 1; index <= StaleCounterTable.MAX_COUNTER_COUNT; index++) {

@@ -43,10 +43,14 @@ public record ReplicaInstance(
     return overloadSignal.getAsBoolean();
   }
 
-  /** Tells the replica which of the topology's active moves involves its shard. */
-  void updateActiveMove(NodeConfig config) {
+  /** Tells the replica its shard's active move, and the size of the cluster. */
+  void applyTopology(NodeConfig config) {
     SlotMove activeMove = config.getTopology().findActiveMove(config.getNode().shard());
-    executor.execute(() -> replica.setActiveMove(activeMove));
+    executor.execute(
+        () -> {
+          replica.setAnsweringNodeCount(config.getTopology().countAnsweringNodes());
+          replica.setActiveMove(activeMove);
+        });
   }
 
   @Override

@@ -221,7 +221,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       NodeConfig latestConfig = links.getLatestConfig();
       if (!latestConfig.equals(moveConfig)) {
         moveConfig = latestConfig;
-        watched.updateActiveMove(latestConfig);
+        watched.applyTopology(latestConfig);
       }
       if (links.hasOtherMembers(latestConfig)) {
         // What it has caught up on from the replaced node says nothing about the successor's votes.
