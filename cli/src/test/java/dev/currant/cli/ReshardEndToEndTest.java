@@ -170,6 +170,11 @@ class ReshardEndToEndTest {
       }
       startCluster();
       reshardCluster("--shards=1");
+      // This process has never known the previous owner of the key.
+      nodes.killNode("b0");
+      startCluster();
+      assertThat(cluster.requestUntilAnswered("b", "SET " + MOVING_KEY + " value"))
+          .isEqualTo("+OK");
 
       assertThat(traffic.checkHistory().findBrokenVerdicts()).isEmpty();
     }

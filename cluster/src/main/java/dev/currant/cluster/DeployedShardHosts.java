@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -81,9 +82,10 @@ public final class DeployedShardHosts implements ShardHosts {
   }
 
   @Override
-  public String describeStart(Topology.Node node) {
-    return "on %s, run 'currant server --config %s.conf' with copies of that file, %s and the secret files"
-        .formatted(node.getAddress(node.region()).host(), node.id(), files.topologyFile());
+  public Optional<String> describeStart(Topology.Node node) {
+    return Optional.of(
+        "on %s, run 'currant server --config %s.conf' with copies of that file, %s and the secret files"
+            .formatted(node.getAddress(node.region()).host(), node.id(), files.topologyFile()));
   }
 
   private NodeSettings readTemplate(Topology topology, String region) {

@@ -10,6 +10,7 @@ import dev.currant.server.config.Topology;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Starts and stops the nodes of a local cluster as its shards are added and removed. */
@@ -63,9 +64,12 @@ record LocalShardHosts(ClusterDirectory directory) implements ShardHosts {
   }
 
   @Override
-  public String describeStart(Topology.Node node) {
-    return "unless it is starting, see %s and run 'cluster start-node %s'"
-        .formatted(directory.getLogFile(node.id()), node.id());
+  public Optional<String> describeStart(Topology.Node node) throws IOException {
+    JvmProcess process = ClusterProcesses.readProcesses(directory).getNodeProcess(node.id());
+    return process.isRunning()
+        ? Optional.empty()
+        : Optional.of(
+            "see %s, and run 'cluster start-node %s'".formatted(process.logFile(), node.id()));
   }
 
   private void removeNodes(ClusterProcesses processes, int shardCount) throws IOException {

@@ -10,9 +10,9 @@ import java.util.OptionalLong;
  */
 public record HealthReply(boolean degraded, OptionalLong shardClock, OptionalLong topologyVersion) {
   /** The tag of the unrequested reply that gives a later version to a client that sent its own. */
-public static final long VERSION_NOTICE_TAG = (1L << Integer.SIZE) + 1;
+  public static final long VERSION_NOTICE_TAG = (1L << Integer.SIZE) + 1;
 
-private static final String DEGRADED = "DEGRADED";
+  private static final String DEGRADED = "DEGRADED";
 
   /**
    * Parses the result of {@link #formatText}.

@@ -1,8 +1,8 @@
 package dev.currant.server;
-import dev.currant.server.command.VersionNotice;
 
 import dev.currant.core.move.SlotMove;
 import dev.currant.server.command.NodeServices;
+import dev.currant.server.command.VersionNotice;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.replica.ReplicaInstance;
 import java.io.IOException;
@@ -10,7 +10,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells clients of this shard's handoff, and records its end in the topology. Its thread sleeps between moves. */
+/**
+ * Tells clients of this shard's handoff, and records its end in the topology. Its thread sleeps
+ * between moves.
+ */
 final class MoveMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MoveMonitor.class);
   private static final long CHECK_INTERVAL_NANOS = 10_000_000;
@@ -22,7 +25,7 @@ final class MoveMonitor implements AutoCloseable {
 
   private long notifiedVersion;
 
-MoveMonitor(NodeServices services) {
+  MoveMonitor(NodeServices services) {
     this.services = services;
     services.membership().addListener(_ -> LockSupport.unpark(thread));
     thread.start();

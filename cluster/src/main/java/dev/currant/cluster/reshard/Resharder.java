@@ -246,12 +246,14 @@ public final class Resharder {
     return NodeProbe.probeNodes(nodes, publisher.credentials());
   }
 
-  private String describeAbsentNodes(List<NodeStatus> statuses) {
+  private String describeAbsentNodes(List<NodeStatus> statuses) throws IOException {
     StringBuilder text = new StringBuilder();
     for (NodeStatus status : statuses) {
       if (status.state() == NodeState.DOWN) {
-        String advice = hosts.describeStart(topology.getNode(status.nodeId()));
-        text.append("%n  %s is down; %s".formatted(status.nodeId(), advice));
+        hosts
+            .describeStart(topology.getNode(status.nodeId()))
+            .ifPresent(
+                advice -> text.append("%n  %s is down; %s".formatted(status.nodeId(), advice)));
       } else if (status.state() == NodeState.UNRESPONSIVE) {
         String detail = status.detail().replaceAll("\\p{Cc}", "?");
         text.append("%n  %s does not answer: %s".formatted(status.nodeId(), detail));

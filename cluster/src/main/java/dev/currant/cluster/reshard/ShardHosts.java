@@ -3,6 +3,7 @@ package dev.currant.cluster.reshard;
 import dev.currant.server.config.Topology;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Where a cluster's nodes run: on this machine, or on hosts that an operator manages. */
 public interface ShardHosts {
@@ -17,6 +18,6 @@ public interface ShardHosts {
   /** Makes the cluster's files, and the processes if it manages them, match. Idempotent. */
   void applyTopology(Topology topology) throws IOException;
 
-  /** Tells the operator how to start {@code node}. */
-  String describeStart(Topology.Node node);
+  /** Tells the operator how to start {@code node}, unless it is known to be starting. */
+  Optional<String> describeStart(Topology.Node node) throws IOException;
 }

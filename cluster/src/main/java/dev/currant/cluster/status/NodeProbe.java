@@ -75,40 +75,40 @@ public final class NodeProbe {
   /** Returns the reply to {@code DIGEST}, for which the node reads all of its rows. */
   public static String requestDigest(Address address, ClientCredentials credentials)
       throws IOException {
-    return requestText(address, credentials, "DIGEST", DIGEST_TIMEOUT_MILLIS);
+    return requestText(address, credentials, DIGEST_TIMEOUT_MILLIS, "DIGEST");
   }
 
   /** Returns the reply to {@code CLIENT LIST}. */
   public static String requestClientList(Address address, ClientCredentials credentials)
       throws IOException {
-    return requestText(address, credentials, "CLIENT LIST", TIMEOUT_MILLIS);
+    return requestText(address, credentials, TIMEOUT_MILLIS, "CLIENT", "LIST");
   }
 
   private static String requestText(
-      Address address, ClientCredentials credentials, String command, int timeoutMillis)
+      Address address, ClientCredentials credentials, int timeoutMillis, String... command)
       throws IOException {
     String password = credentials.password();
     try (Socket socket = credentials.openSocket(address, TIMEOUT_MILLIS)) {
       socket.setSoTimeout(timeoutMillis);
-      socket.getOutputStream().write(encodeRequests(password, command + "\r\n"));
+      socket.getOutputStream().write(encodeRequests(password, encodeCommand(command)));
       InputStream input = new BufferedInputStream(socket.getInputStream());
       if (password != null && readLine(input).startsWith("-WRONGPASS ")) {
         throw new IOException("the password is wrong");
       }
-      return readBulkString(input, command);
+      return readBulkString(input, command[0]);
     }
   }
 
   private static byte[] encodeRequests(@Nullable String password, String requests) {
-    String authRequest =
-        password == null
-            ? ""
-            : "*2\r\n$4\r\nAUTH\r\n$"
-                + password.getBytes(UTF_8).length
-                + "\r\n"
-                + password
-                + "\r\n";
-    return (authRequest + requests).getBytes(UTF_8);
+    return ((password == null ? "" : encodeCommand("AUTH", password)) + requests).getBytes(UTF_8);
+  }
+
+  private static String encodeCommand(String... arguments) {
+    StringBuilder text = new StringBuilder("*" + arguments.length + "\r\n");
+    for (String argument : arguments) {
+      text.append("$" + argument.getBytes(UTF_8).length + "\r\n" + argument + "\r\n");
+    }
+    return text.toString();
   }
 
   private static String readBulkString(InputStream input, String command) throws IOException {

@@ -1,8 +1,8 @@
 package dev.currant.server.command;
-import dev.currant.server.config.Topology;
 
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
+import dev.currant.server.config.Topology;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.forward.NodeHealth;
 import dev.currant.server.io.ClientResources;
@@ -49,7 +49,9 @@ public record NodeServices(
   /** Returns the topology by which clients should route, which can be one handoff ahead. */
   public Topology getClientTopology() {
     ReplicaInstance instance = supervisor.getInstance();
-    return instance == null ? config().getTopology() : forwarder.getRouting().selectClientTopology(instance.getSlotAccess());
+    return instance == null
+        ? config().getTopology()
+        : forwarder.getRouting().selectClientTopology(instance.getSlotAccess());
   }
 
   /** Returns whether the node has no unready reason and hears the peers that reads need. */

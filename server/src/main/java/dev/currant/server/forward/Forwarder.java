@@ -89,6 +89,14 @@ public final class Forwarder {
     return routers.get(shardIndex).writeFence;
   }
 
+  /** Orders one shard's later writes after those abandoned at another, which may not exist. */
+  public void inheritWriteFence(int shardIndex, int formerShardIndex) {
+    if (formerShardIndex < routers.size()) {
+      getWriteFence(shardIndex)
+          .recordAbandonedWrite(getWriteFence(formerShardIndex).getAfterClock());
+    }
+  }
+
   /** Requests that one thread submits for a shard are routed in order. */
   public void forwardRequest(int shardIndex, ForwardedRequest request) {
     routers.get(shardIndex).submitRequest(request);

@@ -24,8 +24,8 @@ public final class SlotRouting {
   private final @Nullable SlotMove ownMove;
   private final int firstMovingSlot;
   private final SlotMap mapAfterOwnMove;
-private final Topology topology;
-private final Topology topologyAfterOwnMove;
+  private final Topology topology;
+  private final Topology topologyAfterOwnMove;
   private final long[] formerSlotEndNanos = new long[Slots.SLOT_COUNT];
 
   SlotRouting(NodeConfig config, @Nullable SlotRouting previous) {
@@ -35,9 +35,8 @@ private final Topology topologyAfterOwnMove;
     ownMove = config.getTopology().findActiveMove(shardIndex);
     firstMovingSlot = ownMove == null ? 0 : ownMove.slots().nextSetBit(0);
     topology = config.getTopology();
-topologyAfterOwnMove = ownMove == null ? topology : topology.completeMove(ownMove);
-mapAfterOwnMove =
-        ownMove == null ? map : new SlotMap(topologyAfterOwnMove);
+    topologyAfterOwnMove = ownMove == null ? topology : topology.completeMove(ownMove);
+    mapAfterOwnMove = ownMove == null ? map : new SlotMap(topologyAfterOwnMove);
     long nowNanos = System.nanoTime();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
       if (previous != null && previous.map.getOwner(slot) == shardIndex) {
@@ -57,7 +56,11 @@ mapAfterOwnMove =
 
   /** Both shards answer reads for a moment. A client that changes then needs no forwarding. */
   public Topology selectClientTopology(SlotAccess access) {
-    boolean readsIncomingSlots = ownMove != null && ownMove.destinationShard() == shardIndex && access.getMoveEpoch() == ownMove.epoch() && access.canRead(firstMovingSlot);
+    boolean readsIncomingSlots =
+        ownMove != null
+            && ownMove.destinationShard() == shardIndex
+            && access.getMoveEpoch() == ownMove.epoch()
+            && access.canRead(firstMovingSlot);
     return readsIncomingSlots || !selectMap(access).equals(map) ? topologyAfterOwnMove : topology;
   }
 

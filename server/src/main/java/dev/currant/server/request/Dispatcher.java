@@ -229,7 +229,8 @@ public final class Dispatcher {
   }
 
   void attemptOperation(Operation operation, long nowNanos) {
-    if (!rejectLateOperation(operation, nowNanos) && !(operation.write && handoffQueue.tryDeferWrite(operation))) {
+    if (!rejectLateOperation(operation, nowNanos)
+        && !(operation.write && handoffQueue.tryDeferWrite(operation))) {
       routeOperation(operation, nowNanos);
     }
   }
@@ -271,10 +272,7 @@ public final class Dispatcher {
   private void inheritWriteFence(int slot) {
     SlotMap map = getSlotMap();
     if (map.getEpoch(slot) > 0) {
-      forwarder
-          .getWriteFence(map.getOwner(slot))
-          .recordAbandonedWrite(
-              forwarder.getWriteFence(map.getPreviousOwner(slot)).getAfterClock());
+      forwarder.inheritWriteFence(map.getOwner(slot), map.getPreviousOwner(slot));
     }
   }
 
@@ -337,7 +335,8 @@ public final class Dispatcher {
     operation.coordinator = null;
     if (code != ErrorCode.UNAVAILABLE) {
       finishAttempt(operation, Outcome.createFailure(code, message));
-    } else if (!rejectLateOperation(operation, System.nanoTime()) && !(operation.write && handoffQueue.tryDeferWrite(operation))) {
+    } else if (!rejectLateOperation(operation, System.nanoTime())
+        && !(operation.write && handoffQueue.tryDeferWrite(operation))) {
       forwardOperation(operation, message);
     }
   }

@@ -1,14 +1,13 @@
 package dev.currant.server.request;
-import dev.currant.protocol.ErrorCode;
-import java.util.function.Predicate;
-import java.util.PriorityQueue;
-import java.util.BitSet;
 
-import java.util.ArrayList;
+import dev.currant.protocol.ErrorCode;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * The writes that wait for the handoff of their slot, and then continue in the order in which they
@@ -26,7 +25,8 @@ final class HandoffQueue {
   private final ScheduledExecutorService eventLoop;
 
   /** The replica's refusal of a write can arrive after a later write was queued. */
-  private final PriorityQueue<Operation> writes = new PriorityQueue<>(Comparator.comparingLong(write -> write.sequence));
+  private final PriorityQueue<Operation> writes =
+      new PriorityQueue<>(Comparator.comparingLong(write -> write.sequence));
 
   /** Empty exactly while no check is scheduled. */
   private final BitSet queuedSlots = new BitSet();
@@ -75,13 +75,19 @@ final class HandoffQueue {
     return !writes.isEmpty() && !dispatcher.isInHandoff(writes.element().slot);
   }
 
-  /** Rejects early, so that the client gets {@code UNAVAILABLE} before it must report {@code UNKNOWN}. */
+  /**
+   * Rejects early, so that the client gets {@code UNAVAILABLE} before it must report {@code
+   * UNKNOWN}.
+   */
   private void rejectLateWrites(long nowNanos) {
-    Predicate<Operation> isLate = write -> write.deadlineNanos - nowNanos < 2 * EXPIRY_INTERVAL_NANOS;
+    Predicate<Operation> isLate =
+        write -> write.deadlineNanos - nowNanos < 2 * EXPIRY_INTERVAL_NANOS;
     List<Operation> lateWrites = writes.stream().filter(isLate).toList();
     writes.removeIf(isLate);
     for (Operation write : lateWrites) {
-      write.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, "the slot's handoff outlasted the deadline"));
+      write.completeOperation(
+          Outcome.createFailure(
+              ErrorCode.UNAVAILABLE, "the slot's handoff outlasted the deadline"));
     }
   }
 }

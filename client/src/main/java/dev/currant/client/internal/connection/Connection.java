@@ -287,10 +287,10 @@ public final class Connection {
       return;
     }
     if (tag == HealthReply.VERSION_NOTICE_TAG && error == null) {
-node.reportTopologyVersion(reader.readInteger());
-return;
-}
-if (tag == RequestEncoder.LEASE_TAG && leases != null) {
+      node.reportTopologyVersion(reader.readInteger());
+      return;
+    }
+    if (tag == RequestEncoder.LEASE_TAG && leases != null) {
       leases.receiveGrant(error == null ? reader.readLeaseGrant() : null);
       return;
     }

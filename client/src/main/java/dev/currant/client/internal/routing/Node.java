@@ -88,7 +88,9 @@ public final class Node extends TimerWheel.Timer {
 
   /** Another region's node could name an owner whose copy in this region is not readable yet. */
   public void reportTopologyVersion(long version) {
-    if (isInClientRegion()) {context.refresher.reportVersion(version, getAddress().socketAddress());}
+    if (isInClientRegion()) {
+      context.refresher.reportVersion(version, getAddress().socketAddress());
+    }
   }
 
   public boolean isInClientRegion() {
