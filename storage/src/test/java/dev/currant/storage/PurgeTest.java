@@ -83,7 +83,8 @@ class PurgeTest {
   @Test
   void recoveryInstallsNoLoggedVersionBelowAPurgedTombstone() throws IOException {
     List<Entry> lateEntries = node.createEntries(0, 1, 10);
-    deleteKeys(0, 1);
+    // Enough for a compaction, which makes their removal durable.
+    deleteKeys(0, 100);
     node.saveEntries(List.of());
     node.restartStorage();
     PurgeState state = createState();
@@ -105,7 +106,7 @@ class PurgeTest {
             new LogBatch(
                 pendingClock + 1, state.voterClock(), pendingClock, true, List.of(), List.of())));
     node.storage.getRowStore().purgeTombstones(state);
-    awaitPurge(node, 1);
+    awaitPurge(node, 100);
 
     Path crashedDirectory = root.resolve("crashed");
     TestNode.copyDirectory(node.dataDirectory, crashedDirectory);
