@@ -137,8 +137,15 @@ class Cluster:
             print(datetime.now(UTC).isoformat(), time.monotonic_ns(), description, file=file)
 
     def count_repaired_rows(self) -> int:
-        logs = "".join(file.read_text() for file in self.directory.glob("*/*.log"))
-        return sum(map(int, re.findall(r"Repairing (\d+) rows", logs)))
+        return sum(map(int, re.findall(r"Repairing (\d+) rows", self._read_all_logs())))
+
+    def list_logged_exceptions(self) -> list[str]:
+        """Leaves out I/O errors, which the faults cause."""
+        pattern = r"^java\.(?:lang|util)\.\w+(?:Exception|Error).*(?:\n\tat .*){0,4}"
+        return re.findall(pattern, self._read_all_logs(), re.MULTILINE)
+
+    def _read_all_logs(self) -> str:
+        return "".join(file.read_text() for file in self.directory.glob("*/*.log"))
 
     def record_start_of_outage(self, node_id: str) -> None:
         self.log_event(f"  outage of {node_id}")

@@ -1,6 +1,7 @@
 """Applies all checks to a recording, and formats the verdicts.
 
-- Recovery: Every node serves within 60 s, and the replicas end with equal digests.
+- Recovery: Every node serves within 60 s, and the replicas end with equal digests. No node logs
+  a runtime exception.
 - Durability: Every replica ends with every acknowledged write and every version that was read, or a
   newer one.
 - Write order: Versions are unique, and above those of all writes acknowledged earlier.
@@ -79,6 +80,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
     control_counts = count_control_violations(recording, index, operations, ack_hold)
     checks = {
         "recovery and convergence": iter(recording.cluster_errors),
+        "exceptions in node logs": iter(recording.logged_exceptions),
         "1 durability": safety_checks.check_durability(history, index, recording.final_reads),
         "1 write order": safety_checks.check_write_order(index),
         "1 abandoned writes": safety_checks.check_abandoned_writes(

@@ -70,7 +70,7 @@ import pickle
 import random
 import signal
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -201,6 +201,7 @@ class Recording:
     cluster_errors: list[str]
     sorted_file_count: int = 0
     repaired_row_count: int = 0
+    logged_exceptions: Sequence[str] = ()
 
 
 async def record_scenario(
@@ -237,6 +238,7 @@ async def record_scenario(
     finally:
         await cluster.stop_cluster()
     recording.repaired_row_count = cluster.count_repaired_rows()
+    recording.logged_exceptions = cluster.list_logged_exceptions()
     if transfers.has_backup():
         target = Cluster(directory / "restored", scenario.regions)
         try:
