@@ -180,7 +180,7 @@ public final class ClientConfig {
 
     /**
      * Sets the interval at which a busy I/O thread sends requests and reads replies. It applies
-     * while at least two requests arrive per interval, and adds up to two intervals to a call. Zero
+     * while at least one request arrives per interval, and adds up to two intervals to a call. Zero
      * handles each at once, which costs the client and the nodes more CPU time. Default: 0.2 ms.
      */
     public Builder setCoalescingInterval(Duration coalescingInterval) {

@@ -10,7 +10,7 @@ class IterationPacerTest {
   private long nowNanos;
 
   @Test
-  void pacesOnlyWhileAnIntervalHoldsSeveralRequests() {
+  void pacesOnlyWhileAnIntervalHoldsARequest() {
     IterationPacer pacer = new IterationPacer(INTERVAL_NANOS, nowNanos);
     runSample(pacer, IterationPacer.MIN_REQUESTS_PER_INTERVAL - 1);
     assertThat(pacer.isPacing()).isFalse();
