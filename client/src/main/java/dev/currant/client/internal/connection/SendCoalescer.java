@@ -20,6 +20,9 @@ public final class SendCoalescer {
   /** On a distant link, fewer packets mean fewer losses, each of which stalls the connection. */
   static final long DISTANT_INTERVAL_NANOS = 1 << 20;
 
+  /** With more shards, the longest interval grows by half. See journal/tail-latency.md. */
+  static final int MAX_SMALL_SHARD_COUNT = 4;
+
   /** With more shards, the client's own host is the limit, and the interval doubles. */
   static final int MAX_SHORT_INTERVAL_SHARD_COUNT = 16;
 
@@ -31,11 +34,14 @@ public final class SendCoalescer {
   private static final int INTERVAL_TO_EXCESS_DELAY_RATIO = 8;
 
   private final boolean hasManyShards;
+  private final long longestIntervalNanos;
   private long nextSendNanos;
   private boolean holding;
 
   SendCoalescer(int shardCount) {
     hasManyShards = shardCount > MAX_SHORT_INTERVAL_SHARD_COUNT;
+    longestIntervalNanos =
+        shardCount > MAX_SMALL_SHARD_COUNT && !hasManyShards ? MAX_INTERVAL_NANOS * 3 / 2 : MAX_INTERVAL_NANOS;
   }
 
   /** Returns whether the queued requests must wait until {@link #getHoldEndNanos}. */
@@ -60,6 +66,9 @@ public final class SendCoalescer {
           Math.min(MAX_INTERVAL_NANOS, Long.highestOneBit(4 * shortestRoundTripNanos | 1))
               * (hasManyShards ? 2 : 1);
     }
+    if (intervalNanos == MAX_INTERVAL_NANOS) {
+      intervalNanos = longestIntervalNanos;
+    }
     long unalignedIntervalNanos =
         Math.min(
             MAX_CONGESTED_INTERVAL_NANOS,
@@ -69,7 +78,7 @@ public final class SendCoalescer {
       nextSendNanos = nowNanos + unalignedIntervalNanos;
     } else {
       // An interval's last nanosecond, since a timer fires at the end of the tick that holds it.
-      nextSendNanos = (nowNanos + 1) | (intervalNanos - 1);
+      nextSendNanos = ((nowNanos + 1) / intervalNanos + 1) * intervalNanos - 1;
     }
   }
 

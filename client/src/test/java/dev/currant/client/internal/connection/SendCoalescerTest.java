@@ -32,6 +32,16 @@ class SendCoalescerTest {
   }
 
   @Test
+  void lengthensOnlyTheLongestIntervalForEightShards() {
+    SendCoalescer eightShards = new SendCoalescer(8);
+    eightShards.recordSend(800_000, 0, 0);
+    assertThat(eightShards.holdRequests(0)).isTrue();
+    assertThat(eightShards.getHoldEndNanos()).isEqualTo((3 << 20) - 1);
+    eightShards.recordSend(100_000, 0, 0);
+    assertThat(eightShards.getHoldEndNanos()).isEqualTo((1 << 18) - 1);
+  }
+
+  @Test
   void endsHoldsOfAllConnectionsTogether() {
     SendCoalescer other = new SendCoalescer(1);
     coalescer.recordSend(800_000, 0, SEND_NANOS + 100_000);
