@@ -57,6 +57,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The main job on separate machines](scale.md)
 - [400 million items on 102 nodes](scale-102-nodes.md)
 - [The main job with read replicas and near caches: a rehearsal](scale-rehearsal.md)
+- [What separated the read tail from the network's](tail-latency.md)
 - [A thousand small machines](thousand-nodes.md)
 - [A saturated node](saturation.md)
 - [Heartbeats of an idle shard](idle-heartbeats.md)

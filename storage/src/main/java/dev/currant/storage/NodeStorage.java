@@ -67,7 +67,7 @@ public final class NodeStorage implements AutoCloseable {
                   options.markerDirectory(), identity.clusterId(), identity.nodeId()));
       FailureHandler failures =
           new FailureHandler(marker, directory.getDamageReportFile(), failureListener);
-      RowDatabase database = addResource(openDatabase(directory, failures));
+      RowDatabase database = addResource(openDatabase(directory, options.directIo(), failures));
       StorageThreads threads = new StorageThreads(failures);
       rowStore =
           addResource(
@@ -250,17 +250,17 @@ public final class NodeStorage implements AutoCloseable {
     return resource;
   }
 
-  private static RowDatabase openDatabase(DataDirectory directory, FailureHandler failures)
-      throws IOException {
+  private static RowDatabase openDatabase(
+      DataDirectory directory, boolean directIo, FailureHandler failures) throws IOException {
     if (!Files.exists(directory.getDamageReportFile())) {
       try {
-        return RowDatabase.openDatabase(directory.getDatabaseDirectory(), failures);
+        return RowDatabase.openDatabase(directory.getDatabaseDirectory(), directIo, failures);
       } catch (CorruptDatabaseException error) {
         LOG.error("The database is damaged: {}", error.getMessage());
       }
     }
     directory.quarantineDirectory(directory.getDatabaseDirectory());
-    return RowDatabase.openDatabase(directory.getDatabaseDirectory(), failures);
+    return RowDatabase.openDatabase(directory.getDatabaseDirectory(), directIo, failures);
   }
 
   private void closeLog(FailureHandler failures, StorageThreads threads, RowDatabase database)

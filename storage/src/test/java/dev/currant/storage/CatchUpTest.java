@@ -64,6 +64,23 @@ class CatchUpTest {
   }
 
   @Test
+  void rowsSurviveACatchUpAndARestartWithDirectIo() throws IOException {
+    donor.directIo = true;
+    receiver.directIo = true;
+    donor.logRetentionBytes = SHORT_RETENTION_BYTES;
+    startDonorAndReceiver();
+    donor.saveKeys(0, 25_000, 200);
+    shard.startNode(0);
+    awaitResult(receiver.fetchRows(0));
+    shard.startNode(1);
+
+    assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest()).startsWith("25000:");
+    assertThat(receiver.dataDirectory.resolve("rows/LOG"))
+        .content()
+        .contains("use_direct_reads: 1");
+  }
+
+  @Test
   void restartedNodeWithSmallCacheLoadsTheKeysThatTheDonorReads() throws IOException {
     receiver.cacheBytes = 2 << 20;
     startDonorAndReceiver();

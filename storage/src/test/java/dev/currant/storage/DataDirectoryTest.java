@@ -65,9 +65,10 @@ class DataDirectoryTest extends SingleNodeFixture {
   void namesInvalidOptions() {
     Path data = node.dataDirectory;
     assertThatThrownBy(
-            () -> new StorageOptions(data, data.resolve("m"), 1 << 20, 1 << 20, 0, true, 0))
+            () -> new StorageOptions(data, data.resolve("m"), 1 << 20, 1 << 20, 0, true, false, 0))
         .hasMessageContaining("marker_directory");
-    assertThatThrownBy(() -> new StorageOptions(data, node.markerDirectory, 5, 1 << 20, 0, true, 0))
+    assertThatThrownBy(
+            () -> new StorageOptions(data, node.markerDirectory, 5, 1 << 20, 0, true, false, 0))
         .hasMessageContaining("cache_bytes");
   }
 

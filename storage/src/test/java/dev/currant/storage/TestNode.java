@@ -41,6 +41,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   long cacheBytes = 8 << 20;
   long logRetentionBytes = StorageOptions.DEFAULT_LOG_RETENTION_BYTES;
   long logRetentionNanos;
+  boolean directIo;
   int repairRowsPerSecond;
   FileFlusher flusher = FileFlusher.FDATASYNC;
   NodeStorage storage;
@@ -109,6 +110,7 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
         logRetentionBytes,
         logRetentionNanos,
         true,
+        directIo,
         repairRowsPerSecond);
   }
 

@@ -145,6 +145,15 @@ public enum Setting {
       createInteger(1, 128 << 10).allowAuto(),
       "The off-heap row cache. `auto` is 80 to 90% of the memory beyond the heap and 1 GiB."),
   HUGE_PAGES("true", createBoolean(), "Whether the row cache asks for transparent huge pages."),
+  /**
+   * On virtual machines that return freed pages to their host, this removes stalls of 20 to 85 ms
+   * every 5 s. It is off because not every file system supports it, and because the page cache
+   * helps a small row cache. See journal/tail-latency.md.
+   */
+  DIRECT_IO(
+      "false",
+      createBoolean(),
+      "Whether the row files bypass the page cache. See [virtual machines](scale.md#virtual-machines)."),
   LOG_RETENTION_MB(
       Long.toString(StorageOptions.DEFAULT_LOG_RETENTION_BYTES >> 20),
       createInteger(1, 1 << 20),

@@ -32,11 +32,13 @@ final class RocksSettings implements AutoCloseable {
       new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
   private final Options options = new Options();
 
-  RocksSettings() {
+  RocksSettings(boolean directIo) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int jobCount = Math.clamp(coreCount / 4, 2, 8);
     options
         .setCreateIfMissing(true)
+        .setUseDirectReads(directIo)
+        .setUseDirectIoForFlushAndCompaction(directIo)
         .setMergeOperatorName("max")
         .setUnorderedWrite(true)
         .setCompressionType(CompressionType.NO_COMPRESSION)

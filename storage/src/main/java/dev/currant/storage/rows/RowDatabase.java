@@ -77,8 +77,8 @@ public final class RowDatabase implements AutoCloseable {
    *
    * @throws CorruptDatabaseException if the files are damaged
    */
-  public static RowDatabase openDatabase(Path directory, Consumer<IOException> failureListener)
-      throws IOException {
+  public static RowDatabase openDatabase(
+      Path directory, boolean directIo, Consumer<IOException> failureListener) throws IOException {
     if (!Files.exists(directory.resolve("CURRENT"))
         && !DurableFiles.listFiles(directory, ".sst").isEmpty()) {
       // RocksDB would create an empty database and delete the table files.
@@ -86,7 +86,7 @@ public final class RowDatabase implements AutoCloseable {
     }
     DurableFiles.createDirectory(directory);
     RocksLibrary.loadLibrary();
-    RocksSettings settings = new RocksSettings();
+    RocksSettings settings = new RocksSettings(directIo);
     try {
       RocksDB database = RocksDB.open(settings.getOptions(), directory.toString());
       return new RowDatabase(directory, settings, database, failureListener);

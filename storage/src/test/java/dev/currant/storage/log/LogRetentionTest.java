@@ -44,7 +44,8 @@ class LogRetentionTest {
         new WriteAheadLog.Settings(directory, 1L << 40, retentionNanos, FileFlusher.FDATASYNC);
     StorageThreads threads = new StorageThreads(_ -> {});
     threads.requestStop();
-    try (RowDatabase database = RowDatabase.openDatabase(directory.resolve("rows"), _ -> {});
+    try (RowDatabase database =
+            RowDatabase.openDatabase(directory.resolve("rows"), false, _ -> {});
         CachedRowStore store = new CachedRowStore(database, 1 << 20, false, threads, _ -> {})) {
       new LogRetention(index, new SpareSegments(directory, 1), store, settings).trimLog(purgeBound);
     }

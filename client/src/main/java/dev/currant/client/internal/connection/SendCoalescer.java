@@ -41,7 +41,9 @@ public final class SendCoalescer {
   SendCoalescer(int shardCount) {
     hasManyShards = shardCount > MAX_SHORT_INTERVAL_SHARD_COUNT;
     longestIntervalNanos =
-        shardCount > MAX_SMALL_SHARD_COUNT && !hasManyShards ? MAX_INTERVAL_NANOS * 3 / 2 : MAX_INTERVAL_NANOS;
+        shardCount > MAX_SMALL_SHARD_COUNT && !hasManyShards
+            ? MAX_INTERVAL_NANOS * 3 / 2
+            : MAX_INTERVAL_NANOS;
   }
 
   /** Returns whether the queued requests must wait until {@link #getHoldEndNanos}. */

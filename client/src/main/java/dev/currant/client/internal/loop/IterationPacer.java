@@ -3,8 +3,8 @@ package dev.currant.client.internal.loop;
 /**
  * Decides when an I/O thread runs at a fixed interval instead of waking for each request and reply.
  * A wake-up and a system call cost several times as much as a request, so above a request rate of
- * one per interval, requests share both. It does no I/O and is handed the time.
- * Owned by one I/O thread. See journal/client-io.md.
+ * one per interval, requests share both. It does no I/O and is handed the time. Owned by one I/O
+ * thread. See journal/client-io.md.
  */
 final class IterationPacer {
   static final int MIN_REQUESTS_PER_INTERVAL = 1;
