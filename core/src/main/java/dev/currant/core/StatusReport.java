@@ -47,7 +47,7 @@ final class StatusReport {
     status.put(
         "whole_shard_held",
         parts.heldKeys.isWholeShardHeld(parts.heldKeys.getConfirmedSequence()) ? "1" : "0");
-    long purgeBound = local.purgeBound.getSavedBound();
+    long purgeBound = local.purgeBound.getCommittedBound();
     status.put("purge_bound", Versions.formatVersion(purgeBound));
     status.put("purge_bound_seconds", Long.toString(purgeBound / Times.SECOND));
     status.put(

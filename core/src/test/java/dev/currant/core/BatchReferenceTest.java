@@ -19,7 +19,7 @@ class BatchReferenceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void forgottenBatchIsReportedOnlyToAPeerThatHoldsItAsPending(boolean savedAtPeer) {
+  void forgottenBatchIsReportedOnlyToAPeerThatHoldsItAsPending(boolean committedAtPeer) {
     ReplicaParts parts =
         new ReplicaParts(
             TestReplicas.createConfig(),
@@ -37,11 +37,11 @@ class BatchReferenceTest {
     batches.receiveRecord(peer, new EntryRecord(VERSION, true, false, 0, batch), 0);
     long bufferedBytes = peer.getOutgoing().getBufferedBytes();
 
-    EntryRecord vote = new EntryRecord(VERSION, true, savedAtPeer, 0, null);
+    EntryRecord vote = new EntryRecord(VERSION, true, committedAtPeer, 0, null);
     batches.receiveReference(peer, new BatchReference(STAGING_ID, vote), 0);
 
     peer.getOutgoing().sealSegment();
-    assertThat(peer.getOutgoing().getBufferedBytes() == bufferedBytes).isEqualTo(savedAtPeer);
+    assertThat(peer.getOutgoing().getBufferedBytes() == bufferedBytes).isEqualTo(committedAtPeer);
     assertThat(peer.getIncoming().isBroken()).isFalse();
   }
 }

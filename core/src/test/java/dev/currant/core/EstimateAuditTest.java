@@ -77,7 +77,7 @@ class EstimateAuditTest {
   private List<byte[]> readNewKeys(ReplicaReader reader, int count) {
     List<byte[]> estimatedKeys = new ArrayList<>();
     ReadResult result = new ReadResult();
-    reader.beginBatch();
+    reader.beginPipeline();
     for (int index = 0; index < count; index++) {
       byte[] key = Integer.toString(keyCount++).getBytes(US_ASCII);
       if (reader.tryRead(key, 0, key.length, Slots.computeSlot(key), new RequestOptions(), result)

@@ -93,7 +93,7 @@ class LeaseTest {
   }
 
   private LeaseGrant requestLease() {
-    grantor.reader.beginBatch();
+    grantor.reader.beginPipeline();
     return grantor.reader.grantLease(cursor, new RequestOptions());
   }
 

@@ -123,7 +123,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
     RequestOptions options = new RequestOptions();
     options.confidence = 1;
     ReadResult result = new ReadResult();
-    reader.beginBatch();
+    reader.beginPipeline();
     return reader.tryRead(key, 0, key.length, Slots.computeSlot(key), options, result)
         ? result
         : null;
@@ -134,7 +134,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
     RequestOptions options = new RequestOptions();
     replica.submitWrite(key, value, options.copyOptions(), new SuccessCounter<Long>());
     options.quorum = true;
-    reader.beginBatch();
+    reader.beginPipeline();
     reader.readAsync(key, Slots.computeSlot(key), options, new SuccessCounter<ReadResult>());
   }
 
@@ -178,7 +178,7 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
   private void appendBatch(LogBatch batch, Runnable onDurable) {
     batch.pendingEntries().forEach(entry -> unwrittenBytes += entry.getSizeBytes());
-    batch.savedEntries().forEach(entry -> unwrittenBytes += entry.getSizeBytes());
+    batch.committedEntries().forEach(entry -> unwrittenBytes += entry.getSizeBytes());
     flushes.add(onDurable);
   }
 

@@ -60,7 +60,7 @@ class ReadReplicaFaultTest {
             new Fault(FaultKind.LINK_CUT, FAULT_NANOS, 2 * SECOND, nodeIndex, voterIndex, 0));
       }
     }
-    // The coordinator reports an entry as saved only after its next flush.
+    // The coordinator reports an entry as committed only after its next flush.
     scenario.faults.add(
         new Fault(
             FaultKind.THROTTLED_DISK, FAULT_NANOS, 2 * SECOND, 0, 0, flushMillis * MILLISECOND));

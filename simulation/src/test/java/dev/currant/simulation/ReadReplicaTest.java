@@ -221,7 +221,7 @@ class ReadReplicaTest {
   }
 
   private void sampleLeases(ReplicaReader reader, List<Long> leaseNanos) {
-    reader.beginBatch();
+    reader.beginPipeline();
     LeaseGrant grant = reader.grantLease(new LeaseCursor(), new RequestOptions());
     if (events.getNowNanos() >= START_NANOS) {
       leaseNanos.add(grant.excludedHashes().length == 0 ? grant.durationNanos() : 0);

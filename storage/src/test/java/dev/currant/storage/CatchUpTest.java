@@ -47,7 +47,7 @@ class CatchUpTest {
   }
 
   @Test
-  void replayDeliversOnlySavedEntriesAfterTheClock() throws IOException {
+  void replayDeliversOnlyCommittedEntriesAfterTheClock() throws IOException {
     startDonorAndReceiver();
     donor.saveKeys(0, 1000, 200);
     assertThat(awaitResult(receiver.fetchRows(0))).isEqualTo(donor.getVisibleThrough());

@@ -27,7 +27,7 @@ class RecoveryTest extends SingleNodeFixture {
   }
 
   @Test
-  void crashKeepsSavedRowsAndPendingEntries() throws IOException {
+  void crashKeepsCommittedRowsAndPendingEntries() throws IOException {
     node.openStorage();
     Entry resolved = TestNode.createEntry(1, 11, 10);
     Entry pending = TestNode.createEntry(2, 12, 10);

@@ -76,7 +76,7 @@ public final class SharedShard {
 
   private ReadOutcome readKey(Acknowledgement write) {
     byte[] key = {write.key()};
-    readerHost.reader.beginBatch();
+    readerHost.reader.beginPipeline();
     if (!readerHost.reader.tryRead(key, 0, key.length, Slots.computeSlot(key), options, result)) {
       return ReadOutcome.NO_ANSWER;
     }

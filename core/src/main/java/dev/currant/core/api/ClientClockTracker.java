@@ -7,7 +7,7 @@ package dev.currant.core.api;
 public interface ClientClockTracker {
   /**
    * Sets {@link RequestOptions#lostNanos} and {@link RequestOptions#provenByEcho}. Call it after
-   * {@link ReplicaReader#beginBatch}.
+   * {@link ReplicaReader#beginPipeline}.
    *
    * @param clientClockNanos the client's monotonic clock at sending, anchored to the Unix epoch
    */

@@ -55,7 +55,7 @@ public interface Replica {
   SequencedMap<String, String> describeStatus();
 
   /**
-   * Logs and installs rows that a peer holds as saved, then runs {@code onAccepted}.
+   * Logs and installs rows that a peer holds as committed, then runs {@code onAccepted}.
    *
    * @param donorVisibleThrough noted before the rows were read
    */
@@ -90,7 +90,7 @@ public interface Replica {
 
   /**
    * Calls {@code listener} on the replica thread, with the clock of a durable log batch by which
-   * every entry that is visible now is logged as saved. Thread-safe. A stopped replica calls
+   * every entry that is visible now is logged as committed. Thread-safe. A stopped replica calls
    * nothing.
    */
   void flushVisibleRows(LongConsumer listener);
@@ -100,7 +100,7 @@ public interface Replica {
    */
   long getShardClock();
 
-  /** Returns the highest purge bound that the replica knows, saved or not. Thread-safe. */
+  /** Returns the highest purge bound that the replica knows, committed or not. Thread-safe. */
   long getPurgeBound();
 
   /**

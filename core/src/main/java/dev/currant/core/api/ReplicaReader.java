@@ -12,7 +12,7 @@ public interface ReplicaReader {
    * Reads the clock and then the gate. Call it after requests arrive and before reading their keys;
    * one call covers all requests that had arrived by then.
    */
-  void beginBatch();
+  void beginPipeline();
 
   /**
    * Answers from the row cache if the gate allows it at once. Takes no lock and allocates nothing.
@@ -29,15 +29,15 @@ public interface ReplicaReader {
 
   /**
    * Reads a key that may need the disk, a watermark or a quorum. The read starts at the last {@link
-   * #beginBatch}. Fails with {@code DEADLINE}, {@code BUSY}, or {@code UNAVAILABLE} if the replica
-   * is not serving. The callback may keep the result.
+   * #beginPipeline}. Fails with {@code DEADLINE}, {@code BUSY}, or {@code UNAVAILABLE} if the
+   * replica is not serving. The callback may keep the result.
    */
   void readAsync(
       byte[] key, int slot, RequestOptions options, RequestCallback<ReadResult> callback);
 
   /**
-   * Waits until every row of the shard is current as of the last {@link #beginBatch} and covers the
-   * session, as a scan needs. The result is the session clock.
+   * Waits until every row of the shard is current as of the last {@link #beginPipeline} and covers
+   * the session, as a scan needs. The result is the session clock.
    */
   void awaitCurrentShard(RequestOptions options, RequestCallback<Long> callback);
 
@@ -50,7 +50,7 @@ public interface ReplicaReader {
 
   /**
    * Returns a lease for the rows that {@code cursor}'s connection reads from now on, which counts
-   * from the last {@link #beginBatch}, and lists the keys that changed since its previous one.
+   * from the last {@link #beginPipeline}, and lists the keys that changed since its previous one.
    */
   LeaseGrant grantLease(LeaseCursor cursor, RequestOptions options);
 

@@ -4,7 +4,9 @@ package dev.currant.core.api;
 public enum ReplicaState {
   /** Catches up from its peers and serves as a donor; neither votes nor answers. */
   RECOVERING,
-  /** Has caught up and votes; waits for the entries that it recovered as pending to be saved. */
+  /**
+   * Has caught up and votes; waits for the entries that it recovered as pending to be committed.
+   */
   VOTING,
   /** Coordinates writes and answers reads from its own copy. */
   SERVING,

@@ -55,15 +55,15 @@ public final class Gate {
     return horizonNanos;
   }
 
-  /** Returns the hybrid clock by which every saved entry is visible or pending here. */
+  /** Returns the hybrid clock by which every committed entry is visible or pending here. */
   long getStreamClock() {
     return Math.max(streamClock, local.getVisibleThrough());
   }
 
   /**
-   * Returns the time before which every saved entry is visible or pending here, by causality alone:
-   * N-W streams are applied up to a point after their senders heard from this replica. That is a
-   * quorum read of every key at once.
+   * Returns the time before which every committed entry is visible or pending here, by causality
+   * alone: N-W streams are applied up to a point after their senders heard from this replica. That
+   * is a quorum read of every key at once.
    */
   public long getCausalHorizonNanos() {
     return peers.getQuorumValue(Gate::getTrustedEchoNanos, DISTANT_FUTURE);

@@ -44,8 +44,8 @@ final class GateCheck {
   /** Whether only its risk kept the read from an estimate, which more calibration can change. */
   boolean refusedForRisk;
 
-  /** The saved purge bound before the row was read. */
-  private long savedPurgeBound;
+  /** The committed purge bound before the row was read. */
+  private long committedPurgeBound;
 
   private SlotView slotView;
 
@@ -129,7 +129,7 @@ final class GateCheck {
 
   /** Call this before the row is read. A later bound may lie above a row that the read missed. */
   void beginRowRead() {
-    savedPurgeBound = purgeBound.getSavedBound();
+    committedPurgeBound = purgeBound.getCommittedBound();
     if (!isSlotViewCurrent()) {
       slotView = slots.getView();
     }
@@ -145,19 +145,19 @@ final class GateCheck {
     return isSlotViewCurrent()
         && slotView.canRead(slot)
         && !(row.valueLength == Row.NO_VALUE
-            && slotView.awaitsOpening(slot, row.version, savedPurgeBound));
+            && slotView.awaitsOpening(slot, row.version, committedPurgeBound));
   }
 
-  /** Returns whether the row must be read again once the highest purge bound is saved. */
+  /** Returns whether the row must be read again once the highest purge bound is committed. */
   boolean awaitsPurgeBound(Row row) {
     return row.valueLength == Row.NO_VALUE
-        && Math.max(row.version, savedPurgeBound) < purgeBound.getKnownBound();
+        && Math.max(row.version, committedPurgeBound) < purgeBound.getKnownBound();
   }
 
   /** Makes the version independent of whether this replica has removed the tombstone yet. */
   void reportPurgeBound(Row row) {
     if (row.valueLength == Row.NO_VALUE) {
-      row.version = Math.max(row.version, slotView.getPurgeBound(slot, savedPurgeBound));
+      row.version = Math.max(row.version, slotView.getPurgeBound(slot, committedPurgeBound));
     }
   }
 

@@ -13,8 +13,8 @@ import dev.currant.core.lease.LeaseSnapshot;
  * @param expectedHorizonNanos as {@code horizonNanos}, if the peers acknowledge no faster than they
  *     did recently; an estimate, never a proof
  * @param causalHorizonNanos see {@link Gate#getCausalHorizonNanos}
- * @param visibleThrough every entry saved by this hybrid clock is visible here
- * @param streamClock every entry saved by this hybrid clock is visible or pending here
+ * @param visibleThrough every entry committed by this hybrid clock is visible here
+ * @param streamClock every entry committed by this hybrid clock is visible or pending here
  * @param shardOffsetNanos shard time minus monotonic time
  */
 record GateSnapshot(

@@ -41,7 +41,7 @@ final class GatedReader implements ReplicaReader {
   }
 
   @Override
-  public void beginBatch() {
+  public void beginPipeline() {
     batchNanos = local.getNowNanos();
     serving = local.getState() == ReplicaState.SERVING;
     snapshot = context.shared.gate.getSnapshot();

@@ -160,7 +160,7 @@ public final class QuorumReads {
                 Section.QUORUM_REQUEST, 2 * Long.BYTES + 2 * Integer.BYTES + read.key.length)
             .putLong(read.id)
             .putLong(read.knownVersion)
-            .putInt(local.slots.getSavedEpoch(Slots.computeSlot(read.key)))
+            .putInt(local.slots.getCommittedEpoch(Slots.computeSlot(read.key)))
             .putInt(read.key.length)
             .put(read.key);
       }

@@ -83,8 +83,8 @@ final class ControlWriter {
   }
 
   /**
-   * Returns {@code step} if this voter knows every state that was saved before the move began, and
-   * else a write without effect, whose votes show that it does.
+   * Returns {@code step} if this voter knows every state that was committed before the move began,
+   * and else a write without effect, whose votes show that it does.
    */
   @Nullable ControlValue requireCurrentState(@Nullable MoveState step) {
     return ballotConfirmed ? step : new ControlValue.Promise(0);

@@ -30,7 +30,9 @@ final class CopyFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyFetcher.class);
   private static final long RETRY_DELAY_NANOS = 50 * Times.MILLISECOND;
 
-  /** Until the source has saved its first state, every donor refuses, so the nearest is kept. */
+  /**
+   * Until the source has committed its first state, every donor refuses, so the nearest is kept.
+   */
   private static final long SOURCE_START_NANOS = 2 * Times.SECOND;
 
   private final LocalReplica local;

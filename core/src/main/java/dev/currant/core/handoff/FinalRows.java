@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out when a source voter's log has every row of a closed attempt. W voters have voted for a
- * closed state, so each entry that can ever be saved has an earlier vote in one of their streams.
- * The rows are final once none of those entries is pending. A purge bound counts as such an entry.
+ * closed state, so each entry that can ever be committed has an earlier vote in one of their
+ * streams. The rows are final once none of those entries is pending. A purge bound counts as such
+ * an entry.
  */
 final class FinalRows {
   private static final long REWRITE_MARGIN_NANOS = 100 * Times.MILLISECOND;
@@ -56,7 +57,7 @@ final class FinalRows {
     }
     if (quorumClosed
         && !complete
-        && local.purgeBound.getState().boundSaved()
+        && local.purgeBound.getState().boundCommitted()
         && !entries.hasPendingRows(state.move().slots())) {
       complete = true;
       entries.awaitLoggedRows(() -> local.slots.recordFinalRows(state));

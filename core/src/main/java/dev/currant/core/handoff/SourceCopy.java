@@ -26,7 +26,7 @@ final class SourceCopy {
   private final PeerSet peers;
   private final BitSet missingSlots = new BitSet();
 
-  /** The imported slots have every entry that the source had saved by this clock. */
+  /** The imported slots have every entry that the source had committed by this clock. */
   private long sinceClock;
 
   private long fetchStartNanos = Times.DISTANT_PAST;

@@ -143,7 +143,7 @@ final class SourceRole implements MoveRole {
       MoveState withPurges =
           state.addPurges(
               new PurgeHistory(
-                  local.purgeBound.getSavedBound(), local.purgeBound.getState().readerClock()));
+                  local.purgeBound.getCommittedBound(), local.purgeBound.getState().readerClock()));
       return proposeOutcome(withPurges, local.clock.advanceClock(nowNanos, 0), nowNanos);
     }
     return sealedNanos > timeoutNanos ? proposeOutcome(state, 0, nowNanos) : null;

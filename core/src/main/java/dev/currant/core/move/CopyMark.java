@@ -22,7 +22,7 @@ record CopyMark(int epoch, boolean settled, int attempt) {
   }
 
   /**
-   * Returns the mark under a saved {@code ownership}. A copy that is incomplete at the opening
+   * Returns the mark under a committed {@code ownership}. A copy that is incomplete at the opening
    * starts again, since the peers may then purge the tombstones that it lacks.
    */
   CopyMark settleMark(SlotOwnership ownership) {

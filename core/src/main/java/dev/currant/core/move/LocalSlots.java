@@ -41,12 +41,12 @@ public final class LocalSlots implements SlotAccess {
     return view;
   }
 
-  /** Returns the saved control rows. */
+  /** Returns the committed control rows. */
   public List<Entry> getControlRows() {
     return copies.getManifest().getControlRows();
   }
 
-  /** Applies {@code payload} if it is a control row, whether or not it is saved. */
+  /** Applies {@code payload} if it is a control row, whether or not it is committed. */
   public void observePayload(Payload payload) {
     if (!(payload instanceof Entry row && row.isControl())) {
       return;
@@ -64,7 +64,7 @@ public final class LocalSlots implements SlotAccess {
     }
   }
 
-  /** Installs a saved control row, and returns whether it raised its register. */
+  /** Installs a committed control row, and returns whether it raised its register. */
   public boolean installControlRow(Entry row) {
     observePayload(row);
     boolean raised = copies.installControlRow(row);
@@ -85,7 +85,7 @@ public final class LocalSlots implements SlotAccess {
   }
 
   /** As {@link #getEpoch}, without pending steps. Rows of a later epoch are obsolete here. */
-  public int getSavedEpoch(int slot) {
+  public int getCommittedEpoch(int slot) {
     return view.saved.ownership().getValue(slot).epoch();
   }
 

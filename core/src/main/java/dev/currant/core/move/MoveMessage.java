@@ -23,7 +23,7 @@ public sealed interface MoveMessage {
    * @param following whether it lacks only the latest changes
    * @param completeAttempt the last attempt whose final rows are on its disk, or 0
    * @param readable whether {@link MovePhase#READABLE} was acknowledged
-   * @param open whether {@link MovePhase#OPEN} is saved
+   * @param open whether {@link MovePhase#OPEN} is committed
    */
   record DestinationStatus(
       int epoch,

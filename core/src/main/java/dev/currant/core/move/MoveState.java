@@ -14,7 +14,8 @@ import java.util.List;
  * @param attempt counts from 1
  * @param ballot that of a proposal, else 0
  * @param handoffClock see {@link SlotOwnership}; 0 until a proposal to commit
- * @param fenceClock by this clock, every earlier owner of this shard's slots had saved its release
+ * @param fenceClock by this clock, every earlier owner of this shard's slots had committed its
+ *     release
  */
 public record MoveState(
     SlotMove move,

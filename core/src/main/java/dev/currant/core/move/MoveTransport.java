@@ -20,8 +20,8 @@ public interface MoveTransport {
   CatchUpSource.Fetch fetchSnapshot(SlotMove move, BitSet slots, int donorIndex, Listener listener);
 
   /**
-   * Delivers the saved entries of the move's slots in a source voter's durable batches after {@code
-   * sinceClock}. It may leave out batches that an earlier call delivered.
+   * Delivers the committed entries of the move's slots in a source voter's durable batches after
+   * {@code sinceClock}. It may leave out batches that an earlier call delivered.
    */
   CatchUpSource.Fetch fetchChanges(
       SlotMove move, long sinceClock, int donorIndex, Listener listener);
@@ -34,7 +34,7 @@ public interface MoveTransport {
 
   /** Receives the result of one fetch. Methods may be called on any thread, in order. */
   interface Listener {
-    /** Reports that {@code slots} have every entry that was saved by {@code visibleThrough}. */
+    /** Reports that {@code slots} have every entry that was committed by {@code visibleThrough}. */
     void recordImport(BitSet slots, long visibleThrough);
 
     /** The replica installs {@code rows}, and then runs {@code onAccepted} on its thread. */

@@ -26,8 +26,8 @@ public interface SlotAccess {
   int getEpoch(int slot);
 
   /**
-   * Returns a clock by which the source had saved every write of {@code slot}, and above which the
-   * destination stamps; 0 if the slot never moved from or to this shard.
+   * Returns a clock by which the source had committed every write of {@code slot}, and above which
+   * the destination stamps; 0 if the slot never moved from or to this shard.
    */
   long getHandoffClock(int slot);
 
@@ -39,8 +39,8 @@ public interface SlotAccess {
   long getFenceClock();
 
   /**
-   * Returns a clock by which every delete that an earlier owner of {@code slot} purged was saved,
-   * or 0.
+   * Returns a clock by which every delete that an earlier owner of {@code slot} purged was
+   * committed, or 0.
    */
   long getInheritedReaderClock(int slot);
 

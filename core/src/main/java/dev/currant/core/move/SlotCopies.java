@@ -54,8 +54,8 @@ public final class SlotCopies {
   }
 
   /**
-   * Installs a saved control row, and returns whether it raised its register. Waits for the disk
-   * only on a member whose copy is incomplete when the slots open.
+   * Installs a committed control row, and returns whether it raised its register. Waits for the
+   * disk only on a member whose copy is incomplete when the slots open.
    */
   public boolean installControlRow(Entry row) {
     BitSet ownedUndeletedSlots = new BitSet();

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  *
  * @param epoch the epoch of that move, or 0
  * @param attempt its committed attempt
- * @param handoffClock the source's writes were saved by this clock, and the destination's are
+ * @param handoffClock the source's writes were committed by this clock, and the destination's are
  *     stamped above it
  */
 record SlotOwnership(

@@ -26,7 +26,7 @@ public final class SlotView {
     incompleteSlots = manifest.selectIncompleteSlots(readOwnership);
     readableSlots = readOwnership.selectSlots(SlotOwnership::owned);
     readableSlots.andNot(incompleteSlots);
-    // A write follows the saved opening in every stream, so that no receiver finds it obsolete.
+    // A write follows the committed opening in every stream, so that no receiver finds it obsolete.
     unwritableSlots =
         saved
             .ownership()
@@ -48,7 +48,8 @@ public final class SlotView {
 
   /**
    * Returns the lowest version of a key without a value. While both shards answer, that is the
-   * source's. This shard's {@code shardBound} applies once the opening is saved, as a write would.
+   * source's. This shard's {@code shardBound} applies once the opening is committed, as a write
+   * would.
    */
   public long getPurgeBound(int slot, long shardBound) {
     SlotOwnership ownership = known.ownership().getValue(slot);

@@ -78,9 +78,9 @@ public final class IncomingStream {
   }
 
   /**
-   * Rows that were saved by {@code visibleThrough} need no fetch, whichever peer sent them. A fetch
-   * counts once the sender shows that it outlived it: otherwise a later incarnation, on an empty
-   * disk, may have served it.
+   * Rows that were committed by {@code visibleThrough} need no fetch, whichever peer sent them. A
+   * fetch counts once the sender shows that it outlived it: otherwise a later incarnation, on an
+   * empty disk, may have served it.
    */
   public boolean isSynchronized(long visibleThrough) {
     return watermark != null

@@ -75,7 +75,7 @@ public final class LocalReplica {
   }
 
   /**
-   * Returns a clock by which every visible row was saved. No voter follows a read replica's own
+   * Returns a clock by which every visible row was committed. No voter follows a read replica's own
    * clock, so that one may be arbitrarily far ahead. Thread-safe.
    */
   public long getSessionClock() {
@@ -134,7 +134,9 @@ public final class LocalReplica {
     diskComplete = true;
   }
 
-  /** Returns the hybrid clock by which every saved entry, or a higher version, is visible here. */
+  /**
+   * Returns the hybrid clock by which every committed entry, or a higher version, is visible here.
+   */
   public long getVisibleThrough() {
     return visibleThrough;
   }

@@ -166,7 +166,7 @@ public final class PeerSet implements Iterable<Peer> {
     return mask;
   }
 
-  /** Returns whether the replicas in {@code voterMask} make an entry saved. */
+  /** Returns whether the replicas in {@code voterMask} make an entry committed. */
   public boolean isWriteQuorum(int voterMask) {
     return Integer.bitCount(voterMask & getCountableVoterMask()) >= local.config.writeQuorum();
   }
@@ -247,7 +247,7 @@ public final class PeerSet implements Iterable<Peer> {
 
   /**
    * Returns a local time such that N-W voting peers have since received a packet and answered it.
-   * The hybrid clock is then above every version that was saved before that time.
+   * The hybrid clock is then above every version that was committed before that time.
    */
   public long getQuorumEchoNanos() {
     return getQuorumValue(

@@ -15,7 +15,7 @@ public final class PurgeBound {
   private PurgeState durableState;
   private long durableVisibleThrough;
   private volatile long knownBound;
-  private volatile long savedBound;
+  private volatile long committedBound;
 
   private long sealedCandidate;
 
@@ -37,8 +37,8 @@ public final class PurgeBound {
   public void setState(PurgeState newState) {
     state = newState;
     knownBound = state.bound();
-    if (state.boundSaved()) {
-      savedBound = state.bound();
+    if (state.boundCommitted()) {
+      committedBound = state.bound();
     }
   }
 
@@ -48,13 +48,13 @@ public final class PurgeBound {
   }
 
   /** Thread-safe. */
-  public long getSavedBound() {
-    return savedBound;
+  public long getCommittedBound() {
+    return committedBound;
   }
 
   /** Thread-safe. */
   public boolean isPending() {
-    return savedBound < knownBound;
+    return committedBound < knownBound;
   }
 
   /** Returns whether an entry must be ignored, since a tombstone above it may be gone. */

@@ -97,7 +97,7 @@ public final class ControlEntries {
     return false;
   }
 
-  /** Runs {@code action} once every entry that is visible now is logged as saved. */
+  /** Runs {@code action} once every entry that is visible now is logged as committed. */
   public void awaitLoggedRows(Runnable action) {
     commit.awaitNextBatch(_ -> action.run());
   }

@@ -33,8 +33,8 @@ public final class EntryTable {
 
   /**
    * The replicas whose late vote would restart the relay of a forgotten entry. At W <= 2 there are
-   * none, since the first relay is already marked as saved. Above that it is not, and every peer
-   * that has also forgotten the entry relays it again, which multiplies a backlog.
+   * none, since the first relay is already marked as committed. Above that it is not, and every
+   * peer that has also forgotten the entry relays it again, which multiplies a backlog.
    */
   private final int awaitedVoterMask;
 

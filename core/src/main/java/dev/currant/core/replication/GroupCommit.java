@@ -38,7 +38,7 @@ public final class GroupCommit {
 
   /** Learns that an entry is on the local disk. */
   interface FlushListener {
-    /** {@code votes} and {@code saved} are as decided when the batch was submitted. */
+    /** {@code votes} and {@code committed} are as decided when the batch was submitted. */
     void onFlushed(InFlightEntry inFlight, boolean votes, boolean saved);
   }
 
@@ -51,7 +51,7 @@ public final class GroupCommit {
   /** Entries logged as pending, in order of their first batch. */
   private final ArrayDeque<InFlightEntry> loggedPendingEntries = new ArrayDeque<>();
 
-  private List<Payload> queuedSavedRows = new ArrayList<>();
+  private List<Payload> queuedCommittedRows = new ArrayList<>();
   private final List<LongConsumer> queuedBatchListeners = new ArrayList<>();
   private final List<LongConsumer> inFlightBatchListeners = new ArrayList<>();
   private long queuedBytes;
@@ -151,7 +151,7 @@ public final class GroupCommit {
     batchRequested = true;
   }
 
-  /** An entry that gets no new vote is only marked as saved, which can wait for a batch. */
+  /** An entry that gets no new vote is only marked as committed, which can wait for a batch. */
   void enqueueEntry(InFlightEntry inFlight) {
     batchRequested |=
         !local.config.isReadReplica() && !inFlight.hasVoteOf(local.config.replicaIndex());
@@ -162,10 +162,10 @@ public final class GroupCommit {
     }
   }
 
-  /** Logs a saved row that needs no vote. */
+  /** Logs a committed row that needs no vote. */
   void enqueueSavedRow(Entry row) {
     batchRequested = true;
-    queuedSavedRows.add(row);
+    queuedCommittedRows.add(row);
     queuedBytes += row.getSizeBytes();
   }
 
@@ -186,7 +186,7 @@ public final class GroupCommit {
     }
     long clock = local.clock.advanceClock(nowNanos, 0);
     List<Payload> pendingRows = new ArrayList<>();
-    List<Payload> savedRows = queuedSavedRows;
+    List<Payload> committedRows = queuedCommittedRows;
     List<Flush> flushes = new ArrayList<>(queuedEntries.size());
     for (InFlightEntry inFlight : queuedEntries) {
       if (inFlight.discarded) {
@@ -194,16 +194,16 @@ public final class GroupCommit {
       }
       Flush flush = prepareFlush(inFlight, clock);
       if (flush.saved() && local.slots.hasObsoleteRow(inFlight.getPayload())) {
-        savedRows.addAll(local.slots.removeObsoleteRows(inFlight.getPayload()));
+        committedRows.addAll(local.slots.removeObsoleteRows(inFlight.getPayload()));
       } else {
-        (flush.saved() ? savedRows : pendingRows).add(inFlight.getPayload());
+        (flush.saved() ? committedRows : pendingRows).add(inFlight.getPayload());
       }
       flushes.add(flush);
     }
     inFlightBatchListeners.addAll(queuedBatchListeners);
     queuedBatchListeners.clear();
     queuedEntries.clear();
-    queuedSavedRows = new ArrayList<>();
+    queuedCommittedRows = new ArrayList<>();
     inFlightBytes = queuedBytes;
     queuedBytes = 0;
     batchRequested = false;
@@ -216,7 +216,7 @@ public final class GroupCommit {
             findOldestPendingClock(clock),
             local.isDiskComplete(),
             pendingRows,
-            savedRows,
+            committedRows,
             local.purgeBound.getState());
     local
         .environment
@@ -265,13 +265,13 @@ public final class GroupCommit {
         inFlightClock > highestWatermarkClock,
         "a vote has a higher clock than every earlier watermark",
         inFlightClock);
-    List<Payload> newlySavedRows = new ArrayList<>();
+    List<Payload> newlyCommittedRows = new ArrayList<>();
     for (Flush flush : flushes) {
       if (flush.saved() && !flush.inFlight().visible) {
-        newlySavedRows.add(flush.inFlight().getPayload());
+        newlyCommittedRows.add(flush.inFlight().getPayload());
       }
     }
-    local.environment.rowStore().prefetchRows(newlySavedRows);
+    local.environment.rowStore().prefetchRows(newlyCommittedRows);
     for (Flush flush : flushes) {
       if (!flush.inFlight().discarded) {
         listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());

@@ -28,7 +28,7 @@ public final class InFlightEntry {
 
   long firmNanos = Times.DISTANT_FUTURE;
 
-  /** One bit per peer that holds the entry as pending and must be told once it is saved. */
+  /** One bit per peer that holds the entry as pending and must be told once it is committed. */
   int waitingPeerMask;
 
   boolean visible;
@@ -55,7 +55,7 @@ public final class InFlightEntry {
   /** The clock of the first batch that listed the entry as pending, or 0. */
   long pendingBatchClock;
 
-  /** False for an old entry that is already saved: relaying it again could never end. */
+  /** False for an old entry that is already committed: relaying it again could never end. */
   boolean needsVote = true;
 
   /**

@@ -11,8 +11,8 @@ import java.util.List;
 
 /**
  * Sends a read replica's overdue pending entries to the voters, which complete them or report them
- * as saved. A read replica cannot vote, and the only voter that knew an entry may be gone. Owned by
- * the replica thread.
+ * as committed. A read replica cannot vote, and the only voter that knew an entry may be gone.
+ * Owned by the replica thread.
  */
 public final class OverdueRelay {
   private static final long CHECK_INTERVAL_NANOS = 20 * MILLISECOND;

@@ -150,7 +150,7 @@ public final class PurgeAgreement {
   private void purgeTombstonesIfDue() {
     PurgeState state = purgeBound.getDurableState();
     if (state.bound() > purgedBound
-        && state.boundSaved()
+        && state.boundCommitted()
         && purgeBound.getDurableVisibleThrough() >= state.voterClock()) {
       purgedBound = state.bound();
       local.environment.rowStore().purgeTombstones(state);
@@ -160,7 +160,7 @@ public final class PurgeAgreement {
   private void startRoundIfDue(long nowNanos) {
     long candidate = computeCandidate();
     PurgeState state = purgeBound.getState();
-    if (state.boundSaved()
+    if (state.boundCommitted()
         && candidate > state.sealedClock()
         && (getOverdueNanos() > 0 || !local.slots.selectSlotsPurgedBeyond(state.bound()).isEmpty())
         && findObstacle(candidate, nowNanos) == null) {
@@ -234,7 +234,8 @@ public final class PurgeAgreement {
       }
     }
     confirmedMask |= 1 << voterIndex;
-    // Each voter holds every entry up to the candidate, so any one knows by when they were saved.
+    // Each voter holds every entry up to the candidate, so any one knows by when they were
+    // committed.
     readerClock = Math.min(readerClock, step.clock());
     if (Integer.bitCount(confirmedMask) == local.config.replicaCount()) {
       finishStep(completed, nowNanos);

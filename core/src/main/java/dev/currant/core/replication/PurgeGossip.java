@@ -60,7 +60,7 @@ public final class PurgeGossip {
 
   public void countVotes() {
     PurgeState state = purgeBound.getState();
-    if (!state.boundSaved()) {
+    if (!state.boundCommitted()) {
       int localMask = local.votesForPurgeBound() ? 1 << local.config.replicaIndex() : 0;
       if (peers.isWriteQuorum(voterMask | localMask)) {
         adoptState(state.replaceBound(state.bound(), true));

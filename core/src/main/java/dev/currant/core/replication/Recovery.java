@@ -93,7 +93,7 @@ public final class Recovery {
     wallClocks.adjustShardTime(nowNanos);
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
-      if (holdsEverySavedEntry() && holdsMovedRows()) {
+      if (holdsEveryCommittedEntry() && holdsMovedRows()) {
         local.markDiskComplete();
         caughtUpClock = local.clock.advanceClock(nowNanos, 0);
         commit.requestBatch();
@@ -155,10 +155,10 @@ public final class Recovery {
   }
 
   /**
-   * A saved entry is missed only if each of its W voters either was not asked or lost its vote. At
-   * most W-1 disks are old or empty at once, and only those that cannot show otherwise.
+   * A committed entry is missed only if each of its W voters either was not asked or lost its vote.
+   * At most W-1 disks are old or empty at once, and only those that cannot show otherwise.
    */
-  private boolean holdsEverySavedEntry() {
+  private boolean holdsEveryCommittedEntry() {
     int writeQuorum = local.config.writeQuorum();
     int unaskedCount = local.config.replicaCount() - 1 - peers.countPeers(this::isCounted);
     int unprovenCount =

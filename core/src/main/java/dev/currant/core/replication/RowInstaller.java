@@ -5,7 +5,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowStore;
 
-/** Makes saved payloads visible. Owned by the replica thread. */
+/** Makes committed payloads visible. Owned by the replica thread. */
 final class RowInstaller {
   private final LocalReplica local;
   private final VotePublisher publisher;

@@ -34,12 +34,14 @@ public final class SessionBound {
     this.watermarkClocks = new long[local.config.replicaCount()];
   }
 
-  /** Returns a hybrid clock by which every saved entry, or a higher version, is visible here. */
+  /**
+   * Returns a hybrid clock by which every committed entry, or a higher version, is visible here.
+   */
   public long getCoveredClock() {
     return Math.max(coveredClock, local.getVisibleThrough());
   }
 
-  /** Every entry that was saved by {@code streamClock} must be visible or pending. */
+  /** Every entry that was committed by {@code streamClock} must be visible or pending. */
   public void updateBound(long streamClock) {
     if (streamClock <= getCoveredClock()) {
       return;
@@ -52,11 +54,12 @@ public final class SessionBound {
       watermarkClocks[peer.index] = watermark == null ? 0 : watermark.clock();
     }
     coveredClock =
-        Math.max(coveredClock, table.findLowestPendingClock(streamClock, this::findUnsavedClock));
+        Math.max(
+            coveredClock, table.findLowestPendingClock(streamClock, this::findUncommittedClock));
   }
 
-  /** Returns a clock by which {@code inFlight} was saved nowhere. */
-  private long findUnsavedClock(InFlightEntry inFlight) {
+  /** Returns a clock by which {@code inFlight} was committed nowhere. */
+  private long findUncommittedClock(InFlightEntry inFlight) {
     long stamp = inFlight.getStamp();
     // A peer can fetch a row from the log before this thread learns of the flush, and a quorum read
     // can save one row of a batch with votes of its own.

@@ -101,7 +101,7 @@ public final class StagedBatches {
     } else if (resolvedIds.contains(stagingId)) {
       // Only a visible entry leaves the table, and the peer may have no other way to learn that.
       if (!record.saved()) {
-        peer.appendRecord(EntryRecord.createSavedNotice(record.version()));
+        peer.appendRecord(EntryRecord.createCommittedNotice(record.version()));
       }
     } else if (!peer.getIncoming().isBroken()) {
       LOGGER.info("Replica {} refers to discarded rows; requesting a new stream", peer.index);

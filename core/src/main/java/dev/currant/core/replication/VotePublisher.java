@@ -64,7 +64,7 @@ public final class VotePublisher {
     if (inFlight.waitingPeerMask == 0) {
       return;
     }
-    EntryRecord notice = EntryRecord.createSavedNotice(inFlight.version);
+    EntryRecord notice = EntryRecord.createCommittedNotice(inFlight.version);
     for (Peer peer : peers.getAllPeers()) {
       if ((inFlight.waitingPeerMask & (1 << peer.index)) != 0) {
         peer.appendRecord(notice);
@@ -74,22 +74,25 @@ public final class VotePublisher {
   }
 
   /**
-   * Sends the pending entries to {@code peer} again. The peer's report that one of them is saved
-   * may have been lost with its previous stream, and a snapshot import completes no pending entry.
+   * Sends the pending entries to {@code peer} again. The peer's report that one of them is
+   * committed may have been lost with its previous stream, and a snapshot import completes no
+   * pending entry.
    */
   void repeatPendingEntries(Peer peer) {
     peer.outgoing.appendUnlimited(describePendingEntries(peer, local.getNowNanos()));
   }
 
-  /** Keeps every stream in causal order: a saved step of a move precedes all that it allowed. */
+  /**
+   * Keeps every stream in causal order: a committed step of a move precedes all that it allowed.
+   */
   void publishControlRow(Entry row) {
     if (!local.config.isReadReplica()) {
-      peers.getAllPeers().forEach(peer -> peer.appendRecord(describeSavedRow(row)));
+      peers.getAllPeers().forEach(peer -> peer.appendRecord(describeCommittedRow(row)));
     }
   }
 
-  private static EntryRecord describeSavedRow(Entry row) {
-    return EntryRecord.createSavedNotice(row.getVersion()).replacePayload(row);
+  private static EntryRecord describeCommittedRow(Entry row) {
+    return EntryRecord.createCommittedNotice(row.getVersion()).replacePayload(row);
   }
 
   void openMissingStreams(long nowNanos) {
@@ -119,7 +122,7 @@ public final class VotePublisher {
     List<StreamRecord> head =
         new ArrayList<>(peer.isReadReplica() ? List.of() : heldKeys.describeRequests());
     if (!local.config.isReadReplica()) {
-      local.slots.getControlRows().forEach(row -> head.add(describeSavedRow(row)));
+      local.slots.getControlRows().forEach(row -> head.add(describeCommittedRow(row)));
     }
     head.addAll(table.describeRecentVotes(localIndex, peer.index));
     head.addAll(describePendingEntries(peer, nowNanos));

@@ -2,14 +2,15 @@ package dev.currant.core.spi;
 
 import java.util.List;
 
-/** Fetches saved rows from a peer in bulk, outside the live stream. */
+/** Fetches committed rows from a peer in bulk, outside the live stream. */
 public interface CatchUpSource {
   /**
-   * Starts to fetch every row that the donor holds as saved in its durable batches and that was not
-   * saved by {@code sinceClock}. Called on the replica thread, with at most one fetch in progress.
+   * Starts to fetch every row that the donor holds as committed in its durable batches and that was
+   * not committed by {@code sinceClock}. Called on the replica thread, with at most one fetch in
+   * progress.
    *
-   * <p>If the donor's replay floor is at most {@code sinceClock}, it replays the saved entries of
-   * all its batches whose clock exceeds {@code sinceClock}. Otherwise, or if that is faster, the
+   * <p>If the donor's replay floor is at most {@code sinceClock}, it replays the committed entries
+   * of all its batches whose clock exceeds {@code sinceClock}. Otherwise, or if that is faster, the
    * fetch first imports a snapshot straight into the {@link RowStore}, in chunks. Each chunk is
    * read after noting the greater of the donor's durable {@code visibleThrough} and its replay
    * floor, which is higher on a donor that has just imported a snapshot itself; chunks may come
@@ -21,7 +22,7 @@ public interface CatchUpSource {
    * snapshot. Each chunk must pass {@link PurgeState#acceptsRowsOf}, with no purge between that
    * check and its import.
    *
-   * <p>A replay floor is the clock after which a log holds all saved entries. Deleting a log
+   * <p>A replay floor is the clock after which a log holds all committed entries. Deleting a log
    * segment raises it, but never above the log's durable {@code visibleThrough}.
    */
   Fetch startFetch(int donorIndex, long sinceClock, Listener listener);

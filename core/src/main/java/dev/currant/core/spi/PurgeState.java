@@ -9,13 +9,13 @@ import java.nio.ByteBuffer;
  * @param sealedClock no further entry with a version up to this is introduced, which includes every
  *     backfill
  * @param voterClock every voter has had a durable {@code visibleThrough} of at least this
- * @param readerClock every entry up to {@code sealedClock} was saved by this clock
+ * @param readerClock every entry up to {@code sealedClock} was committed by this clock
  * @param bound entries up to this version are ignored; at most {@code sealedClock}
- * @param boundSaved whether {@code bound} is on W disks, so that reads report it and the tombstones
- *     up to it may be removed
+ * @param boundCommitted whether {@code bound} is on W disks, so that reads report it and the
+ *     tombstones up to it may be removed
  */
 public record PurgeState(
-    long sealedClock, long voterClock, long readerClock, long bound, boolean boundSaved) {
+    long sealedClock, long voterClock, long readerClock, long bound, boolean boundCommitted) {
   public static final PurgeState NONE = new PurgeState(0, 0, 0, 0, true);
   public static final int ENCODED_BYTES = 4 * Long.BYTES + 1;
 
@@ -26,7 +26,8 @@ public record PurgeState(
         Math.max(voterClock, other.voterClock),
         Math.max(readerClock, other.readerClock),
         highestBound,
-        (bound == highestBound && boundSaved) || (other.bound == highestBound && other.boundSaved));
+        (bound == highestBound && boundCommitted)
+            || (other.bound == highestBound && other.boundCommitted));
   }
 
   public PurgeState replaceBound(long newBound, boolean saved) {
@@ -46,7 +47,7 @@ public record PurgeState(
 
   public ByteBuffer encodeTo(ByteBuffer buffer) {
     buffer.putLong(sealedClock).putLong(voterClock).putLong(readerClock);
-    return buffer.putLong(bound).put((byte) (boundSaved ? 1 : 0));
+    return buffer.putLong(bound).put((byte) (boundCommitted ? 1 : 0));
   }
 
   public static PurgeState decodeFrom(ByteBuffer buffer) {

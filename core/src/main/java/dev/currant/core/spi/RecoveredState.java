@@ -3,16 +3,16 @@ package dev.currant.core.spi;
 import java.util.List;
 
 /**
- * What a replica finds on its disk at start. Every saved entry of the log is already visible in the
- * {@link RowStore}.
+ * What a replica finds on its disk at start. Every committed entry of the log is already visible in
+ * the {@link RowStore}.
  *
  * @param clock the {@code clock} of the last durable batch, or 0
  * @param visibleThrough the {@code visibleThrough} of the last durable batch, or 0
  * @param diskComplete true only with proof that the disk is neither old, empty nor damaged, and
  *     that its last batch had {@code diskComplete} set
  * @param pendingEntries entries logged as pending at or after the last batch's {@code
- *     oldestPendingClock} and not logged as saved afterwards; the replica logs them again in its
- *     first batch
+ *     oldestPendingClock} and not logged as committed afterwards; the replica logs them again in
+ *     its first batch
  * @param purgeState merged from all durable batches and {@link RowStore#discardDisk}
  */
 public record RecoveredState(

@@ -8,7 +8,7 @@ public class Row {
   public static final int NO_VALUE = -1;
   public static final long NOT_CACHED = -1;
 
-  /** The highest saved version, or 0 for a key that was never written. */
+  /** The highest committed version, or 0 for a key that was never written. */
   public long version;
 
   /** The estimator's write history of the key. Opaque to the store; 0 for a row read from disk. */

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The visible rows of one replica: for each key, the highest saved version. A read that starts
+ * The visible rows of one replica: for each key, the highest committed version. A read that starts
  * after {@link #installRow} or a snapshot import returned sees that version or a higher one, and
  * the versions that reads return for a key never decrease, except that a purged key has version 0.
  */
@@ -17,7 +17,7 @@ public interface RowStore {
   }
 
   /**
-   * Makes a saved entry visible unless the key has the same or a higher version, and keeps the
+   * Makes a committed entry visible unless the key has the same or a higher version, and keeps the
    * row's read mark. Called on the replica thread; never waits for the disk.
    */
   void installRow(Entry entry, HistoryUpdater historyUpdater);

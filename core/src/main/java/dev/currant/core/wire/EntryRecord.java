@@ -31,7 +31,7 @@ public record EntryRecord(
   public static final int MAX_ENCODED_BYTES = 48 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
 
   private static final int VOTED = 1;
-  private static final int SAVED = 2;
+  private static final int COMMITTED = 2;
   private static final int HAS_KEY = 4;
   private static final int HAS_VALUE = 8;
   private static final int HAS_BATCH = 16;
@@ -51,8 +51,8 @@ public record EntryRecord(
     return replacePayload(null);
   }
 
-  /** Returns a record that reports {@code version} as saved, without a vote. */
-  public static EntryRecord createSavedNotice(long version) {
+  /** Returns a record that reports {@code version} as committed, without a vote. */
+  public static EntryRecord createCommittedNotice(long version) {
     return new EntryRecord(version, false, true, Times.DISTANT_FUTURE, null);
   }
 
@@ -86,7 +86,7 @@ public record EntryRecord(
   public void encodeTo(ByteBuffer buffer) {
     Entry entry = payload instanceof Entry single ? single : null;
     byte[] value = entry == null ? null : entry.getValue();
-    int flags = (voted ? VOTED : 0) | (saved ? SAVED : 0);
+    int flags = (voted ? VOTED : 0) | (saved ? COMMITTED : 0);
     flags |= (entry == null ? 0 : HAS_KEY) | (value == null ? 0 : HAS_VALUE);
     flags |= payload instanceof EntryBatch ? HAS_BATCH : 0;
     flags |= hasFirmTime() ? HAS_FIRM_TIME : 0;
@@ -119,7 +119,7 @@ public record EntryRecord(
       payload = new Entry(key, (flags & HAS_VALUE) == 0 ? null : decodeBytes(buffer), version);
     }
     return new EntryRecord(
-        version, (flags & VOTED) != 0, (flags & SAVED) != 0, maturityNanos, firmNanos, payload);
+        version, (flags & VOTED) != 0, (flags & COMMITTED) != 0, maturityNanos, firmNanos, payload);
   }
 
   /** Reads a length and that many bytes. */

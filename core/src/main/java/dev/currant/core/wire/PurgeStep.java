@@ -15,7 +15,7 @@ public record PurgeStep(Phase phase, long candidate, long clock) implements Pack
   public enum Phase {
     /** It has no pending entry up to the candidate, and introduces none. */
     SEAL,
-    /** Its disk holds every entry that was saved by the voter clock. */
+    /** Its disk holds every entry that was committed by the voter clock. */
     HOLD,
     /** Its disk records the round's clocks. */
     PREPARE

@@ -95,7 +95,7 @@ public final class Dispatcher {
     }
     serving = view != null && view.instance().isServing();
     if (view != null && serving) {
-      view.reader().beginBatch();
+      view.reader().beginPipeline();
     }
   }
 

@@ -42,7 +42,8 @@ public final class AbandoningClient {
   private final Set<NodeProcess> healthyProcesses = new HashSet<>();
 
   /**
-   * By node: when the first write without a stall expired, among those since the last saved one.
+   * By node: when the first write without a stall expired, among those since the last committed
+   * one.
    */
   private final Map<Integer, Long> firstExpiryNanos = new HashMap<>();
 

@@ -100,7 +100,7 @@ public final class RequestHandler {
   public void receiveClock(long clientClockNanos, ClientClockTracker clockTracker) {
     thread.execute(
         () -> {
-          reader.beginBatch();
+          reader.beginPipeline();
           clockTracker.applyClientClock(clientClockNanos, options);
         });
   }
@@ -118,7 +118,7 @@ public final class RequestHandler {
     if (batch.isEmpty() && leaseRequests.isEmpty()) {
       return;
     }
-    reader.beginBatch();
+    reader.beginPipeline();
     leaseRequests.forEach(Runnable::run);
     leaseRequests.clear();
     for (Exchange exchange : batch) {
@@ -206,7 +206,7 @@ public final class RequestHandler {
               && (row.version < replica.getPurgeBound()
                   || replica.getSlotAccess().getInheritedReaderClock(Slots.computeSlot(key)) > 0)) {
             // A scan reports no version for such a key.
-            reader.beginBatch();
+            reader.beginPipeline();
             reader.readAsync(key, Slots.computeSlot(key), scanOptions, callback);
             return;
           }

@@ -24,8 +24,8 @@ public final class Disk {
 
   private record LoggedEntry(Entry entry, long batchClock) {}
 
-  private final RowTable savedRows;
-  private final ArrayDeque<LogBatch> batchesWithSavedEntries = new ArrayDeque<>();
+  private final RowTable committedRows;
+  private final ArrayDeque<LogBatch> batchesWithCommittedEntries = new ArrayDeque<>();
 
   /** Exactly the entries that recovery returns as pending, in the order of their batches. */
   private final LinkedHashMap<EntryId, LoggedEntry> pendingEntries = new LinkedHashMap<>();
@@ -42,13 +42,13 @@ public final class Disk {
   private boolean provenComplete;
 
   public Disk(int keyCount) {
-    this.savedRows = new RowTable(keyCount);
+    this.committedRows = new RowTable(keyCount);
   }
 
   /** Creates a backup of {@code original}. A backup carries no proof of completeness. */
   public Disk(Disk original) {
-    this.savedRows = new RowTable(original.savedRows);
-    this.batchesWithSavedEntries.addAll(original.batchesWithSavedEntries);
+    this.committedRows = new RowTable(original.committedRows);
+    this.batchesWithCommittedEntries.addAll(original.batchesWithCommittedEntries);
     this.pendingEntries.putAll(original.pendingEntries);
     this.lastBatch = original.lastBatch;
     this.replayFloor = original.replayFloor;
@@ -67,11 +67,11 @@ public final class Disk {
     for (Entry entry : listEntries(batch.pendingEntries())) {
       pendingEntries.putLast(new EntryId(entry), new LoggedEntry(entry, batch.clock()));
     }
-    for (Entry entry : listEntries(batch.savedEntries())) {
+    for (Entry entry : listEntries(batch.committedEntries())) {
       if (entry.isControl()) {
         controlRows.add(entry);
       } else {
-        savedRows.mergeRow(entry);
+        committedRows.mergeRow(entry);
       }
       pendingEntries.remove(new EntryId(entry));
     }
@@ -79,8 +79,8 @@ public final class Disk {
         && pendingEntries.firstEntry().getValue().batchClock() < batch.oldestPendingClock()) {
       pendingEntries.pollFirstEntry();
     }
-    if (!batch.savedEntries().isEmpty()) {
-      batchesWithSavedEntries.add(batch);
+    if (!batch.committedEntries().isEmpty()) {
+      batchesWithCommittedEntries.add(batch);
     }
     lastBatch = batch;
     purgeState = purgeState.mergeState(batch.purgeState());
@@ -89,15 +89,15 @@ public final class Disk {
 
   /** Stores a row outside the log, as a snapshot import or a flush of the row store does. */
   void persistRow(Entry entry) {
-    savedRows.mergeRow(entry);
+    committedRows.mergeRow(entry);
   }
 
   /** Deletes as much of the log as the contract of the replay floor allows. */
   public void truncateLog() {
     raiseReplayFloor(Math.min(getVisibleThrough(), lastBatch.oldestPendingClock() - 1));
-    while (!batchesWithSavedEntries.isEmpty()
-        && batchesWithSavedEntries.getFirst().clock() <= replayFloor) {
-      batchesWithSavedEntries.removeFirst();
+    while (!batchesWithCommittedEntries.isEmpty()
+        && batchesWithCommittedEntries.getFirst().clock() <= replayFloor) {
+      batchesWithCommittedEntries.removeFirst();
     }
   }
 
@@ -116,24 +116,24 @@ public final class Disk {
         lastBatch.clock(), getVisibleThrough(), provenComplete, entries, purgeState);
   }
 
-  /** Returns the saved entries of the batches whose clock exceeds {@code sinceClock}. */
+  /** Returns the committed entries of the batches whose clock exceeds {@code sinceClock}. */
   public List<Entry> replayLog(long sinceClock) {
     List<Entry> entries = new ArrayList<>();
-    for (LogBatch batch : batchesWithSavedEntries) {
+    for (LogBatch batch : batchesWithCommittedEntries) {
       if (batch.clock() > sinceClock) {
-        entries.addAll(listEntries(batch.savedEntries()));
+        entries.addAll(listEntries(batch.committedEntries()));
       }
     }
     return entries;
   }
 
   /**
-   * Returns whether recovery would find this version, a higher one that is saved, or a purge bound
-   * above it.
+   * Returns whether recovery would find this version, a higher one that is committed, or a purge
+   * bound above it.
    */
   public boolean holdsVersion(int keyIndex, long version) {
-    return savedRows.getVersion(keyIndex) >= version
-        || (savedRows.getRow(keyIndex) == null && purgeState.bound() >= version)
+    return committedRows.getVersion(keyIndex) >= version
+        || (committedRows.getRow(keyIndex) == null && purgeState.bound() >= version)
         || pendingEntries.containsKey(new EntryId(keyIndex, version));
   }
 
@@ -142,7 +142,7 @@ public final class Disk {
   }
 
   void removeTombstones(long bound, BooleanSupplier selector) {
-    savedRows.removeTombstones(bound, selector);
+    committedRows.removeTombstones(bound, selector);
   }
 
   void markForDiscard(PurgeState state) {
@@ -154,7 +154,7 @@ public final class Disk {
     if (stateAfterDiscard == null) {
       return null;
     }
-    Disk replacement = new Disk(savedRows.getKeyCount());
+    Disk replacement = new Disk(committedRows.getKeyCount());
     replacement.purgeState = stateAfterDiscard;
     return replacement;
   }
@@ -168,7 +168,7 @@ public final class Disk {
   }
 
   void deleteRows(BitSet slots) {
-    savedRows.deleteRows(slots);
+    committedRows.deleteRows(slots);
   }
 
   SlotManifest getManifest() {
@@ -179,8 +179,8 @@ public final class Disk {
     return controlRows;
   }
 
-  RowTable copySavedRows() {
-    return new RowTable(savedRows);
+  RowTable copyCommittedRows() {
+    return new RowTable(committedRows);
   }
 
   public long getVisibleThrough() {

@@ -49,7 +49,7 @@ public final class SimulatedRowStore implements RowStore {
     this.maxLoadNanos = profile.flushNanos();
     this.conditions = conditions;
     this.disk = disk;
-    this.visibleRows = disk.copySavedRows();
+    this.visibleRows = disk.copyCommittedRows();
     int keyCount = visibleRows.getKeyCount();
     this.cachedFlags = new boolean[keyCount];
     this.writeHistories = new long[keyCount];

@@ -38,7 +38,7 @@ final class IdealGate implements RequestCallback<SequencedMap<String, String>> {
         new Runnable() {
           @Override
           public void run() {
-            reader.beginBatch();
+            reader.beginPipeline();
             reader.explainRead(key, slot, new RequestOptions(), IdealGate.this);
             events.scheduleAfter(SAMPLE_INTERVAL_NANOS, this);
           }

@@ -26,7 +26,7 @@ final class TrafficCall extends RecordedCall {
   long acknowledgedVersion;
 
   /** The key's highest version whose coordinator had W votes when this read was sent. */
-  long savedVersion;
+  long committedVersion;
 
   int nodeIndex;
 

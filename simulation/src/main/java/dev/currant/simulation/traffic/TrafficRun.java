@@ -46,7 +46,7 @@ public final class TrafficRun {
   private final ArrayDeque<TrafficCall> uncheckedCalls = new ArrayDeque<>();
 
   private final Int2LongOpenHashMap acknowledgedVersions = new Int2LongOpenHashMap();
-  private final Int2LongOpenHashMap savedVersions = new Int2LongOpenHashMap();
+  private final Int2LongOpenHashMap committedVersions = new Int2LongOpenHashMap();
   private int writeCount;
 
   private TrafficRun(TrafficSettings settings) {
@@ -94,7 +94,7 @@ public final class TrafficRun {
     rowStore.setInstallListener(
         entry -> {
           if (Versions.getCoordinatorIndex(entry.getVersion()) == node.getIndex()) {
-            savedVersions.mergeLong(
+            committedVersions.mergeLong(
                 KeySpace.decodeKeyIndex(entry.getKey()), entry.getVersion(), Math::max);
           }
         });
@@ -111,7 +111,7 @@ public final class TrafficRun {
     } else {
       call.confidence = flow.confidences.getAsDouble();
       call.acknowledgedVersion = acknowledgedVersions.get(keyIndex);
-      call.savedVersion = savedVersions.get(keyIndex);
+      call.committedVersion = committedVersions.get(keyIndex);
     }
     uncheckedCalls.add(call);
     clients.get(regionIndex).sendCall(call);

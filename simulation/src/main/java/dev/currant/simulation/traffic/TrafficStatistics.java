@@ -84,7 +84,7 @@ final class TrafficStatistics {
   }
 
   private void addAnswer(TrafficCall read, boolean slow) {
-    staleFromSave.addSample(read.version < read.savedVersion);
+    staleFromSave.addSample(read.version < read.committedVersion);
     if (read.flow.isWrite && read.version < read.acknowledgedVersion) {
       firstStaleFollowerNanos = Math.min(firstStaleFollowerNanos, read.sentNanos);
       lastStaleFollowerNanos = Math.max(lastStaleFollowerNanos, read.sentNanos);

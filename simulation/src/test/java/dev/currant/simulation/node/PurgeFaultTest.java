@@ -88,7 +88,7 @@ class PurgeFaultTest {
   }
 
   @Test
-  void oldDiskLacksADeleteThatWasSavedLongAfterItsStamp() {
+  void oldDiskLacksADeleteThatWasCommittedLongAfterItsStamp() {
     startLateDelete();
     Disk oldDisk = new Disk(shard.getNode(2).getDisk());
     finishLateDelete();
@@ -99,7 +99,7 @@ class PurgeFaultTest {
   }
 
   @Test
-  void readReplicaLacksADeleteThatWasSavedLongAfterItsStamp() {
+  void readReplicaLacksADeleteThatWasCommittedLongAfterItsStamp() {
     startLateDelete();
     shard.killNode(READ_REPLICA, 3000);
     finishLateDelete();

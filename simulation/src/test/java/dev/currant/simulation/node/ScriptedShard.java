@@ -95,7 +95,7 @@ final class ScriptedShard {
     RequestOptions options = new RequestOptions();
     options.confidence = 1;
     ReplicaReader reader = getReplica(nodeIndex).createReader(readerThread);
-    reader.beginBatch();
+    reader.beginPipeline();
     reader.readAsync(
         getKey(keyIndex), shard.getKeySpace().getSlot(keyIndex), options, createCallback(outcome));
     return outcome;

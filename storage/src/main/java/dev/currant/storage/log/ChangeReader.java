@@ -94,7 +94,7 @@ public final class ChangeReader {
       LogBatchHeader batch = record.getHeader();
       boolean isResumed = batch.clock() == position.batchClock();
       int skippedCount = isResumed ? position.entryCount() : 0;
-      ByteBuffer entries = record.getSavedEntries();
+      ByteBuffer entries = record.getCommittedEntries();
       int entryCount = 0;
       while (entries.hasRemaining() && !isFull()) {
         if (entryCount++ < skippedCount) {

@@ -52,7 +52,9 @@ final class LogIndex {
     segments.add(new SizedSegment(segment, Segment.HEADER_BYTES));
   }
 
-  /** The submission of a batch shows that the saved entries of the previous one are installed. */
+  /**
+   * The submission of a batch shows that the committed entries of the previous one are installed.
+   */
   synchronized void recordBatchSubmitted() {
     installedBatch = durableBatch;
   }

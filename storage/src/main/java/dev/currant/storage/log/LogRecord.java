@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 
 /**
  * One batch as the log stores it: salt, checksum, size, three clocks, flags, the size of the
- * pending entries, the pending entries, the saved entries, and padding to 8 bytes.
+ * pending entries, the pending entries, the committed entries, and padding to 8 bytes.
  *
  * @param bytes exactly the record without its padding; valid until its reader advances
  */
@@ -27,7 +27,7 @@ record LogRecord(ByteBuffer bytes) {
   static int computeSize(LogBatch batch) {
     return HEADER_BYTES
         + EntryCodec.computeSize(batch.pendingEntries())
-        + EntryCodec.computeSize(batch.savedEntries());
+        + EntryCodec.computeSize(batch.committedEntries());
   }
 
   static int alignSize(int sizeBytes) {
@@ -39,7 +39,7 @@ record LogRecord(ByteBuffer bytes) {
     target.clear().position(HEADER_BYTES);
     EntryCodec.writeEntries(batch.pendingEntries(), target);
     target.putInt(PENDING_BYTES_OFFSET, target.position() - HEADER_BYTES);
-    EntryCodec.writeEntries(batch.savedEntries(), target);
+    EntryCodec.writeEntries(batch.committedEntries(), target);
     int sizeBytes = target.position();
     target
         .putLong(0, salt)
@@ -68,7 +68,7 @@ record LogRecord(ByteBuffer bytes) {
     return bytes.slice(HEADER_BYTES, bytes.getInt(PENDING_BYTES_OFFSET));
   }
 
-  ByteBuffer getSavedEntries() {
+  ByteBuffer getCommittedEntries() {
     int start = HEADER_BYTES + bytes.getInt(PENDING_BYTES_OFFSET);
     return bytes.slice(start, bytes.limit() - start);
   }

@@ -146,7 +146,7 @@ public final class LogRecovery {
         && scan.getLastBatch().diskComplete();
   }
 
-  /** Installs the saved entries after the checkpoint, and returns the entries still pending. */
+  /** Installs the committed entries after the checkpoint, and returns the entries still pending. */
   private List<Entry> replayLog(LogScan scan, long checkpointClock, LogBatchHeader trustedBatch)
       throws IOException {
     long firstClock = Math.min(checkpointClock + 1, trustedBatch.oldestPendingClock());
@@ -169,11 +169,11 @@ public final class LogRecovery {
             }
           }
           if (clock >= firstClock) {
-            List<Entry> savedEntries = EntryCodec.readEntries(record.getSavedEntries());
-            removePendingEntries(savedEntries, pendingEntries);
+            List<Entry> committedEntries = EntryCodec.readEntries(record.getCommittedEntries());
+            removePendingEntries(committedEntries, pendingEntries);
             // The tombstone above an entry from before the checkpoint may have been purged.
             if (clock > checkpointClock) {
-              installEntries(savedEntries);
+              installEntries(committedEntries);
             }
           }
         }

@@ -13,13 +13,13 @@ import java.util.function.Consumer;
 public final class LogReplay {
   /** Receives batches in order. */
   public interface LogBatchVisitor {
-    /** Must not retain {@code savedEntries}, which holds encoded entries. */
-    void visitBatch(long clock, ByteBuffer savedEntries) throws IOException;
+    /** Must not retain {@code committedEntries}, which holds encoded entries. */
+    void visitBatch(long clock, ByteBuffer committedEntries) throws IOException;
   }
 
   /** As {@link LogBatchVisitor}, with the offset of each batch in its segment. */
   public interface OffsetVisitor {
-    void visitBatch(long clock, long offset, ByteBuffer savedEntries) throws IOException;
+    void visitBatch(long clock, long offset, ByteBuffer committedEntries) throws IOException;
   }
 
   /** Receives records in order. */
@@ -78,7 +78,7 @@ public final class LogReplay {
         offsetHint,
         (record, offset) -> {
           if (record.getHeader().clock() > sinceClock) {
-            visitor.visitBatch(record.getHeader().clock(), offset, record.getSavedEntries());
+            visitor.visitBatch(record.getHeader().clock(), offset, record.getCommittedEntries());
           }
           return true;
         });

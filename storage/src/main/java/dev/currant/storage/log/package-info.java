@@ -8,7 +8,7 @@
  *   <li>Segment header: sequence number 8, random salt 8, clock of the previous batch 8, CRC-32C 8.
  *   <li>Record, one per batch: salt 8, CRC-32C of the rest 4, size 4, clock 8, {@code
  *       visibleThrough} 8, {@code oldestPendingClock} 8, flags 4, size of the pending entries 4,
- *       pending entries, saved entries, padding to 8.
+ *       pending entries, committed entries, padding to 8.
  * </ul>
  *
  * <p>Segments are written with zeros in advance, or recycled. They grow from 256 KiB to 32 MiB with

@@ -122,8 +122,8 @@ final class AntiEntropy implements AutoCloseable {
   }
 
   /**
-   * Returns whether a peer answered. A first difference may be a row that was saved late, so only a
-   * {@code repeated} one is repaired.
+   * Returns whether a peer answered. A first difference may be a row that was committed late, so
+   * only a {@code repeated} one is repaired.
    */
   private boolean repairRange(List<PeerLink> links, LocalRange local, boolean repeated) {
     boolean compared = false;

@@ -26,7 +26,7 @@ enum FrameType {
    */
   SNAPSHOT_REQUEST,
 
-  /** Donor: the clock by which the rows include every saved entry, and its slot manifest. */
+  /** Donor: the clock by which the rows include every committed entry, and its slot manifest. */
   SNAPSHOT_START,
 
   /** A {@link DigestRange}, then hashes of keys to leave out. {@link #DIGEST} answers it. */

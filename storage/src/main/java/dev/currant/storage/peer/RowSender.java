@@ -45,7 +45,7 @@ final class RowSender {
     EntryCodec.writeEntry(entry, reserveRow(EntryCodec.computeSize(List.of(entry))));
   }
 
-  /** Adds all the encoded saved entries of the log batch with {@code clock}. */
+  /** Adds all the encoded committed entries of the log batch with {@code clock}. */
   void addBatch(long clock, ByteBuffer entries) throws IOException {
     while (entries.hasRemaining()) {
       int sizeBytes = EntryCodec.peekSize(entries);

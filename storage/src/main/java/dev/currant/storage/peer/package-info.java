@@ -4,7 +4,7 @@
  * <h2>Catch-up</h2>
  *
  * <ul>
- *   <li>The donor's log covers the outage: The donor replays the saved entries. This takes two
+ *   <li>The donor's log covers the outage: The donor replays the committed entries. This takes two
  *       round trips, including the TCP handshake.
  *   <li>It does not, or the replay would exceed both 128 MiB and an eighth of the donor's rows: The
  *       donor streams all rows by slot range, over up to 8 connections. The receiver writes sorted

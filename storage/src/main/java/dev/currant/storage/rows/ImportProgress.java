@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * For each slot, the clock by which every saved entry was imported from a snapshot. It makes an
+ * For each slot, the clock by which every committed entry was imported from a snapshot. It makes an
  * import resumable, and its minimum is a lower bound of the log's replay floor. Thread-safe.
  */
 public final class ImportProgress {

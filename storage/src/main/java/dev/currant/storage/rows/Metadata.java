@@ -11,7 +11,7 @@ public enum Metadata {
   /** At least the version of every row. */
   MAX_VERSION,
 
-  /** The database holds the saved entries of every log batch up to this clock. */
+  /** The database holds the committed entries of every log batch up to this clock. */
   CHECKPOINT_CLOCK,
 
   /** The {@code visibleThrough} that the database supports without the log. */
