@@ -1,16 +1,14 @@
 package dev.currant.server;
 
-import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
+import dev.currant.server.io.Transport;
 import dev.currant.server.security.Credentials;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.TemporaryDirectories;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,8 +33,12 @@ final class WarmUp {
     long startNanos = System.nanoTime();
     try {
       Path directory = TemporaryDirectories.createDirectory(parentDirectory, "currant-warm-up-");
-      try {
-        long requestCount = runShard(config, directory);
+      try (PortReservations ports = new PortReservations()) {
+        Topology topology = createTopology(ports);
+        if (!Transport.isEpoll()) {
+          ports.releasePorts();
+        }
+        long requestCount = runShard(config, topology, directory);
         long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
         LOG.info("warm-up ran {} requests in {} ms", requestCount, elapsedMillis);
         return requestCount;
@@ -49,8 +51,8 @@ final class WarmUp {
     }
   }
 
-  private static long runShard(NodeConfig config, Path directory) throws IOException {
-    Topology topology = createTopology();
+  private static long runShard(NodeConfig config, Topology topology, Path directory)
+      throws IOException {
     Credentials credentials = Credentials.createRandomCredentials();
     List<Node> nodes = new ArrayList<>();
     try {
@@ -68,35 +70,21 @@ final class WarmUp {
     }
   }
 
-  /** Holds each port until all are chosen, so that none is chosen twice. */
-  private static Topology createTopology() throws IOException {
+  private static Topology createTopology(PortReservations ports) throws IOException {
     List<Topology.Node> entries = new ArrayList<>();
-    List<ServerSocket> sockets = new ArrayList<>();
-    try {
-      for (int index = 0; index < 2 * REGIONS.size(); index++) {
-        String region = REGIONS.get(index % REGIONS.size());
-        entries.add(
-            new Topology.Node(
-                "warm-up-" + index,
-                region,
-                index / REGIONS.size(),
-                Map.of(region, reserveAddress(sockets)),
-                Map.of(region, reserveAddress(sockets))));
-      }
-    } finally {
-      for (ServerSocket socket : sockets) {
-        socket.close();
-      }
+    for (int index = 0; index < 2 * REGIONS.size(); index++) {
+      String region = REGIONS.get(index % REGIONS.size());
+      entries.add(
+          new Topology.Node(
+              "warm-up-" + index,
+              region,
+              index / REGIONS.size(),
+              Map.of(region, ports.reserveAddress()),
+              Map.of(region, ports.reserveAddress())));
     }
     List<Topology.Shard> shards =
         List.of(Topology.createEvenShards(1).getFirst(), new Topology.Shard(List.of(), 0));
     return new Topology("warm-up", 0, REGIONS, shards, entries);
-  }
-
-  private static Address reserveAddress(List<ServerSocket> sockets) throws IOException {
-    ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    sockets.add(socket);
-    return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
   }
 
   private static NodeSettings createSettings(
