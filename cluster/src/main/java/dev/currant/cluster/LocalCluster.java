@@ -110,10 +110,6 @@ public final class LocalCluster {
         .toList();
   }
 
-  public long getEmulatorPid() throws IOException {
-    return directory.readState().emulatorPid();
-  }
-
   public boolean isEmulatorRunning() throws IOException {
     return readProcesses().getEmulatorProcess().isRunning();
   }

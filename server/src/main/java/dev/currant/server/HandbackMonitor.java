@@ -14,25 +14,19 @@ final class HandbackMonitor implements AutoCloseable {
 
   private final NodeServices services;
   private final List<IoThread> ioThreads;
-  private final Thread thread =
-      Thread.ofPlatform().name("currant-handback").daemon().unstarted(this::runChecks);
+  private final MonitorThread thread = new MonitorThread("currant-handback", this::runCheck);
 
   HandbackMonitor(NodeServices services, List<IoThread> ioThreads) {
     this.services = services;
     this.ioThreads = ioThreads;
     updateConfig(services.config());
     services.membership().addListener(this::updateConfig);
-    thread.start();
+    thread.startThread();
   }
 
   @Override
   public void close() {
-    thread.interrupt();
-    try {
-      thread.join();
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
+    thread.close();
   }
 
   private void updateConfig(NodeConfig config) {
@@ -41,22 +35,20 @@ final class HandbackMonitor implements AutoCloseable {
         config.getTopology().getPeers(node).values().stream()
             .anyMatch(peer -> peer.isReadReplica() && peer.region().equals(node.region()));
     services.handbackFence().setEnabled(hasReadReplica, services.isPreferred(), System.nanoTime());
-    LockSupport.unpark(thread);
+    thread.unparkThread();
   }
 
-  private void runChecks() {
-    while (!Thread.currentThread().isInterrupted()) {
-      if (services.handbackFence().isEnabled()) {
-        long startNanos = System.nanoTime();
-        ioThreads.stream()
-            .map(ioThread -> CompletableFuture.runAsync(() -> {}, ioThread.getEventLoop()))
-            .toList()
-            .forEach(CompletableFuture::join);
-        services.handbackFence().recordCheck(services.isPreferred(), startNanos, System.nanoTime());
-        LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
-      } else {
-        LockSupport.park();
-      }
+  private void runCheck() {
+    if (services.handbackFence().isEnabled()) {
+      long startNanos = System.nanoTime();
+      ioThreads.stream()
+          .map(ioThread -> CompletableFuture.runAsync(() -> {}, ioThread.getEventLoop()))
+          .toList()
+          .forEach(CompletableFuture::join);
+      services.handbackFence().recordCheck(services.isPreferred(), startNanos, System.nanoTime());
+      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+    } else {
+      LockSupport.park();
     }
   }
 }

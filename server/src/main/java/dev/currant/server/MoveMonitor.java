@@ -20,45 +20,37 @@ final class MoveMonitor implements AutoCloseable {
   private static final long RETRY_DELAY_NANOS = 5_000_000_000L;
 
   private final NodeServices services;
-  private final Thread thread =
-      Thread.ofPlatform().name("currant-moves").daemon().unstarted(this::runChecks);
+  private final MonitorThread thread = new MonitorThread("currant-moves", this::runCheck);
 
   private long notifiedVersion;
 
   MoveMonitor(NodeServices services) {
     this.services = services;
-    services.membership().addListener(_ -> LockSupport.unpark(thread));
-    thread.start();
+    services.membership().addListener(_ -> thread.unparkThread());
+    thread.startThread();
   }
 
   @Override
   public void close() {
-    thread.interrupt();
-    try {
-      thread.join();
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
+    thread.close();
   }
 
-  private void runChecks() {
-    while (!Thread.currentThread().isInterrupted()) {
-      NodeConfig config = services.membership().awaitConfig();
-      SlotMove move = config.getTopology().findActiveMove(config.getNode().shard());
-      if (move == null) {
-        LockSupport.park();
-        continue;
-      }
-      try {
-        checkMove(config, move);
-        LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
-      } catch (IOException exception) {
-        LOG.warn(
-            "cannot record the end of the move with epoch {}: {}",
-            move.epoch(),
-            exception.toString());
-        LockSupport.parkNanos(RETRY_DELAY_NANOS);
-      }
+  private void runCheck() {
+    NodeConfig config = services.membership().awaitConfig();
+    SlotMove move = config.getTopology().findActiveMove(config.getNode().shard());
+    if (move == null) {
+      LockSupport.park();
+      return;
+    }
+    try {
+      checkMove(config, move);
+      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+    } catch (IOException exception) {
+      LOG.warn(
+          "cannot record the end of the move with epoch {}: {}",
+          move.epoch(),
+          exception.toString());
+      LockSupport.parkNanos(RETRY_DELAY_NANOS);
     }
   }
 

@@ -145,10 +145,6 @@ public final class TestCluster implements AutoCloseable {
     return entry.id();
   }
 
-  public void removeReadReplica(String nodeId) {
-    topology = topology.removeReadReplica(nodeId);
-  }
-
   /** Tells one running node of the changes so far. */
   public void sendTopology(String nodeId) throws IOException {
     try (TestClient client = connectTo(nodeId)) {

@@ -215,12 +215,6 @@ public final class LocalSlots implements SlotAccess {
   }
 
   @Override
-  public @Nullable SlotMove findReleasedMove() {
-    MoveState known = view.known;
-    return known.phase() == MovePhase.RELEASED ? known.move() : null;
-  }
-
-  @Override
   public @Nullable SlotMove findCompletedMove() {
     MoveState saved = view.saved;
     boolean isOpen = saved.phase() == MovePhase.OPEN || saved.getEpoch() == openedEpoch;

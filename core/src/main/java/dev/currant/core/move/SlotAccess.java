@@ -50,9 +50,6 @@ public interface SlotAccess {
   /** Returns that step. */
   MovePhase getMovePhase();
 
-  /** Returns this shard's last move if it has released that move's slots. */
-  @Nullable SlotMove findReleasedMove();
-
   /** Returns this shard's last move if its destination is known to have opened the slots. */
   @Nullable SlotMove findCompletedMove();
 

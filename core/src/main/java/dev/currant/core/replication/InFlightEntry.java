@@ -84,10 +84,6 @@ public final class InFlightEntry {
     this.arrivalNanos = arrivalNanos;
   }
 
-  public long getVersion() {
-    return version;
-  }
-
   long getStamp() {
     return Versions.getStamp(version);
   }

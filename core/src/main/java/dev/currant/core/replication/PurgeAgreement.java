@@ -104,7 +104,7 @@ public final class PurgeAgreement {
 
   /** Says why this member keeps the next purge from starting, or returns {@code nothing}. */
   public String describeWait(long nowNanos) {
-    return Objects.requireNonNullElse(findObstacle(computeCandidate(), nowNanos), "nothing");
+    return Objects.requireNonNullElse(findBlockingReason(computeCandidate(), nowNanos), "nothing");
   }
 
   /** Returns by how much the oldest tombstone above the bound has outlived the retention, or 0. */
@@ -119,7 +119,7 @@ public final class PurgeAgreement {
     return !policy.enabled() || local.slots.blocksPurge();
   }
 
-  private @Nullable String findObstacle(long candidate, long nowNanos) {
+  private @Nullable String findBlockingReason(long candidate, long nowNanos) {
     if (isBlocked()) {
       return "suspension";
     }
@@ -163,7 +163,7 @@ public final class PurgeAgreement {
     if (state.boundCommitted()
         && candidate > state.sealedClock()
         && (getOverdueNanos() > 0 || !local.slots.selectSlotsPurgedBeyond(state.bound()).isEmpty())
-        && findObstacle(candidate, nowNanos) == null) {
+        && findBlockingReason(candidate, nowNanos) == null) {
       setRequest(new PurgeStep(PurgeStep.Phase.SEAL, candidate, 0), nowNanos);
     } else {
       nextRoundNanos = nowNanos + Math.min(Times.SECOND, getRoundIntervalNanos());
@@ -195,7 +195,7 @@ public final class PurgeAgreement {
     if (step.phase() == PurgeStep.Phase.SEAL
         && !purgeBound.isSealed(candidate)
         && table.getLowestPendingStamp() > candidate
-        && findObstacle(candidate, nowNanos) == null
+        && findBlockingReason(candidate, nowNanos) == null
         && !table.hasPendingBackfill()) {
       purgeBound.sealCandidate(candidate);
     }

@@ -45,10 +45,6 @@ final class RecordQueue {
     liveBytes += deltaBytes;
   }
 
-  boolean isEmpty() {
-    return headPosition == tailPosition;
-  }
-
   boolean containsRecord(long record) {
     return record >= startAddress && record < startAddress + capacityBytes;
   }
