@@ -66,7 +66,8 @@ public final class Peer {
   private IncomingStream incoming = new IncomingStream(0);
   private @Nullable PeerStatus status;
   private long statusSendNanos = DISTANT_PAST;
-  private long newestSendNanos = DISTANT_PAST;
+  private long statusArrivalNanos = DISTANT_PAST;
+private long newestSendNanos = DISTANT_PAST;
   private long newestSample = WindowedMaximum.EMPTY;
   private long lastContactNanos = DISTANT_PAST;
   private long requiredEchoNanos = DISTANT_PAST;
@@ -141,7 +142,7 @@ public final class Peer {
       return;
     }
     status = newStatus;
-    statusSendNanos = header.sendNanos;
+    statusSendNanos = header.sendNanos; statusArrivalNanos = nowNanos;
     clock.recordStatus(
         header.clockReport,
         local.clock.getWallOffsetNanos() - newStatus.wallOffsetNanos(),
@@ -217,7 +218,9 @@ public final class Peer {
     return statusSendNanos;
   }
 
-  public long getRoundTripNanos() {
+  public long getStatusArrivalNanos() { return statusArrivalNanos; }
+
+public long getRoundTripNanos() {
     return roundTripNanos;
   }
 

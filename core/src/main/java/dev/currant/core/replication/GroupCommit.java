@@ -44,7 +44,9 @@ public final class GroupCommit {
 
   private record Flush(InFlightEntry inFlight, boolean votes, boolean saved) {}
 
-  private final LocalReplica local;
+  public final FlushSchedule schedule;
+
+private final LocalReplica local;
   private final PeerSet peers;
   private final List<InFlightEntry> queuedEntries = new ArrayList<>();
 
@@ -69,7 +71,7 @@ public final class GroupCommit {
 
   public GroupCommit(LocalReplica local, PeerSet peers) {
     this.local = local;
-    this.peers = peers;
+    this.peers = peers; this.schedule = new FlushSchedule(local, peers);
   }
 
   /** Returns whether more bulk writes would delay ordinary ones in the log. */
@@ -126,7 +128,7 @@ public final class GroupCommit {
   /** Returns by when a poll must follow, for a batch that waits only for more entries. */
   public long getNextDueNanos() {
     return batchRequested && inFlightClock == 0
-        ? lastSubmitNanos + local.batchIntervalNanos
+        ? schedule.computeDueNanos(lastSubmitNanos)
         : Times.DISTANT_FUTURE;
   }
 
@@ -174,8 +176,7 @@ public final class GroupCommit {
       slowUntilNanos = nowNanos + SLOW_FLUSH_MEMORY_NANOS;
     }
     // A poll shortly before the end of the interval saves the timer's wake-up.
-    boolean spaced =
-        nowNanos - lastSubmitNanos >= local.batchIntervalNanos - local.batchIntervalNanos / 8;
+    boolean spaced = nowNanos >= schedule.computeDueNanos(lastSubmitNanos) - local.config.heartbeatNanos() / 8;
     // A clock that jumped ahead, as at the first start, needs a new reservation at once.
     boolean due =
         (batchRequested && spaced)
@@ -260,7 +261,7 @@ public final class GroupCommit {
 
   private void completeBatch(LogBatch batch, List<Flush> flushes, FlushListener listener) {
     lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
-    updateBulkLimit();
+    updateBulkLimit(); schedule.recordFlush(lastFlushDurationNanos);
     checkInvariant(
         inFlightClock > highestWatermarkClock,
         "a vote has a higher clock than every earlier watermark",
