@@ -1,5 +1,4 @@
 package dev.currant.core;
-import dev.currant.core.replication.FlushSchedule;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaState;
@@ -23,14 +22,11 @@ final class HeartbeatPolicy {
   /** Batching adds about one interval to a write, which takes over half of this round trip. */
   private static final int INTERVALS_PER_LONGEST_ROUND_TRIP = 12;
 
-  /** Flushes that are in phase add only half an interval. */
-private static final int ALIGNED_INTERVALS_PER_LONGEST_ROUND_TRIP = 7;
-
-/** The hold for a read replica spans two hops, and so adds about two intervals. */
+  /** The hold for a read replica spans two hops, and so adds about two intervals. */
   private static final int INTERVALS_WITH_READ_REPLICAS = 2 * INTERVALS_PER_LONGEST_ROUND_TRIP;
 
-  /** Stays within the echo delay that the stream's pacer takes for a queue. */
-  private static final long MAX_BATCH_INTERVAL_NANOS = 10 * Times.MILLISECOND;
+  /** Stays below the echo delay that the stream's pacer takes for a queue. */
+  private static final long MAX_BATCH_INTERVAL_NANOS = 8 * Times.MILLISECOND;
 
   /** Keeps the reads that wait for a heartbeat or a flush out of the 99th percentile. */
   private static final double MAX_WAITING_READ_SHARE = 0.005;
@@ -48,8 +44,7 @@ private static final int ALIGNED_INTERVALS_PER_LONGEST_ROUND_TRIP = 7;
   private final PeerSet peers;
   private final ReaderFactory readers;
   private final BulkPacer bulkPacer;
-  private final FlushSchedule flushSchedule;
-private final long delayNanos;
+  private final long delayNanos;
   private long readCount;
   private long waitedReadCount;
   private long segmentCount;
@@ -62,7 +57,7 @@ private final long delayNanos;
   private HeartbeatMode localMode = HeartbeatMode.URGENT;
   private HeartbeatMode shardMode = HeartbeatMode.URGENT;
 
-  HeartbeatPolicy(LocalReplica local, PeerSet peers, ReaderFactory readers, BulkPacer bulkPacer, FlushSchedule flushSchedule) { this.flushSchedule = flushSchedule;
+  HeartbeatPolicy(LocalReplica local, PeerSet peers, ReaderFactory readers, BulkPacer bulkPacer) {
 
     this.local = local;
     this.peers = peers;
@@ -82,17 +77,18 @@ private final long delayNanos;
     for (Peer peer : peers) {
       shardMode = shardMode.selectFaster(peer.getHeartbeatMode());
     }
-    boolean batched = shardMode != HeartbeatMode.URGENT && local.config.ackHold() == AckHold.ALWAYS;
-local.batchIntervalNanos = Math.max(local.config.heartbeatNanos(), batched ? computeBatchIntervalNanos(nowNanos) : 0); }
-
-private long computeBatchIntervalNanos(long nowNanos) {
-long roundTripNanos = peers.getLongestRoundTripNanos(nowNanos);
-long maxNanos = Math.min(MAX_BATCH_INTERVAL_NANOS, local.config.idlePolicy().heartbeatNanos());
-if (!peers.getReadReplicas().isEmpty()) { return Math.min(maxNanos, roundTripNanos / INTERVALS_WITH_READ_REPLICAS); }
-// A lease is extended only at a poll.
-long alignedNanos = local.leases.getLeaseNanos(nowNanos) > 0 ? 0 : flushSchedule.computeAlignedIntervalNanos(Math.min(maxNanos, roundTripNanos / ALIGNED_INTERVALS_PER_LONGEST_ROUND_TRIP));
-return Math.clamp(roundTripNanos / INTERVALS_PER_LONGEST_ROUND_TRIP, alignedNanos, maxNanos);
-}
+    int intervalCount =
+        peers.getReadReplicas().isEmpty()
+            ? INTERVALS_PER_LONGEST_ROUND_TRIP
+            : INTERVALS_WITH_READ_REPLICAS;
+    long intervalNanos =
+        shardMode == HeartbeatMode.URGENT || local.config.ackHold() != AckHold.ALWAYS
+            ? 0
+            : peers.getLongestRoundTripNanos(nowNanos) / intervalCount;
+    long maxNanos = Math.min(MAX_BATCH_INTERVAL_NANOS, local.config.idlePolicy().heartbeatNanos());
+    local.batchIntervalNanos =
+        Math.max(local.config.heartbeatNanos(), Math.min(intervalNanos, maxNanos));
+  }
 
   HeartbeatMode getLocalMode() {
     return localMode;

@@ -95,6 +95,6 @@ final class ReplicaParts {
     readers = new ReaderFactory(local, table, gate, reads, estimator);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     writes = new WriteCoordinator(local, peers, table, commit, replicator, bulkPacer);
-    heartbeats = new HeartbeatPolicy(local, peers, readers, bulkPacer, commit.schedule);
+    heartbeats = new HeartbeatPolicy(local, peers, readers, bulkPacer);
   }
 }

@@ -66,8 +66,7 @@ public final class Peer {
   private IncomingStream incoming = new IncomingStream(0);
   private @Nullable PeerStatus status;
   private long statusSendNanos = DISTANT_PAST;
-  private long statusArrivalNanos = DISTANT_PAST;
-private long newestSendNanos = DISTANT_PAST;
+  private long newestSendNanos = DISTANT_PAST;
   private long newestSample = WindowedMaximum.EMPTY;
   private long lastContactNanos = DISTANT_PAST;
   private long requiredEchoNanos = DISTANT_PAST;
@@ -142,7 +141,7 @@ private long newestSendNanos = DISTANT_PAST;
       return;
     }
     status = newStatus;
-    statusSendNanos = header.sendNanos; statusArrivalNanos = nowNanos;
+    statusSendNanos = header.sendNanos;
     clock.recordStatus(
         header.clockReport,
         local.clock.getWallOffsetNanos() - newStatus.wallOffsetNanos(),
@@ -218,9 +217,7 @@ private long newestSendNanos = DISTANT_PAST;
     return statusSendNanos;
   }
 
-  public long getStatusArrivalNanos() { return statusArrivalNanos; }
-
-public long getRoundTripNanos() {
+  public long getRoundTripNanos() {
     return roundTripNanos;
   }
 

@@ -44,9 +44,7 @@ public final class GroupCommit {
 
   private record Flush(InFlightEntry inFlight, boolean votes, boolean saved) {}
 
-  public final FlushSchedule schedule;
-
-private final LocalReplica local;
+  private final LocalReplica local;
   private final PeerSet peers;
   private final List<InFlightEntry> queuedEntries = new ArrayList<>();
 
@@ -71,7 +69,7 @@ private final LocalReplica local;
 
   public GroupCommit(LocalReplica local, PeerSet peers) {
     this.local = local;
-    this.peers = peers; this.schedule = new FlushSchedule(local, peers);
+    this.peers = peers;
   }
 
   /** Returns whether more bulk writes would delay ordinary ones in the log. */
@@ -128,7 +126,7 @@ private final LocalReplica local;
   /** Returns by when a poll must follow, for a batch that waits only for more entries. */
   public long getNextDueNanos() {
     return batchRequested && inFlightClock == 0
-        ? schedule.computeDueNanos(lastSubmitNanos)
+        ? lastSubmitNanos + local.batchIntervalNanos
         : Times.DISTANT_FUTURE;
   }
 
@@ -176,7 +174,8 @@ private final LocalReplica local;
       slowUntilNanos = nowNanos + SLOW_FLUSH_MEMORY_NANOS;
     }
     // A poll shortly before the end of the interval saves the timer's wake-up.
-    boolean spaced = nowNanos >= schedule.computeDueNanos(lastSubmitNanos) - local.config.heartbeatNanos() / 8;
+    boolean spaced =
+        nowNanos - lastSubmitNanos >= local.batchIntervalNanos - local.batchIntervalNanos / 8;
     // A clock that jumped ahead, as at the first start, needs a new reservation at once.
     boolean due =
         (batchRequested && spaced)
@@ -261,7 +260,7 @@ private final LocalReplica local;
 
   private void completeBatch(LogBatch batch, List<Flush> flushes, FlushListener listener) {
     lastFlushDurationNanos = getFlushAgeNanos(local.getNowNanos());
-    updateBulkLimit(); schedule.recordFlush(lastFlushDurationNanos);
+    updateBulkLimit();
     checkInvariant(
         inFlightClock > highestWatermarkClock,
         "a vote has a higher clock than every earlier watermark",
