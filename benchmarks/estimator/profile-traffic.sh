@@ -88,8 +88,8 @@ profile_pages() {
 }
 
 profile_catch_up() {
-  sed "s/keys: 50000000/keys: ${KEYS:-50000000}/; /compare_replicas/d" scenarios/catch-up.yaml \
-    >"$run_directory/catch-up.yaml"
+  sed "s/kind: bulk/kind: import/; s/keys: 50000000.*/keys: ${KEYS:-50000000}}/; /compare_replicas/d" \
+    scenarios/catch-up.yaml >"$run_directory/catch-up.yaml"
   start_bench "$run_directory/catch-up.yaml"
   wait_for_output 'fault: kill'
   sleep 8
