@@ -30,6 +30,7 @@ public final class FakeNode implements AutoCloseable {
   public volatile String probeReply = "+READY\r\n";
   public volatile long probeDelayMillis;
   final AtomicLong highestClientVersion = new AtomicLong();
+  volatile String probeSuffix = "";
   volatile String clusterId = FakeCluster.CLUSTER_ID;
 
   private final FakeCluster cluster;
@@ -195,7 +196,13 @@ public final class FakeNode implements AutoCloseable {
           String reply = isForeign ? "-UNAVAILABLE another cluster_id\r\n" : probeReply;
           probe.replyRaw(
               reply.startsWith("+")
-                  ? reply.strip() + " " + getShardClock() + " " + cluster.topologyVersion + "\r\n"
+                  ? reply.strip()
+                      + " "
+                      + getShardClock()
+                      + " "
+                      + cluster.topologyVersion
+                      + probeSuffix
+                      + "\r\n"
                   : reply);
         } else {
           handler.accept(new Command(socket, arguments));

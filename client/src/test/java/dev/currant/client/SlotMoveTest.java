@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.client.FakeNode.Command;
 import dev.currant.protocol.LeaseGrant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,17 @@ final class SlotMoveTest {
     assertThat(first.arguments).contains("LOCAL");
     assertThat(second.arguments).doesNotContain("LOCAL");
     assertThat(read.get().getVersion()).isEqualTo(100);
+  }
+
+  @Test
+  void writeMayWaitForItsWholeDeadlineDuringAMove() throws Exception {
+    node.probeSuffix = " MOVING";
+    changeShardCount(1);
+    long startClock = FakeNode.getShardClock();
+    var unused = client.deleteAsync(KEY, LONG_DEADLINE);
+
+    assertThat(Long.parseLong(node.takeCommand().getOption("BEFORE")) - startClock)
+        .isGreaterThan(TimeUnit.SECONDS.toNanos(25));
   }
 
   private Command readKey(long version) throws Exception {

@@ -7,11 +7,14 @@ import java.util.OptionalLong;
  *
  * @param shardClock present if the command named the cluster
  * @param topologyVersion present if it also gave its own
+ * @param moving whether the shard has a slot move; reported only with {@code topologyVersion}
  */
-public record HealthReply(boolean degraded, OptionalLong shardClock, OptionalLong topologyVersion) {
+public record HealthReply(
+    boolean degraded, OptionalLong shardClock, OptionalLong topologyVersion, boolean moving) {
   /** The tag of the unrequested reply that gives a later version to a client that sent its own. */
   public static final long VERSION_NOTICE_TAG = (1L << Integer.SIZE) + 1;
 
+  private static final String MOVING_SUFFIX = " MOVING";
   private static final String DEGRADED = "DEGRADED";
 
   /**
@@ -21,11 +24,18 @@ public record HealthReply(boolean degraded, OptionalLong shardClock, OptionalLon
    */
   public static HealthReply parseText(String text) {
     String[] words = text.split(" ", -1);
-    return new HealthReply(text.startsWith(DEGRADED), parseWord(words, 1), parseWord(words, 2));
+    return new HealthReply(
+        text.startsWith(DEGRADED),
+        parseWord(words, 1),
+        parseWord(words, 2),
+        text.endsWith(MOVING_SUFFIX));
   }
 
   public String formatText() {
-    return (degraded ? DEGRADED : "READY") + formatWord(shardClock) + formatWord(topologyVersion);
+    return (degraded ? DEGRADED : "READY")
+        + formatWord(shardClock)
+        + formatWord(topologyVersion)
+        + (moving ? MOVING_SUFFIX : "");
   }
 
   private static OptionalLong parseWord(String[] words, int index) {

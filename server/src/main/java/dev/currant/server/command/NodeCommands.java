@@ -90,7 +90,11 @@ final class NodeCommands {
     OptionalLong shardClock =
         namesCluster ? OptionalLong.of(instance.replica().getShardClock()) : OptionalLong.empty();
     writer.writeStatus(
-        new HealthReply(services.reportHealth() != NodeHealth.HEALTHY, shardClock, topologyVersion)
+        new HealthReply(
+                services.reportHealth() != NodeHealth.HEALTHY,
+                shardClock,
+                topologyVersion,
+                topologyVersion.isPresent() && services.forwarder().getRouting().hasOwnMove())
             .formatText());
   }
 

@@ -130,8 +130,12 @@ final class Link {
     writer.writeBulk("CLOCK");
     writer.writeBulkNumber(nowNanos + epochOffsetNanos);
     if (request.write) {
+      // A second attempt could follow a later write.
       request.expiryNanos =
-          WriteFence.computeExpiryNanos(nowNanos, remainingNanos, monitor.getKnownRoundTripNanos());
+          request.ordered
+              ? request.deadlineNanos
+              : WriteFence.computeExpiryNanos(
+                  nowNanos, remainingNanos, monitor.getKnownRoundTripNanos());
       request.beforeClock = writeFence.computeBeforeClock(nowNanos, request.expiryNanos);
       writer.writeBulk("AFTER");
       writer.writeBulkNumber(writeFence.getAfterClock());

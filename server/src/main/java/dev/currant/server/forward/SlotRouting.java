@@ -64,6 +64,10 @@ public final class SlotRouting {
     return readsIncomingSlots || !selectMap(access).equals(map) ? topologyAfterOwnMove : topology;
   }
 
+  public boolean hasOwnMove() {
+    return ownMove != null;
+  }
+
   public boolean wasOwnedRecently(int slot, long nowNanos) {
     return formerSlotEndNanos[slot] - nowNanos > 0;
   }

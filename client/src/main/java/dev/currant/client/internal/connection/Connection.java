@@ -50,6 +50,7 @@ public final class Connection {
   private boolean awaitingAuthReply;
   private boolean writeBlocked;
   private boolean established;
+  private boolean moving;
   private long probeQueuedNanos;
   private String probeError = "";
 
@@ -102,6 +103,11 @@ public final class Connection {
   /** Returns whether the TCP and TLS handshakes are over, so that commands can be sent. */
   public boolean isEstablished() {
     return established;
+  }
+
+  /** Returns whether the last probe reply reported a slot move of the shard. */
+  public boolean isMoving() {
+    return moving;
   }
 
   /** Returns the last error that a probe got, which says why the node does not serve. */
@@ -266,6 +272,7 @@ public final class Connection {
     if (reply.shardClock().isPresent() && node.readReplicaAddress == null) {
       node.getWriteFence().recordProbe(probeQueuedNanos, nowNanos, reply.shardClock().getAsLong());
     }
+    moving = reply.moving();
     reply.topologyVersion().ifPresent(node::reportTopologyVersion);
     return reply.degraded() ? NodeState.DEGRADED : NodeState.READY;
   }
@@ -288,6 +295,7 @@ public final class Connection {
     }
     if (tag == HealthReply.VERSION_NOTICE_TAG && error == null) {
       node.reportTopologyVersion(reader.readInteger());
+      detector.requestProbe(nowNanos);
       return;
     }
     if (tag == RequestEncoder.LEASE_TAG && leases != null) {

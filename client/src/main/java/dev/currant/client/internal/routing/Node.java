@@ -106,6 +106,10 @@ public final class Node extends TimerWheel.Timer {
     return healthy && !degraded;
   }
 
+  boolean isMoving() {
+    return connection != null && connection.isMoving();
+  }
+
   int getInFlightCount() {
     return connection == null ? 0 : connection.inFlight.getSize();
   }

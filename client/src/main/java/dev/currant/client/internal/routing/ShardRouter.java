@@ -193,8 +193,11 @@ public final class ShardRouter {
   /** Sets the expiry of the attempt of {@code write} that is being sent. */
   public void setExpiry(Request write, long timeoutNanos, long nowNanos) {
     Node node = nodes[Integer.numberOfTrailingZeros(write.attemptMask)];
+    // A write that expired in a handoff could not be repeated past a later one of its key.
     write.expiryNanos =
-        WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, node.getRoundTripNanos());
+        node.isMoving()
+            ? nowNanos + timeoutNanos
+            : WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, node.getRoundTripNanos());
     write.beforeClock = writeFence.computeBeforeClock(nowNanos, write.expiryNanos);
   }
 
