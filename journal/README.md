@@ -66,6 +66,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Hour-long soaks](soak.md)
 - [Review of changed fault tests](test-change-review.md)
 - [The transport of the live stream](transport.md)
+- [Parity instead of a third copy](stream-parity.md)
 - [Warm-up before a node takes traffic](warm-up.md)
 - [The write-ahead log and the proof that a disk is complete](write-ahead-log.md)
 - [Reads of large values](large-values.md)

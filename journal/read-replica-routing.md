@@ -49,6 +49,29 @@ The fence showed no gain here, nor in a 20 s drain at 1% loss or at 5% in bursts
 that is still held, while the voter has missed it on both streams and is within its horizon. A sound lease is impossible, since the voter cannot tell a dead read replica from a separated one, and
 would answer by quorum for as long as one is dead. The takeover waits for 200 ms of silence, not the router's 5 ms, so that the voter can detect every pause that causes one.
 
+## The fence is needed
+
+The runs above had one shard, so a read replica forwarded plain reads to another region, and the voter had the version before the reply crossed the link. With two shards, the other shard's node
+forwards to the read replica, which returns its newest row. The voter `c0` drained for 12 s while connections read one key at it and through `c1`, on a busy machine. Runs alternated:
+
+| Loss, connections | Backward reads without the fence | With it |
+| --- | --- | --- |
+| 1%, 8 | 0, 1 and 0 of 45,576 | 0 of 3,600 |
+| 5%, 24 | 0, 32 and 0 of 71,496 | 0 of 10,342 |
+
+Each connection waits for its reply, so quorum reads are fewer, and the zeros prove little. But the case on paper happens in a planned stop, where clients must not go backwards. The fence stays.
+
+## Lettuce's reconnection delay
+
+| Option | Verdict |
+| --- | --- |
+| Omit a dead node from `CLUSTER NODES`, so that Lettuce closes the connection | Not tried: by default, Lettuce fails a command that is redirected to a node which it does not know. |
+| Open the client port before the warm-up | [That lost writes](warm-up.md), and covers only short outages. |
+| The next node drains for longer | It does not know how long the other was down, and 30 s would exceed a usual grace period. |
+| **The restarted node is ready later** | A node that redirected a client notes when its port closed. After its start, `PING` and `/ready` wait as long again, at most 30 s. It serves meanwhile. |
+
+With each read replica directly after its voter, Lettuce's longest read fell from 8,956 to 394 ms, in one run on a busy machine.
+
 ## The default cache
 
 The cache had a fixed limit of 8 GiB, and left a fifth of the remainder to the page cache. Twelve shards of the catalog need 8.5 GiB each. The margin is now 1 GiB, within 10 to 20%:

@@ -24,7 +24,7 @@ class RedundancyTest {
     link.lossModel = _ -> random.nextDouble() < 0.01;
     link.measureLateShare(writesPerSecond, 2);
 
-    // One copy instead of the parity would give 0.004 to 0.016.
+    // One copy instead of the parity would give 0.003 to 0.018.
     assertThat(link.measureLateShare(writesPerSecond, 100)).isLessThan(0.001);
     assertThat(link.pacer.getCopyCount()).isEqualTo(2);
   }
@@ -35,7 +35,7 @@ class RedundancyTest {
     link.measureLateShare(WRITES_PER_SECOND, 2);
     link.burstRecordCount = 400;
 
-    // Dropping the repeats that the pacer refuses would give 0.04.
+    // Dropping the repeats that the pacer refuses would give 0.026.
     assertThat(link.measureLateShare(WRITES_PER_SECOND, 100)).isLessThan(0.001);
   }
 

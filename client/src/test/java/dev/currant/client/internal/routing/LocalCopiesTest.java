@@ -65,37 +65,27 @@ class LocalCopiesTest {
     }
   }
 
-  /** The faulty copy answers probes and other reads, so the client does not leave it. */
+  /** Each copy answers probes and half of the keys, so the client suspects neither. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void noReadFailsWhileOneCopyStallsOrRefusesSomeKeys(boolean repliesBusy) throws Exception {
+  void noReadFailsWhileEachCopyStallsOrRefusesSomeKeys(boolean repliesBusy) throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
-      cluster.addReadReplica().handler = command -> answerRead(command, "1");
-      cluster.getNode(0).handler = command -> answerRead(command, "0");
+      cluster.addReadReplica().handler = command -> answerRead(command, "1", repliesBusy);
+      cluster.getNode(0).handler = command -> answerRead(command, "0", repliesBusy);
+      // Long round trips prevent false suspicions, which would move the reads to the other copy.
+      cluster.getNode(0).probeDelayMillis = 200;
+      cluster.getNode(1).probeDelayMillis = 200;
       CurrantClient client =
           cluster.connectClient(cluster.createConfig().setNearCacheBytes(1 << 20));
-      int readReplicaAnswerCount =
-          IntStream.range(0, 200)
-              .map(count -> Integer.parseInt(client.get("key", LONG_DEADLINE).getValueAsString()))
-              .sum();
-      cluster.getNode(readReplicaAnswerCount > 100 ? 1 : 0).handler =
-          command -> {
-            if (!command.getKey().startsWith("stalled")) {
-              answerRead(command, "value");
-            } else if (repliesBusy) {
-              command.replyError("BUSY too many requests");
-            }
-          };
 
       RequestOptions options = RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(10));
       List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
       waitUntil(
           () -> {
             // The second miss of a key first waits for the request of the first.
-            byte[] key = ("stalled" + reads.size()).getBytes(UTF_8);
+            byte[] key = (reads.size() / 2 % 2 + ":" + reads.size()).getBytes(UTF_8);
             reads.add(client.getAsync(key, options));
             reads.add(client.getAsync(key, options));
-            IntStream.range(0, 20).forEach(count -> client.get("key", LONG_DEADLINE));
             return reads.size() >= 8 * LocalHedgePolicy.MAX_BURST_PACKET_COUNT;
           });
 
@@ -103,11 +93,13 @@ class LocalCopiesTest {
     }
   }
 
-  private static void answerRead(FakeNode.Command command, String value) {
+  private static void answerRead(FakeNode.Command command, String keyPrefix, boolean repliesBusy) {
     if (command.arguments.get(0).equals("LEASE")) {
       command.replyError("ERR no lease");
-    } else {
-      command.replyValue(value, 1);
+    } else if (command.getKey().startsWith(keyPrefix)) {
+      command.replyValue("value", 1);
+    } else if (repliesBusy) {
+      command.replyError("BUSY too many requests");
     }
   }
 
