@@ -33,6 +33,11 @@ record CopyMark(int epoch, boolean settled, int attempt) {
     return new CopyMark(ownership.epoch(), true, ownership.owned() ? keptAttempt : RELEASED);
   }
 
+  /** Returns whether the rows that the disk had under {@code earlier} must be deleted. */
+  boolean discardsRowsOf(CopyMark earlier) {
+    return epoch != earlier.epoch || (settled && !earlier.settled && attempt == INCOMPLETE);
+  }
+
   /** Returns whether rows are still arriving, or are not yet this shard's. */
   boolean isInTransit() {
     return !settled || (epoch > 0 && attempt == INCOMPLETE);
