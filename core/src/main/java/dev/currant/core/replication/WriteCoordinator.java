@@ -266,18 +266,23 @@ public final class WriteCoordinator {
     }
   }
 
-  /** Stamps the waiting writes whose round trip is complete. */
+  /**
+   * Stamps the waiting writes whose round trip is complete. One that only kept its key's order
+   * needs none, or a busy key would never leave the queue.
+   */
   private void stampReadyWrites(long nowNanos) {
     while (!unstampedWrites.isEmpty()) {
       WriteRequest write = unstampedWrites.element();
       boolean expired = nowNanos >= write.deadlineNanos;
-      if (!expired && write.submitNanos >= peers.getQuorumEchoNanos()) {
+      long floor =
+          write.submitNanos < peers.getQuorumEchoNanos() ? 0 : computeVersionFloor(write, nowNanos);
+      if (!expired && floor == NO_FLOOR) {
         return;
       }
       unstampedWrites.remove();
       addToUnstampedCount(write, -1);
       if (!expired) {
-        stampWrite(write, 0, nowNanos);
+        stampWrite(write, floor, nowNanos);
       }
     }
   }

@@ -1,0 +1,58 @@
+package dev.currant.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.time.Times;
+import dev.currant.protocol.ErrorCode;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class WriteStampingTest {
+  private static final int ROUND_TRIP_MILLIS = 40;
+  private static final int WRITE_COUNT = 300;
+
+  private final MemoryShard shard =
+      new MemoryShard(2, AckHold.ALWAYS, ROUND_TRIP_MILLIS / 2, new SplittableRandom(1));
+  private final long[] versions = new long[WRITE_COUNT];
+  private final long[] latencyMillis = new long[WRITE_COUNT];
+
+  @Test
+  void busyKeyRecoversFromOneWriteThatNeededARoundTrip() {
+    shard.runUntilServing();
+    shard.runSteps(1_000);
+
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      RequestOptions options = new RequestOptions();
+      options.lostNanos = index == 1 ? Times.SECOND : 0;
+      submitWrite(index, options);
+      shard.runStep();
+    }
+    shard.runSteps(4 * ROUND_TRIP_MILLIS);
+
+    long limitMillis = latencyMillis[0] + ROUND_TRIP_MILLIS / 2;
+    assertThat(versions).doesNotContain(0).isSorted();
+    assertThat(latencyMillis[1]).isGreaterThan(limitMillis);
+    assertThat(latencyMillis[WRITE_COUNT - 1]).isLessThan(limitMillis);
+  }
+
+  private void submitWrite(int index, RequestOptions options) {
+    long startNanos = shard.getMonotonicNanos();
+    RequestCallback<Long> callback =
+        new RequestCallback<>() {
+          @Override
+          public void onSuccess(Long version) {
+            versions[index] = version;
+            latencyMillis[index] = (shard.getMonotonicNanos() - startNanos) / Times.MILLISECOND;
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            throw new AssertionError(code + " " + message);
+          }
+        };
+    shard.hosts.getFirst().replica.submitWrite(new byte[] {1}, new byte[] {2}, options, callback);
+  }
+}
