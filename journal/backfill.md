@@ -27,8 +27,6 @@ The node cannot say whether a row lost, since it does not read before it writes.
 
 ## What purging and slot moves must do
 
-Neither exists yet.
-
 - **Purging.** A purged tombstone no longer beats a backfill; see [tombstone-purge.md](tombstone-purge.md#backfills).
 - **Moves.** Backfilled rows move with their versions. The destination's clock passes the source's, so later backfills still win. They are unique only
   within a shard, like all versions. A snapshot's highest version says nothing about the stamps of backfilled rows; use the donor's clock.

@@ -31,8 +31,6 @@ changes/s, against 560,000 rows/s for a full export (one run each). One reader f
 
 ## What purging and slot moves must do
 
-Neither exists yet.
-
 - **Purging.** `peekRow` reports the purge bound for a removed tombstone, a cursor below the bound expires, and [the log is kept for the retention](tombstone-purge.md#the-log).
 - **Moves.** A cursor has one position per slot range. Split a range at the new owners' boundaries when parsing, with the same `sinceClock` for each part, and refuse a
   range that the node does not wholly own. The destination's floor for moved slots is their import clock (`ImportProgress` is per slot already; the reader takes the

@@ -77,3 +77,46 @@ The state made each full segment 34 bytes shorter. It is now left out of those p
 An hour of 5,000 writes/s is 4 to 8 GB, against a limit of 1 GiB. A second setting would have changed the meaning of an explicit `log_retention_mb`, so its default rose to 16 GiB.
 Beyond 1 GiB, a segment stays only within the retention, and while the free space exceeds the log and the rows together. A start verifies the newest 1 GiB; damage that a reader
 finds in the rest makes the next start verify everything.
+
+With a 4.4 GB log, a cursor from before it still returned its first change after a restart of all nodes.
+
+## Measurements
+
+`benchmarks/purge.sh`: 4.5 of 5 million rows deleted, node `a0`. The scan time includes one `redis-cli` process per page.
+
+| Run | State | `rows/`, MB | Data directory, MB | Cache, MB | Scan, s |
+| --- | --- | --- | --- | --- | --- |
+| 12 idle vCPUs, retention 10 s | Fresh cluster | 107 | 338 | 134 | 1.30 |
+| | After the deletes | 1,563 | 4,134 | 517 | 6.79 |
+| | At the purge's end, 129 s past the retention | 122 | 179 | 142 | 1.27 |
+| 20 overloaded vCPUs, retention 30 s | Fresh cluster | 104 | 334 | 134 | 1.89 |
+| | After the deletes | 1,563 | 3,745 | 534 | 18.41 |
+| | 600 s past the retention; the purge took 241 | 122 | 241 | 142 | 1.97 |
+
+An earlier overloaded run took 319 s. The thread is limited to a third of a core, so 129 s is about 10 µs per tombstone. The cache figure is `cache_used_bytes`:
+the records' memory is reused, but not returned to the kernel.
+
+CPU time, d7fe63f after one purge against its parent, in alternating runs. No difference exceeds the noise, which is large.
+
+| Median and range | Before | After |
+| --- | --- | --- |
+| `benchmarks/cpu-time.sh --clients JAVA`, standard mix, cores, 3 runs | 1.56 (1.13 to 1.78) | 1.24 (1.16 to 1.52) |
+| The same, write-heavy | 2.43 (1.76 to 2.92) | 2.05 (1.92 to 2.29) |
+| Pipelined `GET`, µs on its node, 5 runs | 1.19 (0.82 to 1.34) | 0.96 (0.83 to 1.09) |
+| Pipelined `SET`, µs on three nodes, 5 runs | 24.7 (22.1 to 30.6) | 24.5 (21.4 to 33.8) |
+
+## What the simulation finds
+
+Two seeds in five have a retention of 1 ms to 1 s. Of 26 planted bugs, seeds below 200 catch 11. The other 15 have scripts
+(`PurgeFaultTest`, `PurgeTest`, `CatchUpBoundTest`). Five of those were tried on 200 seeds first, and survived.
+
+- A quorum read that waits for a purged tombstone was dropped as a planted bug, since the streams answer the read anyway.
+- Accepting a snapshot from after an unknown purge survived its script, because the fetch's end checks the bound again. A storage test now pins the first check.
+- The first recovery test passed with its bug: one removal triggers no compaction, so the copied directory still had the tombstone.
+- 24 of the first 40,000 seeds refused backfills under a retention of an hour. The first guess, a clock step, was wrong. The simulation also backfills deletes, whose low version looked overdue.
+
+## Limits
+
+- No purge runs while a voter is down or a slot moves.
+- The retention is measured on the shard's clock, so a forward step of that clock shortens it once.
+- The W-1 peers of hole 7 must be heard within 500 ms of each other, not at one instant. Disks would have to be lost and rebuilt faster than that to get past it.
