@@ -42,3 +42,6 @@ An overloaded run would teach the wrong lesson, so the demo then says that it wa
 ## One generator
 `bench` and the comparison each had a Poisson loop, a page mix and Zipf samplers. Both now use `bench.mix`. Their datasets and recorders stay apart: `bench` puts a write id in
 each value and records a history, while the comparison's fixed value per key lets any store be checked, and a load be repeated.
+
+The simulation's fault seeds and traffic scenarios likewise share `simulation.load`. The trace of fault seed 11 was identical before and after. Traffic scenarios now draw the key
+before the region, so their seeds give other runs. The clients stay apart: a fault seed keeps every value and its whole history, which millions of requests cannot.

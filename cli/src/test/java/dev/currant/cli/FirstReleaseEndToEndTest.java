@@ -92,7 +92,7 @@ class FirstReleaseEndToEndTest {
           .assertSuccess();
 
       CommandResult.runCommand(
-              "restore", directory.resolve("backup"), "--address", getAddress(cluster))
+              "restore", directory.resolve("backup"), "--address", cluster.getAddress("a"))
           .assertSuccess();
 
       checkRows(cluster);
@@ -101,7 +101,7 @@ class FirstReleaseEndToEndTest {
 
   private void checkRows(TestCluster cluster) throws IOException {
     Path file = directory.resolve("rows.csv");
-    CommandResult.runCommand("export", file, "--address", getAddress(cluster)).assertSuccess();
+    CommandResult.runCommand("export", file, "--address", cluster.getAddress("a")).assertSuccess();
     assertThat(Files.readAllLines(file).stream().skip(1))
         .containsExactlyInAnyOrderElementsOf(EXPECTED_ROWS);
     Files.delete(file);
@@ -109,7 +109,8 @@ class FirstReleaseEndToEndTest {
 
   private void checkToken(TestCluster cluster) throws IOException {
     try (CurrantClient client =
-        CurrantClient.connect(ClientConfig.createBuilder().addSeed(getAddress(cluster)).build())) {
+        CurrantClient.connect(
+            ClientConfig.createBuilder().addSeed(cluster.getAddress("a")).build())) {
       Session session = client.createSession();
       session.importToken(Files.readString(directory.resolve("token")));
       assertThat(session.get("key0", OPTIONS).getValueAsString()).isEqualTo("new0");
@@ -119,9 +120,5 @@ class FirstReleaseEndToEndTest {
             .isGreaterThan(session.get("key499", OPTIONS).getVersion());
       }
     }
-  }
-
-  private static String getAddress(TestCluster cluster) throws IOException {
-    return cluster.attachCluster().getSeedAddresses("a").getFirst();
   }
 }

@@ -1,5 +1,6 @@
 package dev.currant.cli;
 
+import static dev.currant.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +9,6 @@ import dev.currant.client.CurrantClient;
 import dev.currant.client.RequestOptions;
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.LocalNode;
-import dev.currant.cluster.process.Polling;
 import dev.currant.protocol.Versions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -168,10 +168,6 @@ class PurgeEndToEndTest {
 
   private long getFigure(String nodeId, String name) throws IOException {
     return Long.parseLong(getField(nodeId, name));
-  }
-
-  private static void waitUntil(Polling.Condition condition) throws IOException {
-    assertThat(Polling.waitUntil(condition, TestCluster.TIMEOUT)).isTrue();
   }
 
   private Path writeCatalog(String name, int rowCount) throws IOException {

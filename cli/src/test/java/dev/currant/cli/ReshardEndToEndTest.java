@@ -1,5 +1,6 @@
 package dev.currant.cli;
 
+import static dev.currant.cli.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +13,6 @@ import dev.currant.client.WriteResult;
 import dev.currant.cluster.LocalCluster;
 import dev.currant.cluster.LocalNode;
 import dev.currant.cluster.process.JvmProcess;
-import dev.currant.cluster.process.Polling;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
@@ -329,9 +329,5 @@ class ReshardEndToEndTest {
     for (Future<?> task : tasks) {
       task.get();
     }
-  }
-
-  private static void waitUntil(Polling.Condition condition) throws IOException {
-    assertThat(Polling.waitUntil(condition, TestCluster.TIMEOUT)).isTrue();
   }
 }
