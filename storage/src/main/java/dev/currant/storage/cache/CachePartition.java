@@ -1,5 +1,6 @@
 package dev.currant.storage.cache;
 
+import java.util.function.BooleanSupplier;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
@@ -184,19 +185,12 @@ final class CachePartition {
     uncachedKeys.beginImport(maxVersion);
   }
 
-  /** Evicts the rows of {@code slots} in steps, between which other writers proceed. */
-  void endImport(BitSet slots) {
-    for (RecordQueue queue : policy.getQueues()) {
-      for (long position = 0; position >= 0; ) {
-        synchronized (this) {
-          position = closed ? -1 : policy.evictSlots(queue, position, slots);
-        }
-      }
-    }
-    synchronized (this) {
-      uncachedKeys.endImport();
-    }
-  }
+  /** Returns scans that evict the rows of {@code slots}. Each call takes one step, and is true until the last. */
+List<BooleanSupplier> createEvictionScans(BitSet slots) { List<BooleanSupplier> scans = new ArrayList<>();
+for (RecordQueue queue : policy.getQueues()) { long[] position = {0}; scans.add(() -> { synchronized (this) { position[0] = closed ? -1 : policy.evictSlots(queue, position[0], slots); } return position[0] >= 0; }); }
+return scans; }
+
+synchronized void endImport() { uncachedKeys.endImport(); }
 
   /** Faults in the memory that the next rows need, without holding the lock meanwhile. */
   void populateUpcomingPages() {

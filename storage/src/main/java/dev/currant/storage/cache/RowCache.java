@@ -1,5 +1,6 @@
 package dev.currant.storage.cache;
 
+import java.util.function.BooleanSupplier;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
@@ -135,9 +136,10 @@ public final class RowCache implements AutoCloseable {
 
   /** Evicts every row of the imported {@code slots}. */
   public void endImport(BitSet slots) {
-    for (CachePartition partition : partitions) {
-      partition.endImport(slots);
-    }
+    List<BooleanSupplier> scans = new ArrayList<>(); for (CachePartition partition : partitions) { scans.addAll(partition.createEvictionScans(slots)); }
+// The partitions alternate, as in visitHotKeys.
+while (!scans.isEmpty()) { scans.removeIf(scan -> !scan.getAsBoolean()); }
+Arrays.stream(partitions).forEach(CachePartition::endImport);
   }
 
   public long getRowCount() {

@@ -76,11 +76,11 @@ final class SnapshotImport {
     ImportProgress imported = target.importProgress();
     importSlots(
         plan,
-        imported.findSlotsBefore(plan.requiredClock()),
+        imported.findSlotsBefore(plan.requiredClock()), Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8),
         (_, clocks) -> imported.raiseClocks(clocks));
   }
 
-  void importSlots(SnapshotPlan plan, BitSet slots, ImportListener listener) throws IOException {
+  void importSlots(SnapshotPlan plan, BitSet slots, int maxThreadCount, ImportListener listener) throws IOException {
     waitingRanges.addAll(plan.splitSlots(slots));
     int usedSlotCount = plan.countUsedSlots(0, Slots.SLOT_COUNT);
     int missingSlotCount =
@@ -98,7 +98,7 @@ final class SnapshotImport {
         .startPhase("snapshot", donorIndex, (long) usedSlotCount - missingSlotCount, usedSlotCount);
     DurableFiles.createDirectory(target.directory());
     try {
-      startDownloads(plan);
+      startDownloads(plan, maxThreadCount);
       while (threads.sleepUnlessStopping(IMPORT_INTERVAL_NANOS)) {
         target.rowStore().runWithoutPurge(() -> importFinishedChunks(listener));
       }
@@ -116,7 +116,7 @@ final class SnapshotImport {
     }
   }
 
-  private void startDownloads(SnapshotPlan plan) {
+  private void startDownloads(SnapshotPlan plan, int maxThreadCount) {
     RangeDownload.Destination destination =
         new RangeDownload.Destination(
             target.rowStore().getDatabase(),
@@ -128,7 +128,7 @@ final class SnapshotImport {
             finishedChunks::add);
     int threadCount =
         Math.min(
-            waitingRanges.size(), Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8));
+            waitingRanges.size(), maxThreadCount);
     runningThreadCount.set(threadCount + 1);
     for (int index = 0; index < threadCount; index++) {
       threads.startThread("snapshot-download", () -> downloadRanges(destination));

@@ -47,10 +47,10 @@ final class CacheWarmer {
   }
 
   /** Starts a pass over the rows for which the cache has room, and ends any earlier one. */
-  void startPass(long firstPosition, long limitPosition) {
+  void startPass(long firstPosition, long limitPosition, int maxThreadCount) {
     int pass = latestPass.incrementAndGet();
     passStartNanos = System.nanoTime();
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, maxThreadCount);
     runningThreadCount.addAndGet(threadCount);
     for (int index = 0; index < threadCount; index++) {
       long startPosition = firstPosition + (limitPosition - firstPosition) * index / threadCount;
