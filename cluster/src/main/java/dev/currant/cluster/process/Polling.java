@@ -18,8 +18,13 @@ public final class Polling {
 
   /** Returns whether {@code condition} was met within {@code timeout}. */
   public static boolean waitUntil(Condition condition, Duration timeout) throws IOException {
+    return waitUntil(condition, timeout, /* minIntervalMillis= */ 1);
+  }
+
+  /** As {@link #waitUntil(Condition, Duration)}, for a condition that is costly to check. */
+  public static boolean waitUntil(Condition condition, Duration timeout, long minIntervalMillis) throws IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    long intervalMillis = 1;
+    long intervalMillis = minIntervalMillis;
     while (!condition.isMet()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;
@@ -30,7 +35,7 @@ public final class Polling {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for another process");
       }
-      intervalMillis = Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS);
+      intervalMillis = Math.max(minIntervalMillis, Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS));
     }
     return true;
   }

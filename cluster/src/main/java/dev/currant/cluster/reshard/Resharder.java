@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class Resharder {
   private static final Duration NO_TIMEOUT = Duration.ofDays(36_500);
   private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(2);
-  private static final long REPORT_INTERVAL_NANOS = 2_000_000_000L;
+  private static final long POLL_INTERVAL_MILLIS = 500;
+private static final long REPORT_INTERVAL_NANOS = 2_000_000_000L;
 
   /** Exceeds the Java client's longest probe interval. */
   private static final Duration CLIENT_UPDATE_TIMEOUT = Duration.ofSeconds(25);
@@ -83,7 +84,7 @@ public final class Resharder {
               .toList());
       formerNodes = topology.listAllNodes();
       if (!topology.listActiveMoves().isEmpty()) {
-        Polling.waitUntil(() -> pollMoves(target), NO_TIMEOUT);
+        Polling.waitUntil(() -> pollMoves(target), NO_TIMEOUT, POLL_INTERVAL_MILLIS);
         continue;
       }
       // The exchange may have reported a handoff.
@@ -119,7 +120,7 @@ public final class Resharder {
     }
     List<SlotMove> moves = plan.listNextMoves(number);
     if (!moves.isEmpty()) {
-      Polling.waitUntil(() -> areNewShardsServing(moves), NO_TIMEOUT);
+      Polling.waitUntil(() -> areNewShardsServing(moves), NO_TIMEOUT, POLL_INTERVAL_MILLIS);
       return new ReshardStep(number, 0, currentCount, List.of(), moves);
     }
     return plannedCount < currentCount && (force || waitForClients(plannedCount))
