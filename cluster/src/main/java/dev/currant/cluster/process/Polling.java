@@ -22,7 +22,8 @@ public final class Polling {
   }
 
   /** As {@link #waitUntil(Condition, Duration)}, for a condition that is costly to check. */
-  public static boolean waitUntil(Condition condition, Duration timeout, long minIntervalMillis) throws IOException {
+  public static boolean waitUntil(Condition condition, Duration timeout, long minIntervalMillis)
+      throws IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     long intervalMillis = minIntervalMillis;
     while (!condition.isMet()) {
@@ -35,7 +36,8 @@ public final class Polling {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for another process");
       }
-      intervalMillis = Math.max(minIntervalMillis, Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS));
+      intervalMillis =
+          Math.max(minIntervalMillis, Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS));
     }
     return true;
   }

@@ -30,7 +30,7 @@ public final class Resharder {
   private static final Duration NO_TIMEOUT = Duration.ofDays(36_500);
   private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(2);
   private static final long POLL_INTERVAL_MILLIS = 500;
-private static final long REPORT_INTERVAL_NANOS = 2_000_000_000L;
+  private static final long REPORT_INTERVAL_NANOS = 2_000_000_000L;
 
   /** Exceeds the Java client's longest probe interval. */
   private static final Duration CLIENT_UPDATE_TIMEOUT = Duration.ofSeconds(25);

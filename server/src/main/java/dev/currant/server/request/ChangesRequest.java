@@ -63,7 +63,10 @@ public final class ChangesRequest extends ShardPageRequest {
 
   @Override
   boolean canReadLocally(LocalReplicaView replica) {
-    return isFormerOwner || (dispatcher.ownsSlot(slot) && super.canReadLocally(replica));
+    // A shard that was added again under the same index has never had the slot.
+    return isFormerOwner
+        ? replica.slots().getEpoch(slot) > cursor.getCurrentRange().epoch()
+        : dispatcher.ownsSlot(slot) && super.canReadLocally(replica);
   }
 
   @Override

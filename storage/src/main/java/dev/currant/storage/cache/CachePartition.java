@@ -1,6 +1,5 @@
 package dev.currant.storage.cache;
 
-import java.util.function.BooleanSupplier;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One hash partition of the cache. Writers hold its monitor; readers take no lock. */
@@ -185,12 +185,28 @@ final class CachePartition {
     uncachedKeys.beginImport(maxVersion);
   }
 
-  /** Returns scans that evict the rows of {@code slots}. Each call takes one step, and is true until the last. */
-List<BooleanSupplier> createEvictionScans(BitSet slots) { List<BooleanSupplier> scans = new ArrayList<>();
-for (RecordQueue queue : policy.getQueues()) { long[] position = {0}; scans.add(() -> { synchronized (this) { position[0] = closed ? -1 : policy.evictSlots(queue, position[0], slots); } return position[0] >= 0; }); }
-return scans; }
+  /**
+   * Returns scans that evict the rows of {@code slots}. Each call takes one step, and is true until
+   * the last.
+   */
+  List<BooleanSupplier> createEvictionScans(BitSet slots) {
+    List<BooleanSupplier> scans = new ArrayList<>();
+    for (RecordQueue queue : policy.getQueues()) {
+      long[] position = {0};
+      scans.add(
+          () -> {
+            synchronized (this) {
+              position[0] = closed ? -1 : policy.evictSlots(queue, position[0], slots);
+            }
+            return position[0] >= 0;
+          });
+    }
+    return scans;
+  }
 
-synchronized void endImport() { uncachedKeys.endImport(); }
+  synchronized void endImport() {
+    uncachedKeys.endImport();
+  }
 
   /** Faults in the memory that the next rows need, without holding the lock meanwhile. */
   void populateUpcomingPages() {

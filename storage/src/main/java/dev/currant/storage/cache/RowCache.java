@@ -1,6 +1,5 @@
 package dev.currant.storage.cache;
 
-import java.util.function.BooleanSupplier;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -136,10 +136,15 @@ public final class RowCache implements AutoCloseable {
 
   /** Evicts every row of the imported {@code slots}. */
   public void endImport(BitSet slots) {
-    List<BooleanSupplier> scans = new ArrayList<>(); for (CachePartition partition : partitions) { scans.addAll(partition.createEvictionScans(slots)); }
-// The partitions alternate, as in visitHotKeys.
-while (!scans.isEmpty()) { scans.removeIf(scan -> !scan.getAsBoolean()); }
-Arrays.stream(partitions).forEach(CachePartition::endImport);
+    List<BooleanSupplier> scans = new ArrayList<>();
+    for (CachePartition partition : partitions) {
+      scans.addAll(partition.createEvictionScans(slots));
+    }
+    // The partitions alternate, as in visitHotKeys.
+    while (!scans.isEmpty()) {
+      scans.removeIf(scan -> !scan.getAsBoolean());
+    }
+    Arrays.stream(partitions).forEach(CachePartition::endImport);
   }
 
   public long getRowCount() {

@@ -76,11 +76,13 @@ final class SnapshotImport {
     ImportProgress imported = target.importProgress();
     importSlots(
         plan,
-        imported.findSlotsBefore(plan.requiredClock()), Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8),
+        imported.findSlotsBefore(plan.requiredClock()),
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8),
         (_, clocks) -> imported.raiseClocks(clocks));
   }
 
-  void importSlots(SnapshotPlan plan, BitSet slots, int maxThreadCount, ImportListener listener) throws IOException {
+  void importSlots(SnapshotPlan plan, BitSet slots, int maxThreadCount, ImportListener listener)
+      throws IOException {
     waitingRanges.addAll(plan.splitSlots(slots));
     int usedSlotCount = plan.countUsedSlots(0, Slots.SLOT_COUNT);
     int missingSlotCount =
@@ -126,9 +128,7 @@ final class SnapshotImport {
             target.purgeState(),
             origin,
             finishedChunks::add);
-    int threadCount =
-        Math.min(
-            waitingRanges.size(), maxThreadCount);
+    int threadCount = Math.min(waitingRanges.size(), maxThreadCount);
     runningThreadCount.set(threadCount + 1);
     for (int index = 0; index < threadCount; index++) {
       threads.startThread("snapshot-download", () -> downloadRanges(destination));

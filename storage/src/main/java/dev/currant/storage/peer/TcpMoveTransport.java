@@ -30,9 +30,9 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
   private static final long MAX_WARMING_NANOS = 5_000_000_000L;
 
   /** Fewer than in a catch-up, since both nodes serve. */
-private static final int DOWNLOAD_THREAD_COUNT = 2;
+  private static final int DOWNLOAD_THREAD_COUNT = 2;
 
-private static final long WARMING_CHECK_NANOS = 20_000_000;
+  private static final long WARMING_CHECK_NANOS = 20_000_000;
 
   private interface Transfer {
     void runTransfer(OpenConnections connections) throws IOException;
@@ -89,7 +89,8 @@ private static final long WARMING_CHECK_NANOS = 20_000_000;
           new SnapshotImport(sourceTarget, connections, donorIndex, origin, _ -> {})
               .importSlots(
                   requestPlan(connections, donorIndex, slots),
-                  slots, DOWNLOAD_THREAD_COUNT,
+                  slots,
+                  DOWNLOAD_THREAD_COUNT,
                   (imported, clocks) ->
                       listener.recordImport(
                           imported,
@@ -106,7 +107,11 @@ private static final long WARMING_CHECK_NANOS = 20_000_000;
         connections -> {
           SnapshotOrigin origin = new SnapshotOrigin(rowStore.getSlotCopies(), _ -> {});
           new SnapshotImport(peerTarget, connections, donorIndex, origin, _ -> {})
-              .importSlots(requestPlan(connections, donorIndex, slots), slots, DOWNLOAD_THREAD_COUNT, (_, _) -> {});
+              .importSlots(
+                  requestPlan(connections, donorIndex, slots),
+                  slots,
+                  DOWNLOAD_THREAD_COUNT,
+                  (_, _) -> {});
           rowStore.startWarmingCache(slots);
         });
   }

@@ -228,10 +228,15 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     warmer.startPass(0, RowCodec.END_POSITION, /* maxThreadCount= */ 4);
   }
 
-  /** As {@link #startWarmingCache()}, from the first of {@code slots} to the last, and on one thread since the node serves. */
+  /**
+   * As {@link #startWarmingCache()}, from the first of {@code slots} to the last, and on one thread
+   * since the node serves.
+   */
   public void startWarmingCache(BitSet slots) {
     warmer.startPass(
-        RowCodec.getSlotPosition(slots.nextSetBit(0)), RowCodec.getSlotPosition(slots.length()), /* maxThreadCount= */ 1);
+        RowCodec.getSlotPosition(slots.nextSetBit(0)),
+        RowCodec.getSlotPosition(slots.length()),
+        /* maxThreadCount= */ 1);
   }
 
   /** Does nothing if the database is so small that {@link #startWarmingCache} loads every row. */
