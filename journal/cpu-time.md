@@ -60,3 +60,43 @@ A plain tenth gave a write-heavy p50 of 60.7 ms, too close to the limit of 5 ms 
 - That any bulk write should restore 2 ms. A trickle of them kept the shard there; only those that wait for their rate do now.
 - That every waiting read should count. On a busy machine one stall cost seconds of fast heartbeats, which prevent no stall, so one check counts at most 3% of its reads.
 - That the hold can always cover the interval. At `max_hold_ms` it cannot, and the gap would grow.
+
+## A second round
+
+At e8b4018 a node used 0.62 to 0.77 of 72d2396's time. The profiles were flat in Java, where no method had over 3%:
+
+| thread, mix | largest parts |
+| --- | --- |
+| Replica, write-heavy | Sending datagrams 32%, receiving them 14%, applying records and flushes 21% |
+| Replica, standard | Sleeping and waking 22%, five times per interval; sending 21%; receiving 17% |
+| I/O, RESP | `send` 46%, of which 24 wake the client; `recv` 16%, of which 9 send an acknowledgement; sleeping and polling 18% |
+| Row writers | The memtable's skip list, 63% |
+
+Each change, in cores of three nodes. One run per figure, beside its control; † marks a busy machine.
+
+| change | threads, mix | before | after |
+| --- | --- | --- | --- |
+| Segmentation offload for a peer's datagrams † | Replica, write-heavy | 0.90 | 0.77 |
+| That and [no second copy without loss](flow-control.md#one-rate-controller); the control is e8b4018's run | Replica, write-heavy | 0.63 to 0.71 | 0.51 |
+| Rows buffered for 2 s instead of 0.1 † | Row writers, write-heavy | 0.26 | 0.10 |
+| The voters share one anti-entropy pass; the control is 72d2396 | Repair and donor, standard | 0.11 to 0.14 | about 0.02 |
+| `poll_interval_ms` of 1.15 instead of 0.7, for 0.4 to 0.8 ms of read p99 | I/O, standard, Java / RESP | 0.46 / 0.68 | 0.36 / 0.58 |
+
+The longer buffer had failed before because each scan wrote it early. A scan needs only rows that settled 5 s ago, so it now leaves younger buffers alone. With 50,000 keys, part of its gain is rows that are overwritten in the buffer.
+Each node had scanned every row four times per pass: for each peer, and for each peer's request. Now one scan serves all peers, and a request moves the donor's own cursor. A pass takes as long as before.
+
+### Tried and dropped
+
+| design | cores, standard / write-heavy | write p50, ms | verdict |
+| --- | --- | --- | --- |
+| Control † | 1.10 / 1.48 | 57.7 / 62.1 | |
+| The replica on the paced I/O thread † | 0.79 / 1.31 | 60.5 / 65.2 | The largest gain left, but each packet and flush waits for a poll, which breaks the limit on writes. A node of two cores would also lose half of its capacity. |
+| Control | 0.89 / 1.30 | 57.2 / 61.4 | |
+| Flushes in phase with the nearest voter's heartbeats, at a longer interval (7dade04) | 0.86 / 1.28 | 57.6 / 65.4 | The phases did lock. I had assumed that a vote waits half an interval for its flush, but in the simulation the unlocked timers were 2 ms faster. |
+
+- Cancelling the replica's timer when its due time moves saved no wake-up: 2,586 a second against 2,517 (89ef3fb).
+- Sampling 250 requests a second instead of 1,000 could save under 1%, and lost the exact counts of sparse traffic (595469f).
+- Not built: receiving with `MSG_PEEK`, so that the acknowledgement leaves with the reply. It could save 4% of a node, and adds a call per socket.
+- Replies to a writer's health probes had counted as a steady flow for `ReplyCadence`. Only replies with values do now.
+
+@FINAL@

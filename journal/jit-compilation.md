@@ -51,3 +51,11 @@ The load generator's JVM is cold then too; its share was not separated.
 
 At e8b4018, two runs on 24 nodes gave 40, 2.3, 1.9, 1.8 and 41, 2.1, 1.9, 1.8 ms. `bench scenarios/many-nodes.yaml --seed 1 --duration-s 56` failed 6,718 items before its first fault, all with `BUSY` from the client's
 send window, on two shards. Its read p99 was 5.1 ms, and 73.2 ms against a limit of 72 for the frozen far node's keys. Earlier builds [failed 0 to 61,000](thousand-nodes.md), so no gain is shown there.
+
+## 48 nodes: warm-ups that never ran
+
+A run failed 258,000 items in its first seconds, with a fifth of the cores idle. My guess was the cold load generator, but a second cold generator failed none on the same nodes. The failures were concentrated on a few shards.
+One such node's log had "warm-up failed": it had released its temporary ports before binding them, and another starting node's connection took one. Of 18 nodes, three had no complete warm-up.
+The ports now stay bound (`PortReservations`), and 18 of 18 ran. No test saw it, since a failed warm-up is only logged.
+
+@MN@

@@ -207,3 +207,16 @@ Of all reads, 29% went to RocksDB, whose files were in memory. The target is a p
 | 50 | 107,000 | 3.2 | 294,000 | **11.2** |
 
 The node used 2.4 of its cores even at the lowest rate, probably for compaction. `scenarios/small-cache.yaml`, which sends the standard mix to three such replicas in open loop, has not been run to its end.
+
+### Why the factor of 2 stays out of reach
+
+Profiles of one node of three on one core at 62403c7, with 500,000 uniform keys and no writes, on a busy machine:
+
+| share of the node, % | `MGET` of 20 | `GET` |
+| --- | --- | --- |
+| `send` | 55 | 67 |
+| of that, waking the driver's threads | 22 | 30 |
+| Parsing, gate, cache and replies | 29 | 13 |
+| Threads other than the I/O thread | 9 | 11 |
+
+A server with no work of its own would thus read 1.6 and 1.3 times as much as this one. Ordering the sends by the driver's thread would save wake-ups on loopback only, and was not built.
