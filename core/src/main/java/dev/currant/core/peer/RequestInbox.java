@@ -1,4 +1,5 @@
 package dev.currant.core.peer;
+import java.util.function.Predicate;
 
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.time.Times;
@@ -16,8 +17,11 @@ import java.util.function.LongSupplier;
 public final class RequestInbox<T> {
   private static final int MAX_REQUESTS_PER_POLL = 256;
 
+/** If refusals drained no faster than work, a long queue would expire every request. */
+private static final int MAX_DELIVERIES_PER_POLL = 8 * MAX_REQUESTS_PER_POLL;
+
   private final LocalReplica local;
-  private final Consumer<T> consumer;
+  private final Predicate<T> consumer;
   private final LongSupplier lingerNanosSupplier;
   private final Queue<T> requests = new ConcurrentLinkedQueue<>();
 
@@ -26,8 +30,8 @@ public final class RequestInbox<T> {
 
   private long collectUntilNanos = Times.DISTANT_PAST;
 
-  /** While requests keep arriving, they wait up to the linger time for a poll, and wake nothing. */
-  public RequestInbox(LocalReplica local, Consumer<T> consumer, LongSupplier lingerNanosSupplier) {
+  /** While requests keep arriving, they wait up to the linger time for a poll, and wake nothing. {@code consumer} returns false for a request that it only queued or refused. */
+  public RequestInbox(LocalReplica local, Predicate<T> consumer, LongSupplier lingerNanosSupplier) {
     this.local = local;
     this.consumer = consumer;
     this.lingerNanosSupplier = lingerNanosSupplier;
@@ -48,10 +52,8 @@ public final class RequestInbox<T> {
       collecting.set(false);
     }
     long lingerEndNanos = nowNanos + lingerNanosSupplier.getAsLong();
-    for (int count = 0;
-        (stopped || count < MAX_REQUESTS_PER_POLL) && !requests.isEmpty();
-        count++) {
-      consumer.accept(requests.remove());
+    int startedCount = 0;
+for (int count = 0; !requests.isEmpty() && (stopped || (startedCount < MAX_REQUESTS_PER_POLL && count < MAX_DELIVERIES_PER_POLL)); count++) { startedCount += consumer.test(requests.remove()) ? 1 : 0;
       collectUntilNanos = lingerEndNanos;
     }
     if (!requests.isEmpty()) {

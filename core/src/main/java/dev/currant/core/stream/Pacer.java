@@ -48,7 +48,10 @@ public final class Pacer {
   /** A shorter delay is usually a descheduled thread, which a lower rate does not help. */
   private static final long STANDING_QUEUE_NANOS = 100 * MILLISECOND;
 
-  private static final long MIN_PACKETS_PER_INTERVAL = 16;
+  /** A queue shows two intervals late, so for this long after one the rate grows slowly. */
+private static final long SLOW_GROWTH_NANOS = 2 * SECOND;
+
+private static final long MIN_PACKETS_PER_INTERVAL = 16;
   private static final double LOSS_MEMORY_PACKETS = 4_000;
 
   /** The bytes sent in one heartbeat. */
@@ -75,7 +78,8 @@ public final class Pacer {
   private long baseDelayNanos = Times.DISTANT_FUTURE;
   private long echoNanos = Times.DISTANT_PAST;
   private long lastUndelayedNanos = Times.DISTANT_PAST;
-  private double averageLoss;
+  private long lastQueueGrowthNanos = Times.DISTANT_PAST;
+private double averageLoss;
   private double previousLoss;
 
   private long intervalStartNanos = Times.DISTANT_PAST;
@@ -220,7 +224,7 @@ public final class Pacer {
       boolean loaded = intervalLimited || newBytesPerSecond * getCopyCount() > MIN_BYTES_PER_SECOND;
       if (loaded && nowNanos - lastUndelayedNanos >= STANDING_QUEUE_NANOS) {
         boolean growing =
-            intervalLimited && intervalShortestEchoNanos > previousShortestEchoNanos + MILLISECOND;
+            intervalLimited && intervalShortestEchoNanos > previousShortestEchoNanos + MILLISECOND; lastQueueGrowthNanos = growing ? nowNanos : lastQueueGrowthNanos;
         bytesPerSecond =
             Math.min(
                 bytesPerSecond,
@@ -229,7 +233,7 @@ public final class Pacer {
                     0.8 * bytesPerSecond));
       }
     } else if (intervalLimited || newBytesPerSecond > MAX_UTILIZATION * bytesPerSecond) {
-      bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, 1.25 * bytesPerSecond);
+      double factor = nowNanos - lastQueueGrowthNanos < SLOW_GROWTH_NANOS ? 1.08 : 1.25; bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, factor * bytesPerSecond);
     } else if (bytesPerSecond < INITIAL_BYTES_PER_SECOND) {
       bytesPerSecond *= 1.1;
     } else {
