@@ -40,6 +40,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Write admission](write-admission.md)
 - [CPU time of the replica and log threads](cpu-time.md)
 - [Poll pacing](poll-pacing.md)
+- [Fewer flow-control mechanisms](flow-control.md)
 - [JIT compilation after the warm-up](jit-compilation.md)
 - [Comparing with other stores](peer-comparison.md)
 - [Peer security](peer-security.md)

@@ -99,4 +99,3 @@ Each node had scanned every row four times per pass: for each peer, and for each
 - Not built: receiving with `MSG_PEEK`, so that the acknowledgement leaves with the reply. It could save 4% of a node, and adds a call per socket.
 - Replies to a writer's health probes had counted as a steady flow for `ReplyCadence`. Only replies with values do now.
 
-@FINAL@

@@ -27,7 +27,6 @@ Only the ceiling beside reads remains apart (`BulkCeiling`), since a controller 
 
 A window on the unadopted round trip was rejected on paper: a link that slows from 1 to 400 ms would carry 0.3 MB/s until the baseline expired.
 
-@WRITES@
 
 ## Switched off
 

@@ -58,4 +58,3 @@ A run failed 258,000 items in its first seconds, with a fifth of the cores idle.
 One such node's log had "warm-up failed": it had released its temporary ports before binding them, and another starting node's connection took one. Of 18 nodes, three had no complete warm-up.
 The ports now stay bound (`PortReservations`), and 18 of 18 ran. No test saw it, since a failed warm-up is only logged.
 
-@MN@

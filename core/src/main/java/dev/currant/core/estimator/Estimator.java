@@ -38,7 +38,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private static final int SUFFICIENT_READ_COUNT = 20_000;
 
   private static final int INITIAL_SAMPLES_PER_SECOND = 2_000;
-private static final long MAX_INITIAL_CALIBRATION_NANOS = 500 * MILLISECOND;
+  private static final long MAX_INITIAL_CALIBRATION_NANOS = 500 * MILLISECOND;
 
   /** Up to this count, the lower confidence bound of the replays is not positive. */
   private static final int INSIGNIFICANT_REPLAY_COUNT = 4;
@@ -147,7 +147,9 @@ private static final long MAX_INITIAL_CALIBRATION_NANOS = 500 * MILLISECOND;
   /** Evidence of a rising risk does not wait: a stale read, or twice the recent rate of replays. */
   private boolean isCalibrationDue(long replayCount, long nowNanos) {
     long elapsedNanos = nowNanos - lastEvidenceNanos;
-    return elapsedNanos >= schedule.calibrationNanos() || (samplesPerSecond == INITIAL_SAMPLES_PER_SECOND && elapsedNanos >= MAX_INITIAL_CALIBRATION_NANOS)
+    return elapsedNanos >= schedule.calibrationNanos()
+        || (samplesPerSecond == INITIAL_SAMPLES_PER_SECOND
+            && elapsedNanos >= MAX_INITIAL_CALIBRATION_NANOS)
         || errorBudget.getTotalStaleCount() > calibratedStaleCount
         || replayCount > INSIGNIFICANT_REPLAY_COUNT + 2 * replaysPerNano * elapsedNanos;
   }

@@ -39,7 +39,14 @@ public final class ReadCoordinator {
     this.table = table;
     this.gate = gate;
     this.quorumReads = quorumReads;
-    this.inbox = new RequestInbox<>(local, task -> { task.run(); return true; }, () -> 0);
+    this.inbox =
+        new RequestInbox<>(
+            local,
+            task -> {
+              task.run();
+              return true;
+            },
+            () -> 0);
   }
 
   /** Takes in submitted reads, notifies the readers, and returns when to call it again. */

@@ -1,13 +1,12 @@
 package dev.currant.core.peer;
-import java.util.function.Predicate;
 
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.time.Times;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Passes requests to the replica thread, in order and a bounded number per poll. In the executor's
@@ -17,8 +16,8 @@ import java.util.function.LongSupplier;
 public final class RequestInbox<T> {
   private static final int MAX_REQUESTS_PER_POLL = 256;
 
-/** If refusals drained no faster than work, a long queue would expire every request. */
-private static final int MAX_DELIVERIES_PER_POLL = 8 * MAX_REQUESTS_PER_POLL;
+  /** If refusals drained no faster than work, a long queue would expire every request. */
+  private static final int MAX_DELIVERIES_PER_POLL = 8 * MAX_REQUESTS_PER_POLL;
 
   private final LocalReplica local;
   private final Predicate<T> consumer;
@@ -30,7 +29,10 @@ private static final int MAX_DELIVERIES_PER_POLL = 8 * MAX_REQUESTS_PER_POLL;
 
   private long collectUntilNanos = Times.DISTANT_PAST;
 
-  /** While requests keep arriving, they wait up to the linger time for a poll, and wake nothing. {@code consumer} returns false for a request that it only queued or refused. */
+  /**
+   * While requests keep arriving, they wait up to the linger time for a poll, and wake nothing.
+   * {@code consumer} returns false for a request that it only queued or refused.
+   */
   public RequestInbox(LocalReplica local, Predicate<T> consumer, LongSupplier lingerNanosSupplier) {
     this.local = local;
     this.consumer = consumer;
@@ -53,7 +55,12 @@ private static final int MAX_DELIVERIES_PER_POLL = 8 * MAX_REQUESTS_PER_POLL;
     }
     long lingerEndNanos = nowNanos + lingerNanosSupplier.getAsLong();
     int startedCount = 0;
-for (int count = 0; !requests.isEmpty() && (stopped || (startedCount < MAX_REQUESTS_PER_POLL && count < MAX_DELIVERIES_PER_POLL)); count++) { startedCount += consumer.test(requests.remove()) ? 1 : 0;
+    for (int count = 0;
+        !requests.isEmpty()
+            && (stopped
+                || (startedCount < MAX_REQUESTS_PER_POLL && count < MAX_DELIVERIES_PER_POLL));
+        count++) {
+      startedCount += consumer.test(requests.remove()) ? 1 : 0;
       collectUntilNanos = lingerEndNanos;
     }
     if (!requests.isEmpty()) {

@@ -159,10 +159,14 @@ public final class WriteCoordinator {
 
   /** A write that can go to another replica is refused before it waits or gets {@code BUSY}. */
   private boolean receiveWrite(WriteRequest write) {
-long nowNanos = local.getNowNanos();
-boolean admitted = !refuseIfUnavailable(write, nowNanos) && admission.admitOrQueueWrite(write, nowNanos);
-if (admitted) { startWrite(write, nowNanos); }
-return admitted; }
+    long nowNanos = local.getNowNanos();
+    boolean admitted =
+        !refuseIfUnavailable(write, nowNanos) && admission.admitOrQueueWrite(write, nowNanos);
+    if (admitted) {
+      startWrite(write, nowNanos);
+    }
+    return admitted;
+  }
 
   private void resumeQueuedWrite(WriteRequest write) {
     long nowNanos = local.getNowNanos();

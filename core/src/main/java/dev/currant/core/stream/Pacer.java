@@ -49,9 +49,9 @@ public final class Pacer {
   private static final long STANDING_QUEUE_NANOS = 100 * MILLISECOND;
 
   /** A queue shows two intervals late, so for this long after one the rate grows slowly. */
-private static final long SLOW_GROWTH_NANOS = 2 * SECOND;
+  private static final long SLOW_GROWTH_NANOS = 2 * SECOND;
 
-private static final long MIN_PACKETS_PER_INTERVAL = 16;
+  private static final long MIN_PACKETS_PER_INTERVAL = 16;
   private static final double LOSS_MEMORY_PACKETS = 4_000;
 
   /** The bytes sent in one heartbeat. */
@@ -79,7 +79,7 @@ private static final long MIN_PACKETS_PER_INTERVAL = 16;
   private long echoNanos = Times.DISTANT_PAST;
   private long lastUndelayedNanos = Times.DISTANT_PAST;
   private long lastQueueGrowthNanos = Times.DISTANT_PAST;
-private double averageLoss;
+  private double averageLoss;
   private double previousLoss;
 
   private long intervalStartNanos = Times.DISTANT_PAST;
@@ -224,7 +224,8 @@ private double averageLoss;
       boolean loaded = intervalLimited || newBytesPerSecond * getCopyCount() > MIN_BYTES_PER_SECOND;
       if (loaded && nowNanos - lastUndelayedNanos >= STANDING_QUEUE_NANOS) {
         boolean growing =
-            intervalLimited && intervalShortestEchoNanos > previousShortestEchoNanos + MILLISECOND; lastQueueGrowthNanos = growing ? nowNanos : lastQueueGrowthNanos;
+            intervalLimited && intervalShortestEchoNanos > previousShortestEchoNanos + MILLISECOND;
+        lastQueueGrowthNanos = growing ? nowNanos : lastQueueGrowthNanos;
         bytesPerSecond =
             Math.min(
                 bytesPerSecond,
@@ -233,7 +234,8 @@ private double averageLoss;
                     0.8 * bytesPerSecond));
       }
     } else if (intervalLimited || newBytesPerSecond > MAX_UTILIZATION * bytesPerSecond) {
-      double factor = nowNanos - lastQueueGrowthNanos < SLOW_GROWTH_NANOS ? 1.08 : 1.25; bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, factor * bytesPerSecond);
+      double factor = nowNanos - lastQueueGrowthNanos < SLOW_GROWTH_NANOS ? 1.08 : 1.25;
+      bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, factor * bytesPerSecond);
     } else if (bytesPerSecond < INITIAL_BYTES_PER_SECOND) {
       bytesPerSecond *= 1.1;
     } else {
