@@ -32,7 +32,7 @@ On the idle machine, six periods with a slow disk had two half seconds over 10 m
 While a voter was down, its read replica had a spike of 60 to 85 ms about every two seconds: one round trip. `Redundancy` left out the third copy on a busy link, because the other
 stream covers a stall. With a voter down, every stream is needed. Two copies at 1% loss and about 2,300 segments/s lose one segment per stream every 4 s.
 
-A voter now sends the third copy while another is silent for about 75 ms, does not vote, or has no usable watermark, and for 3 s afterwards. Always sending it would add half to the traffic.
+A voter now sends the third copy while another is silent for about 75 ms, does not vote, or has no usable watermark, and for 3 s afterwards. Always sending it would add half to the traffic. [Parity](stream-parity.md) later replaced this rule.
 Half seconds with a p99 over 50 ms in the faulty voter's region, before its return, fell from at least 15 in six outages to none in eight.
 The condition on the watermark came later: a restarted voter voted about 4 s before its peers had its clock offset, and a loss in that time gave the 17 ms above.
 A segment that is lost in the first round trips of an outage still stalls.
@@ -79,3 +79,60 @@ In the second run no half second of either waking exceeded the limit. The first 
 After `a0` returned from the kill, all three regions had spikes, and windows without a fault reached 26 ms.
 
 `sale-freeze` on 12 cores still misses: 242 ms for the frozen node's keys, which cross a lossy link over TCP, and 25 ms for other keys, from the half second of each waking.
+
+## On idle, pinned cores
+
+All runs had 32 vCPUs, data in tmpfs, and temporary log lines for each closed gate, each stalled thread, and each group of slow reads in the client. No read failed, and every promise held.
+
+| Code | Scenario | Near cache | Near region | Far region | Windows over 10 ms |
+| --- | --- | --- | --- | --- | --- |
+| 4e28e14 | `outage-read-replica` | off | 4.0 | 3.9 | 0 of 33 |
+| | `rolling-restart` | on | 5.5 | 2.5 | 0 of 30 |
+| | `outage-voter`, with 150 s of vCPU wait on the host | off | 171 | 59 | 3 of 36 |
+| With repeated hedges, parity and the session bound | `outage-voter` | off | 63 | 74 | 9 of 39 |
+| | | on | 84 | 92 | 6 of 36 |
+| b42bfc4: also repeats that wait, and both write fixes below | `outage-voter` | off | 4.4 | 9.5 | 0 of 37 |
+
+So the misses of the first two scenarios came from shared cores. The voter's had four causes: [dropped repeats](stream-parity.md), [denied hedges](client-read-replicas.md), and the next two sections.
+Their gains were not measured apart on real nodes. In the last run, both groups of over 300 slow reads came with a slow disk, whose voter publishes about 1,500 votes at once.
+
+Without read replicas, on the second code, `freeze` had 65 ms (limit 72), `dead-node` 15.4 and 69 (22 and 72), and other keys at most 2.5.
+
+## The session bound
+
+A voter with a slow disk publishes writes up to 600 ms after their stamp. That is below the client's aged token, so each read of the sale key waited until they were committed, at every copy.
+Imported tokens had the same wait. `SessionBound` now looks at the votes instead of the stamp: a token is above W votes of whatever its session saw, and a missing vote is above its voter's last watermark.
+A stream that opened after the stamp proves nothing, since the vote may have been in its predecessor.
+
+Without faults, p99 in `c` for imported tokens on shared keys fell from 54, 55 and 56 ms to 37 in three runs; the limit is 45. A dead voter may have voted for anything, so during its outage they still take 52 to 74 ms.
+
+The first proof was wrong, and one of 500 seeds showed it: a quorum read can commit one row of a batch with votes of its own, which the batch's coordinator never records. Batches are therefore bounded by their stamp.
+
+## Two faults in the writes of a sale key
+
+- **The client's I/O thread stalled.** Both copies answered late at the same moment, with open gates. About half of the stack samples from iterations over 6 ms were in `WriteOrder`, which scanned all sent writes of the key
+  for each one that ended: quadratic in the 800 or more of a failover. It now starts at the first blocked write, and its samples fell from 35 to 3 in one pair of runs. That thread serves other shards too,
+  which may explain the 55 ms of other keys in the rehearsal's freeze.
+- **An extra round trip that never ended.** One run had a write p50 of 147 ms for the sale key in `c`, and 83 for all others, without a fault. A write that cannot prove its version's floor waits for a round trip, and later
+  writes of its key queue behind it. Each of them then waited for a round trip of its own, so the queue never emptied. The head of the queue is now stamped as soon as its floor is known. No limit covered write p50.
+
+## Writes while the far voter is down
+
+They take 160 to 170 ms: 62 to `b` and back, 60 to 80 for the hold there, and the rest presumably for TCP's retransmissions at 1% loss. Without any hold they would take 74 ms and two flushes.
+To come near 90, the hold would have to overlap the reply's trip, so a node in `c` would have to receive the votes and acknowledge. That makes a read replica a coordinator, and was not built.
+
+## Also tried
+
+| Guess | Change | Result |
+| --- | --- | --- |
+| A waking voter's votes for its backlog overload its peers | Vote for an entry older than 1 s only if it is still pending 30 ms later | Four wakings on 12 cores: 30 ms without, 46 with. Dropped. |
+
+## The catch-up, again without a report
+
+`catch-up-read-replica` at b42bfc4 had a limit of 10 minutes, which assumed an import of 3 to 5. The host made the vCPUs wait for 3,244 s, the import took 476 s, and the run was stopped 70 s after it.
+270,961 reads and writes had failed, all before second 360; when and why is not known. Allow 15 minutes, and keep the output.
+
+## The stock clients' test on two cores
+
+`stockClientsReadThroughRollingRestart` failed once on two cores of a machine that other work kept busy: three reads of one region missed the 1 s deadline together. The nodes' logs were not kept.
+With the delayed readiness it passed twice on the same cores, once beside six spinning processes. The test is unchanged, and the cause is not confirmed.
