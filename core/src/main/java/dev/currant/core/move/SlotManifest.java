@@ -84,14 +84,11 @@ public final class SlotManifest {
     return marks.combineWith(donor.marks, CopyMark::acceptsRowsOf).selectSlots(accepts -> accepts);
   }
 
-  /** Returns whether rows of {@code slots} may have been deleted since {@code earlier}. */
-  public boolean hasClearedSince(SlotManifest earlier, BitSet slots) {
-    return selectClearedSlots(earlier).intersects(slots);
-  }
+  
 
   BitSet selectClearedSlots(SlotManifest earlier) {
     return marks
-        .combineWith(earlier.marks, (mark, earlierMark) -> mark.epoch() != earlierMark.epoch())
+        .combineWith(earlier.marks, CopyMark::discardsRowsOf)
         .selectSlots(changed -> changed);
   }
 

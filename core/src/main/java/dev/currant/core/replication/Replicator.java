@@ -2,6 +2,7 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
+import dev.currant.protocol.Versions;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -118,7 +119,8 @@ public final class Replicator {
     Payload payload = record.payload();
     if (payload != null
         && (payload.isControl() || local.purgeBound.tryIntroduceEntry(payload.getVersion()))) {
-      receiveRecord(readReplica, EntryRecord.createUntimed(payload, false), nowNanos);
+      // Its coordinator's packets may lag, and this voter's next version must be higher.
+local.clock.observeClock(Versions.getStamp(payload.getHighestVersion())); receiveRecord(readReplica, EntryRecord.createUntimed(payload, false), nowNanos);
     }
   }
 
