@@ -37,7 +37,10 @@ final class FinalRows {
     this.entries = entries;
   }
 
-  void checkRows(MoveState state, long nowNanos) {
+  /** Returns whether an entry has stayed pending for longer than the votes already cast can take. */
+boolean isBlocked(long nowNanos) { return quorumClosed && !complete && nowNanos >= rewriteNanos; }
+
+void checkRows(MoveState state, long nowNanos) {
     if (!local.isVoting() || !state.phase().isBetween(MovePhase.CLOSED, MovePhase.COMMITTED)) {
       return;
     }

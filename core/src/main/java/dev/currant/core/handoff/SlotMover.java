@@ -1,5 +1,6 @@
 package dev.currant.core.handoff;
 
+import java.util.function.LongSupplier;
 import dev.currant.core.move.MoveMessage;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.MoveState;
@@ -26,7 +27,7 @@ public final class SlotMover {
   private final LocalReplica local;
   private final PeerSet peers;
   private final ControlEntries entries;
-  private final CatchUp catchUp;
+  private final CatchUp catchUp; private final LongSupplier causalHorizon;
   private final CopyFetcher fetcher;
   private @Nullable SlotMove activeMove;
   private @Nullable MoveRole role;
@@ -37,7 +38,7 @@ public final class SlotMover {
       PeerSet peers,
       ControlEntries entries,
       CatchUp catchUp,
-      RowStore.HistoryUpdater historyUpdater) {
+      RowStore.HistoryUpdater historyUpdater, LongSupplier causalHorizon) { this.causalHorizon = causalHorizon;
     this.local = local;
     this.peers = peers;
     this.entries = entries;
@@ -69,10 +70,7 @@ public final class SlotMover {
     if (role != null) {
       role.advanceMove(nowNanos);
     }
-    SourceCopy copy =
-        role instanceof DestinationRole destination && destination.copy.isNeeded()
-            ? destination.copy
-            : null;
+    SourceCopy copy = null; if (role instanceof DestinationRole destination) { destination.copy.recordCausalHorizon(causalHorizon.getAsLong()); copy = destination.copy.isNeeded() ? destination.copy : null; }
     // A catch-up that imports a snapshot brings the copies too.
     fetcher.startFetchIfNeeded(copy, catchUp.getDonorIndex() < 0, nowNanos);
     SlotView view = local.slots.getView();

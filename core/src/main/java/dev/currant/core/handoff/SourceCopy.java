@@ -23,7 +23,7 @@ final class SourceCopy {
 
   private final SlotMove move;
   private final LocalReplica local;
-  private final PeerSet peers;
+  private final PeerSet peers; private final long startNanos;
   private final BitSet missingSlots = new BitSet();
 
   /** The imported slots have every entry that the source had committed by this clock. */
@@ -33,12 +33,12 @@ final class SourceCopy {
   private long followingUntilNanos = Times.DISTANT_PAST;
   private long flushEndNanos = Times.DISTANT_PAST;
   private int finalAttempt;
-  private boolean flushing;
+  private boolean flushing; private boolean knowsEarlierMoves;
 
   SourceCopy(SlotMove move, LocalReplica local, PeerSet peers) {
     this.move = move;
     this.local = local;
-    this.peers = peers;
+    this.peers = peers; this.startNanos = local.getNowNanos();
     restartCopy();
   }
 
@@ -57,11 +57,13 @@ final class SourceCopy {
           && view.incompleteSlots.intersects(move.slots());
     }
     return view.known.getEpoch() < move.epoch()
-        && local.getState() != ReplicaState.RECOVERING
-        && !view.saved.selectOwnedSlots().intersects(move.slots());
+        && knowsEarlierMoves;
   }
 
-  long getNextFetchNanos() {
+  /** Every entry that was saved before {@code causalHorizonNanos} is visible or pending here. */
+void recordCausalHorizon(long causalHorizonNanos) { SlotView view = local.slots.getView(); knowsEarlierMoves |= causalHorizonNanos > startNanos && local.getState() != ReplicaState.RECOVERING && !view.known.isAfter(view.saved); }
+
+long getNextFetchNanos() {
     return fetchStartNanos + FOLLOW_INTERVAL_NANOS;
   }
 

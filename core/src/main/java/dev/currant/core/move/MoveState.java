@@ -102,8 +102,7 @@ public record MoveState(
         committed.attempt,
         MovePhase.READABLE,
         0,
-        committed.handoffClock,
-        fenceClock,
+        committed.handoffClock, Math.max(fenceClock, committed.handoffClock),
         ownership.combineWith(sourcePurges, SlotOwnership::addPurges));
   }
 

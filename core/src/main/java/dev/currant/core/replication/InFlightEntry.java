@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import dev.currant.protocol.ErrorCode;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
@@ -36,7 +37,7 @@ public final class InFlightEntry {
   boolean loggedAsSaved;
 
   /**
-   * Whether a purge ended the entry. It then counts as visible, but is never logged or voted for.
+   * Whether a purge or a move ended the entry. It then counts as visible, but is never logged or voted for.
    */
   boolean discarded;
 
@@ -130,7 +131,9 @@ public final class InFlightEntry {
     return (voterMask & (1 << replicaIndex)) != 0;
   }
 
-  void runVisibilityWaiters() {
+  void abandonWrite(String reason) { PendingWrite abandoned = write; if (abandoned != null) { write = null; abandoned.getRequest().reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear"); } }
+
+void runVisibilityWaiters() {
     List<Runnable> waiters = visibilityWaiters;
     visibilityWaiters = null;
     if (waiters != null) {

@@ -30,7 +30,7 @@ public final class Replicator {
   private final EntryTable table;
   private final GroupCommit commit;
   private final VotePublisher publisher;
-  private final RowInstaller installer;
+  private final RowInstaller installer; private final ObsoleteEntries obsoleteEntries;
   private final LongSupplier horizonSupplier;
   private final int localIndex;
   private final WindowedMaximum negatedAckDelay = new WindowedMaximum(ACK_DELAY_WINDOW_NANOS);
@@ -56,7 +56,7 @@ public final class Replicator {
     this.table = table;
     this.commit = commit;
     this.publisher = publisher;
-    this.installer = new RowInstaller(local, publisher, historyUpdater);
+    this.obsoleteEntries = new ObsoleteEntries(local, peers, table, commit); this.installer = new RowInstaller(local, publisher, obsoleteEntries, historyUpdater);
     this.horizonSupplier = horizonSupplier;
     this.localIndex = local.config.replicaIndex();
   }
@@ -73,7 +73,7 @@ public final class Replicator {
 
   public void restorePending(List<Entry> entries) {
     for (Entry entry : entries) {
-      if (table.findEntry(entry.getVersion()) == null && !isPurged(entry)) {
+      if (table.findEntry(entry.getVersion()) == null && !isPurged(entry) && !local.slots.hasObsoleteRow(entry)) {
         local.slots.observePayload(entry);
         commit.enqueueEntry(table.addGatingPending(entry, Times.DISTANT_PAST, local.getNowNanos()));
       }
@@ -88,7 +88,7 @@ public final class Replicator {
       if (payload == null || isPurged(payload)) {
         return;
       }
-      local.slots.observePayload(payload);
+      if (!record.saved() && local.slots.hasObsoleteRow(payload)) { obsoleteEntries.splitPayload(payload); obsoleteEntries.requestRepetition(peer, payload); return; } local.slots.observePayload(payload);
       inFlight = addEntry(record, payload, nowNanos);
     }
     if (record.voted()) {
@@ -223,7 +223,7 @@ local.clock.observeClock(Versions.getStamp(payload.getHighestVersion())); receiv
   /** Fails every write that has no outcome yet. */
   public void abandonWrites(String reason) {
     for (InFlightEntry inFlight : List.copyOf(table.getAllEntries())) {
-      abandonWrite(inFlight, reason);
+      inFlight.abandonWrite(reason);
     }
   }
 
@@ -243,16 +243,10 @@ local.clock.observeClock(Versions.getStamp(payload.getHighestVersion())); receiv
         request.deadlineNanos,
         nowNanos,
         () -> inFlight.write == null,
-        () -> abandonWrite(inFlight, "the write was not confirmed before its deadline"));
+        () -> inFlight.abandonWrite("the write was not confirmed before its deadline"));
   }
 
-  private void abandonWrite(InFlightEntry inFlight, String reason) {
-    PendingWrite write = inFlight.write;
-    if (write != null) {
-      inFlight.write = null;
-      write.getRequest().reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear");
-    }
-  }
+  
 
   /** The mask can shrink and grow back between two polls, so the time is compared too. */
   private void recountVotesIfNeeded() {
@@ -300,9 +294,7 @@ local.clock.observeClock(Versions.getStamp(payload.getHighestVersion())); receiv
     if (inFlight.visible || !saved) {
       return;
     }
-    if (!installer.installPayload(inFlight.getPayload())) {
-      abandonWrite(inFlight, "the slot moved before the write was confirmed");
-    }
+    installer.installPayload(inFlight.getPayload());
     table.markVisible(inFlight);
     if (inFlight.write != null) {
       inFlight.write.setLeaseEndNanos(local.leases.getLeaseEndNanos());

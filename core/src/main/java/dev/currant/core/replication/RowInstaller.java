@@ -8,32 +8,31 @@ import dev.currant.core.spi.RowStore;
 /** Makes committed payloads visible. Owned by the replica thread. */
 final class RowInstaller {
   private final LocalReplica local;
-  private final VotePublisher publisher;
+  private final VotePublisher publisher; private final ObsoleteEntries obsoleteEntries;
   private final RowStore.HistoryUpdater historyUpdater;
 
   RowInstaller(
-      LocalReplica local, VotePublisher publisher, RowStore.HistoryUpdater historyUpdater) {
+      LocalReplica local, VotePublisher publisher, ObsoleteEntries obsoleteEntries, RowStore.HistoryUpdater historyUpdater) { this.obsoleteEntries = obsoleteEntries;
     this.local = local;
     this.publisher = publisher;
     this.historyUpdater = historyUpdater;
   }
 
-  /** Returns false if it left out a row whose slot has moved since the row was stamped. */
-  boolean installPayload(Payload payload) {
+  /** Leaves out each row whose slot has moved since the row was stamped. */
+  void installPayload(Payload payload) {
     if (local.slots.hasObsoleteRow(payload)) {
       local.slots.removeObsoleteRows(payload).forEach(this::installPayload);
-      return false;
-    }
+      } else
     if (payload instanceof Entry row && row.isControl()) {
       if (local.slots.installControlRow(row)) {
-        publisher.publishControlRow(row);
+        publisher.publishControlRow(row); obsoleteEntries.discardPendingEntries();
       }
     } else {
       local.environment.rowStore().installRows(payload, historyUpdater);
       local.leases.recordInstallation(payload);
       local.installHistory.recordInstallation(payload.getVersion());
     }
-    return true;
+    
   }
 
   /** Installs a peer's row if a move brought it to this shard. Such a row is never logged. */

@@ -3,6 +3,7 @@ package dev.currant.simulation.scenario;
 import static dev.currant.simulation.runtime.Durations.MICROSECOND;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
+import java.util.stream.Stream;
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.PurgePolicy;
@@ -210,7 +211,7 @@ public final class Scenario {
   }
 
   public boolean stopsNodeClock() {
-    return faults.stream().anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
+    return Stream.concat(faults.stream(), moveFaults.stream().map(MoveFault::fault)).anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
   }
 
   /** Returns the settings as text, a few to a line. */
