@@ -48,7 +48,7 @@ final class SourceCopy {
   }
 
   /**
-   * A member that has not yet learned of an earlier release of the slots still needs their rows.
+   * A member first applies every earlier move, whose rows would otherwise mix with the copy.
    */
   boolean isNeeded() {
     SlotView view = local.slots.getView();

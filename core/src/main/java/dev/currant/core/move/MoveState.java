@@ -15,7 +15,7 @@ import java.util.List;
  * @param ballot that of a proposal, else 0
  * @param handoffClock see {@link SlotOwnership}; 0 until a proposal to commit
  * @param fenceClock by this clock, every earlier owner of this shard's slots had committed its
- *     release
+ *     release, or its last write while it still answers
  */
 public record MoveState(
     SlotMove move,
@@ -34,7 +34,7 @@ public record MoveState(
           .thenComparingLong(MoveState::ballot);
 
   /** Returns the state of a shard that has taken part in no move. */
-  static MoveState createInitial(BitSet ownedSlots) {
+  public static MoveState createInitial(BitSet ownedSlots) {
     SlotRangeMap<SlotOwnership> ownership =
         SlotRangeMap.createUniform(new SlotOwnership(false, 0, 0, 0, PurgeHistory.NONE))
             .updateSlots(ownedSlots, _ -> new SlotOwnership(true, 0, 0, 0, PurgeHistory.NONE));

@@ -39,7 +39,7 @@ final class ManifestStore implements SlotCopies.Store {
   public void writeManifest(SlotManifest manifest, BitSet deletedSlots) throws IOException {
     unwrittenRows.writeRows();
     List<PositionRange> ranges = listRangesWithRows(deletedSlots);
-    database.writeBatch(
+    database.writeMixedBatch(
         batch -> {
           for (PositionRange range : ranges) {
             batch.deleteRange(

@@ -1,0 +1,86 @@
+package dev.currant.core.move;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import dev.currant.core.spi.Entry;
+import java.io.IOException;
+import dev.currant.protocol.Slots;
+import org.junit.jupiter.api.Test;
+import dev.currant.protocol.Versions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+/** The disk of a shard whose only slot moves away and back. */
+class SlotCopiesTest {
+  private static final byte[] KEY = {1};
+  private static final long RETURN_CLOCK = Versions.FIRST_LIVE_VERSION + 2_000;
+
+  private final BitSet slots = new BitSet();
+  private final ArrayDeque<Runnable> diskTasks = new ArrayDeque<>();
+  private final SlotCopies copies = new SlotCopies(SlotManifest.EMPTY, this::writeManifest, diskTasks::add);
+  private final SlotMove returnMove = new SlotMove(2, 1, 0, slots);
+  private final MoveState released;
+  private final MoveState reopened;
+  private SlotManifest storedManifest = SlotManifest.EMPTY;
+  private int deletionCount;
+
+  SlotCopiesTest() {
+    slots.set(Slots.computeSlot(KEY));
+    released = commitMove(new SlotMove(1, 0, 1, slots), RETURN_CLOCK - 1_000).releaseSlots();
+    reopened = released.acceptSlots(commitMove(returnMove, RETURN_CLOCK)).openSlots(RETURN_CLOCK);
+  }
+
+  @Test
+  void memberThatMissedBothMovesDeletesItsRowsBeforeAnyNewOne() {
+    installState(reopened);
+    assertThat(deletionCount).isEqualTo(1);
+    assertThat(storedManifest.hasSlotsInTransit()).isTrue();
+    assertThat(storedManifest.isObsolete(new Entry(KEY, KEY, RETURN_CLOCK))).isTrue();
+    assertThat(storedManifest.isObsolete(new Entry(KEY, KEY, RETURN_CLOCK + 8))).isFalse();
+  }
+
+  @Test
+  void incompleteCopyIsDeletedAtTheOpening() throws IOException {
+    copyRows(CopyMark.INCOMPLETE);
+    installState(reopened);
+    assertThat(deletionCount).isEqualTo(2);
+    assertThatIOException().isThrownBy(() -> copies.importRows(SlotManifest.describeSource(returnMove), slots, () -> {}));
+  }
+
+  @Test
+  void completeCopyIsKeptAtTheOpening() throws IOException {
+    copyRows(1);
+    assertThat(storedManifest.getCompleteAttempt(returnMove)).isEqualTo(1);
+    installState(reopened);
+    diskTasks.forEach(Runnable::run);
+    assertThat(deletionCount).isEqualTo(1);
+    assertThat(storedManifest.hasSlotsInTransit()).isFalse();
+  }
+
+  @Test
+  void snapshotOfAPeerThatMissedBothMovesBringsNoRowOfTheSlot() {
+    installState(reopened);
+    assertThat(copies.getManifest().selectAcceptedSlots(SlotManifest.EMPTY).intersects(slots)).isFalse();
+  }
+
+  private MoveState commitMove(SlotMove move, long handoffClock) {
+    return MoveState.createInitial(slots).beginAttempt(move, 1).proposeOutcome(1, handoffClock).applyOutcome();
+  }
+
+  private void copyRows(int attempt) throws IOException {
+    installState(released);
+    copies.beginCopy(returnMove);
+    copies.importRows(SlotManifest.describeSource(returnMove, attempt), slots, () -> assertThat(deletionCount).isEqualTo(1));
+  }
+
+  private void installState(MoveState state) {
+    assertThat(copies.installControlRow(Entry.createControl(state.encodeValue(), RETURN_CLOCK))).isTrue();
+  }
+
+  private void writeManifest(SlotManifest manifest, BitSet deletedSlots) {
+    storedManifest = SlotManifest.decodeFrom(ByteBuffer.wrap(manifest.encodeManifest()));
+    deletionCount += deletedSlots.isEmpty() ? 0 : 1;
+  }
+}
