@@ -85,7 +85,9 @@ final class ReplicaParts {
             local,
             peers,
             new ControlEntries(local, peers, table, commit, replicator),
-            catchUp, estimator, gate::getCausalHorizonNanos);
+            catchUp,
+            estimator,
+            gate::getCausalHorizonNanos);
     purgeGossip = new PurgeGossip(local, peers, replicator);
     purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip);
     quorumReads = new QuorumReads(local, peers, table, replicator);

@@ -91,15 +91,33 @@ class SlotMoveTest {
     assertThat(trace).filteredOn(line -> line.endsWith("node 0: move 1 is SEALED")).hasSize(2);
   }
 
-  /** Its reader threads run on with the old map, and at p = 0 only a token keeps them from answering. */
-@Test void sourceVoterThatMissesTheMoveAnswersNoSession() { scenario.keyCount = 4; scenario.confidences = List.of(0.0); addTraffic(6);
-addFault(MovePhase.COPYING, SOURCE, new Fault(FaultKind.REPLICA_THREAD_PAUSE, 0, 4 * SECOND, 2)); runAndCheck(); }
+  /**
+   * Its reader threads run on with the old map, and at p = 0 only a token keeps them from
+   * answering.
+   */
+  @Test
+  void sourceVoterThatMissesTheMoveAnswersNoSession() {
+    scenario.keyCount = 4;
+    scenario.confidences = List.of(0.0);
+    addTraffic(6);
+    addFault(
+        MovePhase.COPYING, SOURCE, new Fault(FaultKind.REPLICA_THREAD_PAUSE, 0, 4 * SECOND, 2));
+    runAndCheck();
+  }
 
-/** It applies no stream, but its quorum requests reach the peers. */
-@Test void sourceVoterThatMissesTheMoveGetsNoQuorumAnswer() { scenario.confidences = List.of(1.0); addTraffic(6);
-addFault(MovePhase.SEALED, SOURCE, new Fault(FaultKind.OVERLOADED_ROW_STORE, 0, 3 * SECOND, 2)); runAndCheck(); }
+  /** It applies no stream, but its quorum requests reach the peers. */
+  @Test
+  void sourceVoterThatMissesTheMoveGetsNoQuorumAnswer() {
+    scenario.confidences = List.of(1.0);
+    addTraffic(6);
+    addFault(MovePhase.SEALED, SOURCE, new Fault(FaultKind.OVERLOADED_ROW_STORE, 0, 3 * SECOND, 2));
+    runAndCheck();
+  }
 
-private void assertWritesTakeUnderASecond(int firstRegionIndex) {
+  /**
+   * A batch can also wait for rows that the simulated transport has lost, with or without a move.
+   */
+  private void assertWritesTakeUnderASecond(int firstRegionIndex) {
     List<TracedCall> writes =
         listCalls().stream()
             .filter(call -> call.kind.equals("write") && call.regionIndex >= firstRegionIndex)

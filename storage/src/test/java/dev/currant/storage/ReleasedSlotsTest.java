@@ -1,23 +1,22 @@
 package dev.currant.storage;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.BitSet;
-import dev.currant.core.spi.Entry;
-import java.io.File;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import dev.currant.core.move.MoveState;
-import java.nio.file.Path;
-import dev.currant.core.move.SlotMove;
-import dev.currant.protocol.Slots;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-
-import static dev.currant.storage.TestNode.awaitResult;
 import static dev.currant.storage.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.move.MoveState;
+import dev.currant.core.move.SlotMove;
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Slots;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A node whose shard has released three quarters of its slots. */
 class ReleasedSlotsTest {
@@ -34,12 +33,17 @@ class ReleasedSlotsTest {
     shard = new TestShard(root);
     node = shard.startNode(0);
     node.saveEntries(node.createEntries(0, KEY_COUNT, VALUE_BYTES));
-    
+
     BitSet allSlots = new BitSet();
     allSlots.set(0, Slots.SLOT_COUNT);
     releasedSlots.set(Slots.SLOT_COUNT / 4, Slots.SLOT_COUNT);
-    MoveState released = MoveState.createInitial(allSlots).beginAttempt(new SlotMove(1, 0, 1, releasedSlots), 1).releaseSlots();
-    node.storage.getSlotCopies().installControlRow(Entry.createControl(released.encodeValue(), node.getClock()));
+    MoveState released =
+        MoveState.createInitial(allSlots)
+            .beginAttempt(new SlotMove(1, 0, 1, releasedSlots), 1)
+            .releaseSlots();
+    node.storage
+        .getSlotCopies()
+        .installControlRow(Entry.createControl(released.encodeValue(), node.getClock()));
     node.storage.getSlotCopies().flushManifest();
   }
 
@@ -51,9 +55,15 @@ class ReleasedSlotsTest {
   @Test
   void freesTheirDiskSpaceAndCache() {
     long maxBytes = KEY_COUNT * VALUE_BYTES * 4L / 10;
-    assertThat(node.getFigure("cache_rows")).isEqualTo(IntStream.range(0, KEY_COUNT).filter(this::isKept).count());
+    assertThat(node.getFigure("cache_rows"))
+        .isEqualTo(IntStream.range(0, KEY_COUNT).filter(this::isKept).count());
     File rowsDirectory = node.dataDirectory.resolve("rows").toFile();
-    waitUntil(() -> Arrays.stream(rowsDirectory.listFiles((_, name) -> name.endsWith(".sst"))).mapToLong(File::length).sum() < maxBytes);
+    waitUntil(
+        () ->
+            Arrays.stream(rowsDirectory.listFiles((_, name) -> name.endsWith(".sst")))
+                    .mapToLong(File::length)
+                    .sum()
+                < maxBytes);
     assertOnlyKeptRowsExist();
   }
 
@@ -64,7 +74,8 @@ class ReleasedSlotsTest {
   }
 
   private void assertOnlyKeptRowsExist() {
-    assertThat(IntStream.range(0, KEY_COUNT)).allMatch(index -> (node.readRow(index).valueLength == VALUE_BYTES) == isKept(index));
+    assertThat(IntStream.range(0, KEY_COUNT))
+        .allMatch(index -> (node.readRow(index).valueLength == VALUE_BYTES) == isKept(index));
   }
 
   private boolean isKept(int keyIndex) {

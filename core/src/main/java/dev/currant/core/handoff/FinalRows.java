@@ -37,10 +37,14 @@ final class FinalRows {
     this.entries = entries;
   }
 
-  /** Returns whether an entry has stayed pending for longer than the votes already cast can take. */
-boolean isBlocked(long nowNanos) { return quorumClosed && !complete && nowNanos >= rewriteNanos; }
+  /**
+   * Returns whether an entry has stayed pending for longer than the votes already cast can take.
+   */
+  boolean isBlocked(long nowNanos) {
+    return quorumClosed && !complete && nowNanos >= rewriteNanos;
+  }
 
-void checkRows(MoveState state, long nowNanos) {
+  void checkRows(MoveState state, long nowNanos) {
     if (!local.isVoting() || !state.phase().isBetween(MovePhase.CLOSED, MovePhase.COMMITTED)) {
       return;
     }

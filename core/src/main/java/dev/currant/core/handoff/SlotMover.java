@@ -1,6 +1,5 @@
 package dev.currant.core.handoff;
 
-import java.util.function.LongSupplier;
 import dev.currant.core.move.MoveMessage;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.MoveState;
@@ -15,6 +14,7 @@ import dev.currant.core.time.Times;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +27,8 @@ public final class SlotMover {
   private final LocalReplica local;
   private final PeerSet peers;
   private final ControlEntries entries;
-  private final CatchUp catchUp; private final LongSupplier causalHorizon;
+  private final CatchUp catchUp;
+  private final LongSupplier causalHorizon;
   private final CopyFetcher fetcher;
   private @Nullable SlotMove activeMove;
   private @Nullable MoveRole role;
@@ -38,7 +39,9 @@ public final class SlotMover {
       PeerSet peers,
       ControlEntries entries,
       CatchUp catchUp,
-      RowStore.HistoryUpdater historyUpdater, LongSupplier causalHorizon) { this.causalHorizon = causalHorizon;
+      RowStore.HistoryUpdater historyUpdater,
+      LongSupplier causalHorizon) {
+    this.causalHorizon = causalHorizon;
     this.local = local;
     this.peers = peers;
     this.entries = entries;
@@ -70,7 +73,11 @@ public final class SlotMover {
     if (role != null) {
       role.advanceMove(nowNanos);
     }
-    SourceCopy copy = null; if (role instanceof DestinationRole destination) { destination.copy.recordCausalHorizon(causalHorizon.getAsLong()); copy = destination.copy.isNeeded() ? destination.copy : null; }
+    SourceCopy copy = null;
+    if (role instanceof DestinationRole destination) {
+      destination.copy.recordCausalHorizon(causalHorizon.getAsLong());
+      copy = destination.copy.isNeeded() ? destination.copy : null;
+    }
     // A catch-up that imports a snapshot brings the copies too.
     fetcher.startFetchIfNeeded(copy, catchUp.getDonorIndex() < 0, nowNanos);
     SlotView view = local.slots.getView();

@@ -23,7 +23,8 @@ final class SourceCopy {
 
   private final SlotMove move;
   private final LocalReplica local;
-  private final PeerSet peers; private final long startNanos;
+  private final PeerSet peers;
+  private final long startNanos;
   private final BitSet missingSlots = new BitSet();
 
   /** The imported slots have every entry that the source had committed by this clock. */
@@ -33,12 +34,14 @@ final class SourceCopy {
   private long followingUntilNanos = Times.DISTANT_PAST;
   private long flushEndNanos = Times.DISTANT_PAST;
   private int finalAttempt;
-  private boolean flushing; private boolean knowsEarlierMoves;
+  private boolean flushing;
+  private boolean knowsEarlierMoves;
 
   SourceCopy(SlotMove move, LocalReplica local, PeerSet peers) {
     this.move = move;
     this.local = local;
-    this.peers = peers; this.startNanos = local.getNowNanos();
+    this.peers = peers;
+    this.startNanos = local.getNowNanos();
     restartCopy();
   }
 
@@ -47,23 +50,26 @@ final class SourceCopy {
     sinceClock = Long.MAX_VALUE;
   }
 
-  /**
-   * A member first applies every earlier move, whose rows would otherwise mix with the copy.
-   */
+  /** A member first applies every earlier move, whose rows would otherwise mix with the copy. */
   boolean isNeeded() {
     SlotView view = local.slots.getView();
     if (view.known.getEpoch() == move.epoch()) {
       return !move.equals(local.slots.findCompletedMove())
           && view.incompleteSlots.intersects(move.slots());
     }
-    return view.known.getEpoch() < move.epoch()
-        && knowsEarlierMoves;
+    return view.known.getEpoch() < move.epoch() && knowsEarlierMoves;
   }
 
   /** Every entry that was saved before {@code causalHorizonNanos} is visible or pending here. */
-void recordCausalHorizon(long causalHorizonNanos) { SlotView view = local.slots.getView(); knowsEarlierMoves |= causalHorizonNanos > startNanos && local.getState() != ReplicaState.RECOVERING && !view.known.isAfter(view.saved); }
+  void recordCausalHorizon(long causalHorizonNanos) {
+    SlotView view = local.slots.getView();
+    knowsEarlierMoves |=
+        causalHorizonNanos > startNanos
+            && local.getState() != ReplicaState.RECOVERING
+            && !view.known.isAfter(view.saved);
+  }
 
-long getNextFetchNanos() {
+  long getNextFetchNanos() {
     return fetchStartNanos + FOLLOW_INTERVAL_NANOS;
   }
 

@@ -146,7 +146,9 @@ final class SourceRole implements MoveRole {
                   local.purgeBound.getCommittedBound(), local.purgeBound.getState().readerClock()));
       return proposeOutcome(withPurges, local.clock.advanceClock(nowNanos, 0), nowNanos);
     }
-    return sealedNanos > timeoutNanos || finalRows.isBlocked(nowNanos) ? proposeOutcome(state, 0, nowNanos) : null;
+    return sealedNanos > timeoutNanos || finalRows.isBlocked(nowNanos)
+        ? proposeOutcome(state, 0, nowNanos)
+        : null;
   }
 
   private ControlValue proposeOutcome(MoveState base, long handoffClock, long nowNanos) {

@@ -102,7 +102,8 @@ public record MoveState(
         committed.attempt,
         MovePhase.READABLE,
         0,
-        committed.handoffClock, Math.max(fenceClock, committed.handoffClock),
+        committed.handoffClock,
+        Math.max(fenceClock, committed.handoffClock),
         ownership.combineWith(sourcePurges, SlotOwnership::addPurges));
   }
 

@@ -84,8 +84,6 @@ public final class SlotManifest {
     return marks.combineWith(donor.marks, CopyMark::acceptsRowsOf).selectSlots(accepts -> accepts);
   }
 
-  
-
   BitSet selectClearedSlots(SlotManifest earlier) {
     return marks
         .combineWith(earlier.marks, CopyMark::discardsRowsOf)

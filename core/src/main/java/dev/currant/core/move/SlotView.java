@@ -43,9 +43,14 @@ public final class SlotView {
   }
 
   /** Returns the slots whose opening or release was saved since {@code earlier}. */
-public BitSet selectMovedSlots(SlotView earlier) { return saved.ownership().combineWith(earlier.saved.ownership(), (next, last) -> next.epoch() != last.epoch()).selectSlots(moved -> moved); }
+  public BitSet selectMovedSlots(SlotView earlier) {
+    return saved
+        .ownership()
+        .combineWith(earlier.saved.ownership(), (next, last) -> next.epoch() != last.epoch())
+        .selectSlots(moved -> moved);
+  }
 
-public boolean canRead(int slot) {
+  public boolean canRead(int slot) {
     return readableSlots.get(slot);
   }
 

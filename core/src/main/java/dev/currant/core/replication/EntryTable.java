@@ -292,9 +292,14 @@ public final class EntryTable {
   }
 
   /** Forgets a pending entry, so that no peer is told that it is saved. */
-void removePending(InFlightEntry inFlight) { inFlight.discarded = true; inFlight.loggedAsSaved = true; markVisible(inFlight); entriesByVersion.remove(visibleEntries.removeLast().version); }
+  void removePending(InFlightEntry inFlight) {
+    inFlight.discarded = true;
+    inFlight.loggedAsSaved = true;
+    markVisible(inFlight);
+    entriesByVersion.remove(visibleEntries.removeLast().version);
+  }
 
-private static void addToSlotCounts(AtomicIntegerArray countBySlot, Payload payload, int delta) {
+  private static void addToSlotCounts(AtomicIntegerArray countBySlot, Payload payload, int delta) {
     for (int index = 0; index < payload.getEntryCount(); index++) {
       countBySlot.addAndGet(payload.getEntrySlot(index), delta);
     }

@@ -2,12 +2,12 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
-import dev.currant.core.spi.Row;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.spi.Row;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
@@ -227,7 +227,10 @@ public final class GroupCommit {
   }
 
   private Flush prepareFlush(InFlightEntry inFlight, long clock) {
-    inFlight.voteWithheld = !inFlight.visible && local.slots.withholdsVote(inFlight.getPayload()) && !isRepetition(inFlight.getPayload());
+    inFlight.voteWithheld =
+        !inFlight.visible
+            && local.slots.withholdsVote(inFlight.getPayload())
+            && !isRepetition(inFlight.getPayload());
     boolean votes = local.isVoting() && inFlight.needsVote && !inFlight.voteWithheld;
     int voterMask = inFlight.voterMask | (votes ? 1 << local.config.replicaIndex() : 0);
     boolean saved = inFlight.visible || peers.isWriteQuorum(voterMask);
@@ -240,11 +243,19 @@ public final class GroupCommit {
     return new Flush(inFlight, votes, saved);
   }
 
-  /** A quorum reply or a restart can bring a visible row as pending. A vote for it changes no row. */
-private boolean isRepetition(Payload payload) { Row row = new Row(); row.maxValueBytes = 0;
-return payload instanceof Entry entry && !entry.isControl() && local.environment.rowStore().readCachedRow(entry.getKey(), 0, entry.getKey().length, row) && row.version >= entry.getVersion(); }
+  /**
+   * A quorum reply or a restart can bring a visible row as pending. A vote for it changes no row.
+   */
+  private boolean isRepetition(Payload payload) {
+    Row row = new Row();
+    row.maxValueBytes = 0;
+    return payload instanceof Entry entry
+        && !entry.isControl()
+        && local.environment.rowStore().readCachedRow(entry.getKey(), 0, entry.getKey().length, row)
+        && row.version >= entry.getVersion();
+  }
 
-private long findOldestPendingClock(long batchClock) {
+  private long findOldestPendingClock(long batchClock) {
     while (!loggedPendingEntries.isEmpty() && loggedPendingEntries.element().loggedAsSaved) {
       loggedPendingEntries.remove();
     }

@@ -1,10 +1,10 @@
 package dev.currant.core.replication;
 
-import dev.currant.protocol.ErrorCode;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ public final class InFlightEntry {
   boolean loggedAsSaved;
 
   /**
-   * Whether a purge or a move ended the entry. It then counts as visible, but is never logged or voted for.
+   * Whether a purge or a move ended the entry. It then counts as visible, but is never logged or
+   * voted for.
    */
   boolean discarded;
 
@@ -131,9 +132,15 @@ public final class InFlightEntry {
     return (voterMask & (1 << replicaIndex)) != 0;
   }
 
-  void abandonWrite(String reason) { PendingWrite abandoned = write; if (abandoned != null) { write = null; abandoned.getRequest().reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear"); } }
+  void abandonWrite(String reason) {
+    PendingWrite abandoned = write;
+    if (abandoned != null) {
+      write = null;
+      abandoned.getRequest().reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear");
+    }
+  }
 
-void runVisibilityWaiters() {
+  void runVisibilityWaiters() {
     List<Runnable> waiters = visibilityWaiters;
     visibilityWaiters = null;
     if (waiters != null) {

@@ -1,20 +1,20 @@
 package dev.currant.core.replication;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import dev.currant.core.spi.Entry;
-import java.util.List;
+import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
-import dev.currant.core.spi.Payload;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
-import dev.currant.core.move.SlotView;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.Versions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 
 /**
- * Ends the pending entries of slots that have moved. The destination has each of their rows that got
- * W votes, and no other can get them any more. Owned by the replica thread.
+ * Ends the pending entries of slots that have moved. The destination has each of their rows that
+ * got W votes, and no other can get them any more. Owned by the replica thread.
  */
 final class ObsoleteEntries {
   private final LocalReplica local;
@@ -68,8 +68,8 @@ final class ObsoleteEntries {
   }
 
   /**
-   * A row that a coordinator with an old map stamped after the handoff can become valid when its slot
-   * returns. The stream's watermarks must not cover it, so a new stream is requested.
+   * A row that a coordinator with an old map stamped after the handoff can become valid when its
+   * slot returns. The stream's watermarks must not cover it, so a new stream is requested.
    */
   void requestRepetition(Peer peer, Payload discarded) {
     for (Entry row : discarded.getEntries()) {

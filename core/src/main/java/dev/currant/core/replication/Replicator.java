@@ -2,7 +2,6 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
-import dev.currant.protocol.Versions;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -12,7 +11,7 @@ import dev.currant.core.spi.RowStore;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.EntryRecord;
-import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -30,7 +29,8 @@ public final class Replicator {
   private final EntryTable table;
   private final GroupCommit commit;
   private final VotePublisher publisher;
-  private final RowInstaller installer; private final ObsoleteEntries obsoleteEntries;
+  private final RowInstaller installer;
+  private final ObsoleteEntries obsoleteEntries;
   private final LongSupplier horizonSupplier;
   private final int localIndex;
   private final WindowedMaximum negatedAckDelay = new WindowedMaximum(ACK_DELAY_WINDOW_NANOS);
@@ -56,7 +56,8 @@ public final class Replicator {
     this.table = table;
     this.commit = commit;
     this.publisher = publisher;
-    this.obsoleteEntries = new ObsoleteEntries(local, peers, table, commit); this.installer = new RowInstaller(local, publisher, obsoleteEntries, historyUpdater);
+    this.obsoleteEntries = new ObsoleteEntries(local, peers, table, commit);
+    this.installer = new RowInstaller(local, publisher, obsoleteEntries, historyUpdater);
     this.horizonSupplier = horizonSupplier;
     this.localIndex = local.config.replicaIndex();
   }
@@ -73,7 +74,9 @@ public final class Replicator {
 
   public void restorePending(List<Entry> entries) {
     for (Entry entry : entries) {
-      if (table.findEntry(entry.getVersion()) == null && !isPurged(entry) && !local.slots.hasObsoleteRow(entry)) {
+      if (table.findEntry(entry.getVersion()) == null
+          && !isPurged(entry)
+          && !local.slots.hasObsoleteRow(entry)) {
         local.slots.observePayload(entry);
         commit.enqueueEntry(table.addGatingPending(entry, Times.DISTANT_PAST, local.getNowNanos()));
       }
@@ -88,7 +91,12 @@ public final class Replicator {
       if (payload == null || isPurged(payload)) {
         return;
       }
-      if (!record.saved() && local.slots.hasObsoleteRow(payload)) { obsoleteEntries.splitPayload(payload); obsoleteEntries.requestRepetition(peer, payload); return; } local.slots.observePayload(payload);
+      if (!record.saved() && local.slots.hasObsoleteRow(payload)) {
+        obsoleteEntries.splitPayload(payload);
+        obsoleteEntries.requestRepetition(peer, payload);
+        return;
+      }
+      local.slots.observePayload(payload);
       inFlight = addEntry(record, payload, nowNanos);
     }
     if (record.voted()) {
@@ -120,7 +128,8 @@ public final class Replicator {
     if (payload != null
         && (payload.isControl() || local.purgeBound.tryIntroduceEntry(payload.getVersion()))) {
       // Its coordinator's packets may lag, and this voter's next version must be higher.
-local.clock.observeClock(Versions.getStamp(payload.getHighestVersion())); receiveRecord(readReplica, EntryRecord.createUntimed(payload, false), nowNanos);
+      local.clock.observeClock(Versions.getStamp(payload.getHighestVersion()));
+      receiveRecord(readReplica, EntryRecord.createUntimed(payload, false), nowNanos);
     }
   }
 
@@ -245,8 +254,6 @@ local.clock.observeClock(Versions.getStamp(payload.getHighestVersion())); receiv
         () -> inFlight.write == null,
         () -> inFlight.abandonWrite("the write was not confirmed before its deadline"));
   }
-
-  
 
   /** The mask can shrink and grow back between two polls, so the time is compared too. */
   private void recountVotesIfNeeded() {

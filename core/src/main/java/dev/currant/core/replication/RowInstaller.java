@@ -8,11 +8,16 @@ import dev.currant.core.spi.RowStore;
 /** Makes committed payloads visible. Owned by the replica thread. */
 final class RowInstaller {
   private final LocalReplica local;
-  private final VotePublisher publisher; private final ObsoleteEntries obsoleteEntries;
+  private final VotePublisher publisher;
+  private final ObsoleteEntries obsoleteEntries;
   private final RowStore.HistoryUpdater historyUpdater;
 
   RowInstaller(
-      LocalReplica local, VotePublisher publisher, ObsoleteEntries obsoleteEntries, RowStore.HistoryUpdater historyUpdater) { this.obsoleteEntries = obsoleteEntries;
+      LocalReplica local,
+      VotePublisher publisher,
+      ObsoleteEntries obsoleteEntries,
+      RowStore.HistoryUpdater historyUpdater) {
+    this.obsoleteEntries = obsoleteEntries;
     this.local = local;
     this.publisher = publisher;
     this.historyUpdater = historyUpdater;
@@ -22,17 +27,16 @@ final class RowInstaller {
   void installPayload(Payload payload) {
     if (local.slots.hasObsoleteRow(payload)) {
       local.slots.removeObsoleteRows(payload).forEach(this::installPayload);
-      } else
-    if (payload instanceof Entry row && row.isControl()) {
+    } else if (payload instanceof Entry row && row.isControl()) {
       if (local.slots.installControlRow(row)) {
-        publisher.publishControlRow(row); obsoleteEntries.discardPendingEntries();
+        publisher.publishControlRow(row);
+        obsoleteEntries.discardPendingEntries();
       }
     } else {
       local.environment.rowStore().installRows(payload, historyUpdater);
       local.leases.recordInstallation(payload);
       local.installHistory.recordInstallation(payload.getVersion());
     }
-    
   }
 
   /** Installs a peer's row if a move brought it to this shard. Such a row is never logged. */

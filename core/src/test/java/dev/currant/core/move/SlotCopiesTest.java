@@ -1,16 +1,16 @@
 package dev.currant.core.move;
 
-import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.nio.ByteBuffer;
-import dev.currant.core.spi.Entry;
-import java.io.IOException;
-import dev.currant.protocol.Slots;
-import org.junit.jupiter.api.Test;
-import dev.currant.protocol.Versions;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import org.junit.jupiter.api.Test;
 
 /** The disk of a shard whose only slot moves away and back. */
 class SlotCopiesTest {
@@ -19,7 +19,8 @@ class SlotCopiesTest {
 
   private final BitSet slots = new BitSet();
   private final ArrayDeque<Runnable> diskTasks = new ArrayDeque<>();
-  private final SlotCopies copies = new SlotCopies(SlotManifest.EMPTY, this::writeManifest, diskTasks::add);
+  private final SlotCopies copies =
+      new SlotCopies(SlotManifest.EMPTY, this::writeManifest, diskTasks::add);
   private final SlotMove returnMove = new SlotMove(2, 1, 0, slots);
   private final MoveState released;
   private final MoveState reopened;
@@ -46,7 +47,9 @@ class SlotCopiesTest {
     copyRows(CopyMark.INCOMPLETE);
     installState(reopened);
     assertThat(deletionCount).isEqualTo(2);
-    assertThatIOException().isThrownBy(() -> copies.importRows(SlotManifest.describeSource(returnMove), slots, () -> {}));
+    assertThatIOException()
+        .isThrownBy(
+            () -> copies.importRows(SlotManifest.describeSource(returnMove), slots, () -> {}));
   }
 
   @Test
@@ -62,21 +65,29 @@ class SlotCopiesTest {
   @Test
   void snapshotOfAPeerThatMissedBothMovesBringsNoRowOfTheSlot() {
     installState(reopened);
-    assertThat(copies.getManifest().selectAcceptedSlots(SlotManifest.EMPTY).intersects(slots)).isFalse();
+    assertThat(copies.getManifest().selectAcceptedSlots(SlotManifest.EMPTY).intersects(slots))
+        .isFalse();
   }
 
   private MoveState commitMove(SlotMove move, long handoffClock) {
-    return MoveState.createInitial(slots).beginAttempt(move, 1).proposeOutcome(1, handoffClock).applyOutcome();
+    return MoveState.createInitial(slots)
+        .beginAttempt(move, 1)
+        .proposeOutcome(1, handoffClock)
+        .applyOutcome();
   }
 
   private void copyRows(int attempt) throws IOException {
     installState(released);
     copies.beginCopy(returnMove);
-    copies.importRows(SlotManifest.describeSource(returnMove, attempt), slots, () -> assertThat(deletionCount).isEqualTo(1));
+    copies.importRows(
+        SlotManifest.describeSource(returnMove, attempt),
+        slots,
+        () -> assertThat(deletionCount).isEqualTo(1));
   }
 
   private void installState(MoveState state) {
-    assertThat(copies.installControlRow(Entry.createControl(state.encodeValue(), RETURN_CLOCK))).isTrue();
+    assertThat(copies.installControlRow(Entry.createControl(state.encodeValue(), RETURN_CLOCK)))
+        .isTrue();
   }
 
   private void writeManifest(SlotManifest manifest, BitSet deletedSlots) {

@@ -115,7 +115,11 @@ final class Call extends RecordedCall {
     return String.format(
         Locale.ROOT,
         "%s of key %d, region %d to node %d of shard %d, session %s, sent at %.3f ms: %s",
-        isBackfill ? "backfill" : isWrite ? "write" : mode + " read at p=" + confidence,
+        isBackfill
+            ? "backfill"
+            : isWrite
+                ? (batchId == NO_BATCH ? "write" : "batched write")
+                : mode + " read at p=" + confidence,
         keyIndex,
         regionIndex,
         nodeIndex,

@@ -3,7 +3,6 @@ package dev.currant.simulation.scenario;
 import static dev.currant.simulation.runtime.Durations.MICROSECOND;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
-import java.util.stream.Stream;
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.IdlePolicy;
 import dev.currant.core.api.PurgePolicy;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Everything that defines one run. The defaults are the product's; a script or {@link
@@ -211,7 +211,8 @@ public final class Scenario {
   }
 
   public boolean stopsNodeClock() {
-    return Stream.concat(faults.stream(), moveFaults.stream().map(MoveFault::fault)).anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
+    return Stream.concat(faults.stream(), moveFaults.stream().map(MoveFault::fault))
+        .anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
   }
 
   /** Returns the settings as text, a few to a line. */

@@ -1,6 +1,5 @@
 package dev.currant.storage.rows;
 
-import org.rocksdb.WriteOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Versions;
 import dev.currant.storage.io.DurableFiles;
@@ -25,6 +24,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /**
  * RocksDB without its own log. Every row is written as a merge operand, so the highest version wins
@@ -114,12 +114,21 @@ public final class RowDatabase implements AutoCloseable {
     return settings;
   }
 
-  void writeBatch(BatchFiller filler) throws IOException { submitBatch(settings.getWriteOptions(), filler); }
+  void writeBatch(BatchFiller filler) throws IOException {
+    submitBatch(settings.getWriteOptions(), filler);
+  }
 
-/** As {@link #writeBatch}, for range deletions beside other writes. With its insert hint, RocksDB 11.8 puts both kinds in one skip list, and loses some. */
-void writeMixedBatch(BatchFiller filler) throws IOException { try (WriteOptions options = new WriteOptions()) { submitBatch(options.setDisableWAL(true), filler); } }
+  /**
+   * As {@link #writeBatch}, for range deletions beside other writes. With its insert hint, RocksDB
+   * 11.8 puts both kinds in one skip list, and loses some.
+   */
+  void writeMixedBatch(BatchFiller filler) throws IOException {
+    try (WriteOptions options = new WriteOptions()) {
+      submitBatch(options.setDisableWAL(true), filler);
+    }
+  }
 
-private void submitBatch(WriteOptions options, BatchFiller filler) throws IOException {
+  private void submitBatch(WriteOptions options, BatchFiller filler) throws IOException {
     runOperation(
         () -> {
           try (WriteBatch batch = new WriteBatch()) {
