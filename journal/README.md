@@ -59,6 +59,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [400 million items on 102 nodes](scale-102-nodes.md)
 - [The main job with read replicas and near caches: a rehearsal](scale-rehearsal.md)
 - [What separated the read tail from the network's](tail-latency.md)
+- [The main job at full size, with read replicas and near caches](scale-full-size.md)
 - [A thousand small machines](thousand-nodes.md)
 - [A saturated node](saturation.md)
 - [Heartbeats of an idle shard](idle-heartbeats.md)

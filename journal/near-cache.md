@@ -169,6 +169,24 @@ Currant had no stale read and no failure. Behind the cut, Valkey failed the far 
 At 691ffd2 the load generator and the clients took 1.1 to 1.9 cores, Currant's node 0.5 to 0.7 and Valkey's replica 0.1 to 0.4, so the sum hides a factor of two at the server.
 Hits were equal on the mix; with the sale they were 93% against 75%, since an invalidation voids Valkey's row at once.
 
+At 0d71eb1, in runs of 3 s, Currant had 36, 39 and 40 on the mix against Valkey's 39, 37 and 38; with the sale 43, 51 and 51 against 39, 40 and 40; and behind the cut 44, 44 and 46 against 46, 47 and 49.
+In a profile of both stores, the generator's own sleeping was as large as all of Currant's I/O threads, and those were mostly in system calls: at 85% hits, too few requests remained to start pacing.
+It now starts at one request per interval instead of two. In one pair of three runs that gave 33.0 against 31.1 on the mix, 46.7 against 39.7 in the sale, and 40.2 against 37.2 behind the cut.
+
+### Misses and fills
+
+On 400 million keys half of the reads miss, most of those keys are never read again, and each client also looks up 60,000 changed keys a second. Three changes were measured only together:
+a tag byte per slot, so that an absent key loads no row; key and value in one array; and admission to a full segment at the second miss.
+Ten minutes of one client's lookups, fills and grants, without I/O, took 42 s instead of 61, in one pair of runs on a busy machine. Hits at the end rose from 56.9 to 57.7%.
+
+Afterwards the sale scenario had 100.0% and 83.5% hits, sale write p50 71.7 / 73.2 / 88.6 ms, and no failed request.
+
+### Overload
+
+Once an I/O thread lags by a lease, every lease arrives expired, and the added misses keep it behind. A lease that covers the *start* of a call may answer it however late, so we let the I/O thread look up
+each single miss again that had waited 2 ms. One client's capacity, side by side, was 314,000, 404,000 and 521,000 items/s with that, and 314,000, 314,000 and 521,000 without.
+[At full size](scale-full-size.md#where-it-ends) the hits collapsed despite it. It was not kept.
+
 ## Not built
 
 After a node dies, its rows could move to another node's renewals once one stream's covered clock has passed the other's position. The surge without it is at most the load without a cache,

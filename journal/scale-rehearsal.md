@@ -39,12 +39,23 @@ Runs 1 to 7 had the nodes of d1d9acb. Runs 8 to 11 had c1b1a7e with poll pacing,
 | 6, five variants, nine clients with 8 cores | 20,000 | 50, 45 | 1.8 / 18 to 20 | 8 cores: 10 to 19; 4 cores: 13 to 34 | 50% |
 | 7, twelve variants | 20,000 | 168, 40 | p99 17 to 23 | 8.2 to 37 | 53% |
 | **8, ten minutes** (seed 2) | 60,000 | 600, 90 | **3.1 / 24** | 15 to 38 | 48% |
-| 9, [faults](../docs/scale.md) (seed 3) | 60,000 | 350, 60 | 3.0 / 39 outside them, the sale included | | 47% |
+| 9, faults (seed 3) | 60,000 | 350, 60 | 3.0 / 39 outside them, the sale included | | 47% |
 | 10, no near cache, one voter lost | 60,000 | 30, 50 | 5.2 / 18 | 10 to 22 | |
 | 11, twice the reads, one voter lost | 120,000 | 20, 50 | 30 / failed | 66 to failed | 18% |
 
 In run 8, single reads had p99 23 ms, cache misses 28 and pages 39. Its windows had 16 to 30 ms until a voter was lost at 285 s, and 18 to 37 afterwards; 569 writes failed, and no read.
 During runs 4, 5 and 8 to 11, other machines of the same pool ran simulations or tests, possibly on the same hosts.
+
+Run 9's events, and run 11:
+
+| Event | Read p99 per 10 s, ms | Failed reads |
+| --- | --- | --- |
+| A sale of 5,000 writes/s | 29 to 66; the sale key 31 to 97 | 0 |
+| A busy voter frozen for 8 s | 55; its keys 83 | 0 |
+| A voter killed in each region | 21 to 35 | 0 |
+| A voter rebuilt, 33 million rows in 82 s | 16 to 23; its keys 21 to 91 | 0 |
+| Another voter's machine lost | 770 | 4,954 requests, within 1.5 s |
+| Twice the load | failed | 4.4%; the clients' I/O threads were up to 80% busy |
 
 **The near cache lowered p50, and not p99.** With half of the reads missing, every connection still sends in every interval, so it saves no packet. It costs 0.2 to 0.4 cores of garbage collection, and
 10 to 15 ms of write latency. Runs without read replicas were not made.
@@ -91,11 +102,4 @@ from pinning threads, or from a spinning I/O thread (median machine 13.7 to 17.4
 - **Two voters' machines were lost**, like two in the earlier attempts. The hosts held 99% of the nodes' memory, page cache included, with 10 of 16 GiB resident.
 - A cold load process fails tens of thousands of reads in its first seconds, and its compiler is busy for over a minute. In run 7, p99 fell from 30 to 12 ms over three minutes; run 8 had no such trend.
 
-## Repeating it
-1. Get 72 nodes and 48 clients of four cores, and a hub with no added delay; it used 0.6 cores for 16 clients. A node needs 14 GiB of disk. Prefer dedicated cores, or else eight each.
-2. Run `cluster configure --read-replicas 1 --set listen_host=0.0.0.0`, and add the three files that `benchmarks/machine.sh` names. For one region, delete the others' read replicas from `topology.json` and `nodes.txt`.
-3. On all machines: `machine.sh tune`, then `check-network`, the responders first, and `start-nodes`.
-4. `machine.sh bench load scenarios/valdria.yaml --seed 1`; later runs add `--reuse-catalog 1`. Allow 8 minutes for loading, and up to 70 s for each start of the load processes.
-5. Time the faults of `valdria-faults.yaml` from the start that the hub prints. After a restart of all nodes, a cache was 60% full in 55 s.
-
-A new build needs only that restart. The rehearsal holds 264 cores, and the full size 488.
+[A trace](tail-latency.md) later found most of the causes.

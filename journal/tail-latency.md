@@ -1,7 +1,7 @@
 # What separated the read tail from the network's
 
 ## Problem
-[The rehearsal](scale-rehearsal.md) had read p99 17 to 24 ms on machines whose network check had 8 to 9, and none of its variants helped.
+[The rehearsal](scale-rehearsal.md) had read p99 17 to 24 ms on machines whose network check had 8 to 9, and none of its variants helped. [The full-size runs](scale-full-size.md) have the outcome of the changes below.
 
 ## Method
 Three shards with 40 million items ran on twelve of the same four-core machines, with read replicas and four clients in `c`. Each client read 42,000 items/s.

@@ -4,11 +4,11 @@ import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
 import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
 
 /**
- * Limits a busy connection to one send per interval of 2 to 4 round trips, and at most 2.1 ms.
- * Where the network costs the hosts more per packet than a node spends per read, its round trip is
- * long too. Intervals are powers of two and aligned, so all connections send in one burst: that
- * costs the host less, and a batch waits once rather than for its latest connection. It does no I/O
- * and is handed the time. Owned by one I/O thread. See journal/scale.md.
+ * Limits a busy connection to one send per interval of 2 to 4 round trips, and at most 2.1 to 4.2
+ * ms by the number of shards. Where the network costs the hosts more per packet than a node spends
+ * per read, its round trip is long too. Intervals are aligned, so all connections send in one
+ * burst: that costs the host less, and a batch waits once rather than for its latest connection. It
+ * does no I/O and is handed the time. Owned by one I/O thread. See journal/scale.md.
  */
 public final class SendCoalescer {
   static final long MAX_INTERVAL_NANOS = 1 << 21;
