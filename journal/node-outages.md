@@ -112,7 +112,7 @@ The first proof was wrong, and one of 500 seeds showed it: a quorum read can com
 
 - **The client's I/O thread stalled.** Both copies answered late at the same moment, with open gates. About half of the stack samples from iterations over 6 ms were in `WriteOrder`, which scanned all sent writes of the key
   for each one that ended: quadratic in the 800 or more of a failover. It now starts at the first blocked write, and its samples fell from 35 to 3 in one pair of runs. That thread serves other shards too,
-  which may explain the 55 ms of other keys in the rehearsal's freeze.
+  which might explain the 55 ms of other keys in the rehearsal's freeze. But a later freeze at full size, with the hedge fixes and without this one, raised p99 only from 11 to 12 ms.
 - **An extra round trip that never ended.** One run had a write p50 of 147 ms for the sale key in `c`, and 83 for all others, without a fault. A write that cannot prove its version's floor waits for a round trip, and later
   writes of its key queue behind it. Each of them then waited for a round trip of its own, so the queue never emptied. The head of the queue is now stamped as soon as its floor is known. No limit covered write p50.
 
@@ -131,6 +131,9 @@ To come near 90, the hold would have to overlap the reply's trip, so a node in `
 
 `catch-up-read-replica` at b42bfc4 had a limit of 10 minutes, which assumed an import of 3 to 5. The host made the vCPUs wait for 3,244 s, the import took 476 s, and the run was stopped 70 s after it.
 270,961 reads and writes had failed, all before second 360; when and why is not known. Allow 15 minutes, and keep the output.
+
+With 10 million rows on 12 shared cores, no read failed after the warm-up, `c0` was ready after 31 s, and the digests agreed. But 10 of 36 windows missed. The worst, 138 ms in `c` and 42 in `a`, came in the first
+3 s of the import, with gates closed for up to 432 ms behind pending entries; uncompiled code is the guess. From the voter's return on, the worst was 15 ms.
 
 ## The stock clients' test on two cores
 
