@@ -166,6 +166,23 @@ class MigrationEndToEndTest {
         .containsEntry("offer:1000", null);
   }
 
+  @Test
+  void importsUnquotedTsvBackslashEscapesAndJsonArrays() throws IOException {
+    Map<String, String> textByName =
+        Map.of(
+            "plain.tsv", "key\tvalue\nplain.tsv\t\"Pro\" 27\" screen\n",
+            "escaped.csv", "key,value\nescaped.csv,\"\\\"Pro\\\" 27\\\" screen\"\n",
+            "array.json",
+                "[\n{\"key\": \"array.json\", \"value\": \"\\\"Pro\\\" 27\\\" screen\"}\n]");
+    for (Map.Entry<String, String> file : textByName.entrySet()) {
+      runCommand("import", Files.writeString(directory.resolve(file.getKey()), file.getValue()))
+          .assertSuccess();
+      assertThat(client.get(file.getKey(), OPTIONS).getValueAsString())
+          .as(file.getKey())
+          .isEqualTo("\"Pro\" 27\" screen");
+    }
+  }
+
   /** Sends every page to one node, with a stock client. */
   private Map<String, String> readForwardedChanges(String firstCursor) throws IOException {
     Map<String, String> changes = new HashMap<>();
