@@ -137,7 +137,7 @@ public final class SlotMover {
       return activeMove;
     }
     return known.phase() == MovePhase.RELEASED
-            || (known.phase() == MovePhase.OPEN && !known.isAfter(local.slots.getView().saved))
+            || (known.phase() == MovePhase.OPEN && !known.isAfter(local.slots.getView().committed))
         ? null
         : known.move();
   }

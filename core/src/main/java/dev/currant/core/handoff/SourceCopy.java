@@ -60,13 +60,15 @@ final class SourceCopy {
     return view.known.getEpoch() < move.epoch() && knowsEarlierMoves;
   }
 
-  /** Every entry that was saved before {@code causalHorizonNanos} is visible or pending here. */
+  /**
+   * Every entry that was committed before {@code causalHorizonNanos} is visible or pending here.
+   */
   void recordCausalHorizon(long causalHorizonNanos) {
     SlotView view = local.slots.getView();
     knowsEarlierMoves |=
         causalHorizonNanos > startNanos
             && local.getState() != ReplicaState.RECOVERING
-            && !view.known.isAfter(view.saved);
+            && !view.known.isAfter(view.committed);
   }
 
   long getNextFetchNanos() {

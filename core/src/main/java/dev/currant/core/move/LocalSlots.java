@@ -78,7 +78,7 @@ public final class LocalSlots implements SlotAccess {
     if (payload instanceof Entry row && row.isControl()) {
       return ControlValue.decodeRow(row) instanceof MoveState state
           && state.phase() == MovePhase.READABLE
-          && state.isAfter(current.saved)
+          && state.isAfter(current.committed)
           && current.incompleteSlots.intersects(state.move().slots());
     }
     return payload.hasRowIn(current.closedSlots);
@@ -86,7 +86,7 @@ public final class LocalSlots implements SlotAccess {
 
   /** As {@link #getEpoch}, without pending steps. Rows of a later epoch are obsolete here. */
   public int getCommittedEpoch(int slot) {
-    return view.saved.ownership().getValue(slot).epoch();
+    return view.committed.ownership().getValue(slot).epoch();
   }
 
   public boolean refusesWrite(Payload payload) {
@@ -122,7 +122,7 @@ public final class LocalSlots implements SlotAccess {
 
   /** Returns the owned slots whose earlier owners had purged beyond {@code bound}. */
   public BitSet selectSlotsPurgedBeyond(long bound) {
-    return view.saved
+    return view.committed
         .ownership()
         .selectSlots(owner -> owner.owned() && owner.purges().bound() > bound);
   }
@@ -216,9 +216,9 @@ public final class LocalSlots implements SlotAccess {
 
   @Override
   public @Nullable SlotMove findCompletedMove() {
-    MoveState saved = view.saved;
-    boolean isOpen = saved.phase() == MovePhase.OPEN || saved.getEpoch() == openedEpoch;
-    return isOpen && saved.getEpoch() > 0 ? saved.move() : null;
+    MoveState committed = view.committed;
+    boolean isOpen = committed.phase() == MovePhase.OPEN || committed.getEpoch() == openedEpoch;
+    return isOpen && committed.getEpoch() > 0 ? committed.move() : null;
   }
 
   @Override
@@ -226,19 +226,19 @@ public final class LocalSlots implements SlotAccess {
     SlotView current = view;
     MovePhase phase = current.known.phase();
     return (phase != MovePhase.RELEASED && phase != MovePhase.OPEN)
-        || current.known.isAfter(current.saved)
+        || current.known.isAfter(current.committed)
         || current.manifest.hasSlotsInTransit();
   }
 
   @Override
   public boolean canDonate(int epoch) {
     SlotView current = view;
-    return current.saved.getEpoch() == epoch
-        && current.saved.phase().isBetween(MovePhase.COPYING, MovePhase.COMMITTED)
+    return current.committed.getEpoch() == epoch
+        && current.committed.phase().isBetween(MovePhase.COPYING, MovePhase.COMMITTED)
         && !current
             .manifest
-            .selectIncompleteSlots(current.saved.ownership())
-            .intersects(current.saved.move().slots());
+            .selectIncompleteSlots(current.committed.ownership())
+            .intersects(current.committed.move().slots());
   }
 
   @Override

@@ -7,7 +7,7 @@ public final class SlotView {
   /** The highest state that is visible or pending here. */
   public final MoveState known;
 
-  public final MoveState saved;
+  public final MoveState committed;
   final SlotManifest manifest;
   final SlotRangeMap<SlotOwnership> readOwnership;
   public final BitSet incompleteSlots;
@@ -18,9 +18,9 @@ public final class SlotView {
 
   private final BitSet readableSlots;
 
-  SlotView(MoveState known, MoveState saved, SlotManifest manifest) {
+  SlotView(MoveState known, MoveState committed, SlotManifest manifest) {
     this.known = known;
-    this.saved = saved;
+    this.committed = committed;
     this.manifest = manifest;
     readOwnership = known.computeReadOwnership();
     incompleteSlots = manifest.selectIncompleteSlots(readOwnership);
@@ -28,7 +28,7 @@ public final class SlotView {
     readableSlots.andNot(incompleteSlots);
     // A write follows the committed opening in every stream, so that no receiver finds it obsolete.
     unwritableSlots =
-        saved
+        committed
             .ownership()
             .combineWith(
                 known.ownership(), (first, last) -> first.owned() && first.epoch() == last.epoch())
@@ -37,16 +37,16 @@ public final class SlotView {
       unwritableSlots.or(known.move().slots());
     }
     if (known.phase().isBetween(MovePhase.CLOSED, MovePhase.COMMITTED)
-        || (known.phase() == MovePhase.RELEASED && known.isAfter(saved))) {
+        || (known.phase() == MovePhase.RELEASED && known.isAfter(committed))) {
       closedSlots.or(known.move().slots());
     }
   }
 
-  /** Returns the slots whose opening or release was saved since {@code earlier}. */
+  /** Returns the slots whose opening or release was committed since {@code earlier}. */
   public BitSet selectMovedSlots(SlotView earlier) {
-    return saved
+    return committed
         .ownership()
-        .combineWith(earlier.saved.ownership(), (next, last) -> next.epoch() != last.epoch())
+        .combineWith(earlier.committed.ownership(), (next, last) -> next.epoch() != last.epoch())
         .selectSlots(moved -> moved);
   }
 
@@ -67,7 +67,7 @@ public final class SlotView {
   /** Returns whether a pending opening would change the version of a key without a value. */
   public boolean awaitsOpening(int slot, long version, long shardBound) {
     SlotOwnership ownership = known.ownership().getValue(slot);
-    return ownership.epoch() != saved.ownership().getValue(slot).epoch()
+    return ownership.epoch() != committed.ownership().getValue(slot).epoch()
         && Math.max(version, ownership.purges().bound()) < shardBound;
   }
 }

@@ -159,7 +159,7 @@ public final class CatchUp {
 
     @Override
     public void deliverRows(List<Entry> rows, Runnable onAccepted) {
-      executeIfActive(() -> replicator.acceptSavedRows(removeRepeatedRows(rows), onAccepted));
+      executeIfActive(() -> replicator.acceptCommittedRows(removeRepeatedRows(rows), onAccepted));
     }
 
     @Override

@@ -291,10 +291,10 @@ public final class EntryTable {
     visibleEntries.add(inFlight);
   }
 
-  /** Forgets a pending entry, so that no peer is told that it is saved. */
+  /** Forgets a pending entry, so that no peer is told that it is committed. */
   void removePending(InFlightEntry inFlight) {
     inFlight.discarded = true;
-    inFlight.loggedAsSaved = true;
+    inFlight.loggedAsCommitted = true;
     markVisible(inFlight);
     entriesByVersion.remove(visibleEntries.removeLast().version);
   }

@@ -40,10 +40,10 @@ public final class GroupCommit {
   /** Learns that an entry is on the local disk. */
   interface FlushListener {
     /** {@code votes} and {@code committed} are as decided when the batch was submitted. */
-    void onFlushed(InFlightEntry inFlight, boolean votes, boolean saved);
+    void onFlushed(InFlightEntry inFlight, boolean votes, boolean committed);
   }
 
-  private record Flush(InFlightEntry inFlight, boolean votes, boolean saved) {}
+  private record Flush(InFlightEntry inFlight, boolean votes, boolean committed) {}
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -164,7 +164,7 @@ public final class GroupCommit {
   }
 
   /** Logs a committed row that needs no vote. */
-  void enqueueSavedRow(Entry row) {
+  void enqueueCommittedRow(Entry row) {
     batchRequested = true;
     queuedCommittedRows.add(row);
     queuedBytes += row.getSizeBytes();
@@ -194,10 +194,10 @@ public final class GroupCommit {
         continue;
       }
       Flush flush = prepareFlush(inFlight, clock);
-      if (flush.saved() && local.slots.hasObsoleteRow(inFlight.getPayload())) {
+      if (flush.committed() && local.slots.hasObsoleteRow(inFlight.getPayload())) {
         committedRows.addAll(local.slots.removeObsoleteRows(inFlight.getPayload()));
       } else {
-        (flush.saved() ? committedRows : pendingRows).add(inFlight.getPayload());
+        (flush.committed() ? committedRows : pendingRows).add(inFlight.getPayload());
       }
       flushes.add(flush);
     }
@@ -233,14 +233,14 @@ public final class GroupCommit {
             && !isRepetition(inFlight.getPayload());
     boolean votes = local.isVoting() && inFlight.needsVote && !inFlight.voteWithheld;
     int voterMask = inFlight.voterMask | (votes ? 1 << local.config.replicaIndex() : 0);
-    boolean saved = inFlight.visible || peers.isWriteQuorum(voterMask);
+    boolean committed = inFlight.visible || peers.isWriteQuorum(voterMask);
     inFlight.queuedForLog = false;
-    inFlight.loggedAsSaved |= saved;
-    if (!saved && inFlight.pendingBatchClock == 0) {
+    inFlight.loggedAsCommitted |= committed;
+    if (!committed && inFlight.pendingBatchClock == 0) {
       inFlight.pendingBatchClock = clock;
       loggedPendingEntries.add(inFlight);
     }
-    return new Flush(inFlight, votes, saved);
+    return new Flush(inFlight, votes, committed);
   }
 
   /**
@@ -256,7 +256,7 @@ public final class GroupCommit {
   }
 
   private long findOldestPendingClock(long batchClock) {
-    while (!loggedPendingEntries.isEmpty() && loggedPendingEntries.element().loggedAsSaved) {
+    while (!loggedPendingEntries.isEmpty() && loggedPendingEntries.element().loggedAsCommitted) {
       loggedPendingEntries.remove();
     }
     return loggedPendingEntries.isEmpty()
@@ -283,14 +283,14 @@ public final class GroupCommit {
         inFlightClock);
     List<Payload> newlyCommittedRows = new ArrayList<>();
     for (Flush flush : flushes) {
-      if (flush.saved() && !flush.inFlight().visible) {
+      if (flush.committed() && !flush.inFlight().visible) {
         newlyCommittedRows.add(flush.inFlight().getPayload());
       }
     }
     local.environment.rowStore().prefetchRows(newlyCommittedRows);
     for (Flush flush : flushes) {
       if (!flush.inFlight().discarded) {
-        listener.onFlushed(flush.inFlight(), flush.votes(), flush.saved());
+        listener.onFlushed(flush.inFlight(), flush.votes(), flush.committed());
       }
     }
     local.purgeBound.recordDurableBatch(batch);

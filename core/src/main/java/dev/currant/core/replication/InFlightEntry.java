@@ -34,7 +34,7 @@ public final class InFlightEntry {
 
   boolean visible;
   boolean queuedForLog;
-  boolean loggedAsSaved;
+  boolean loggedAsCommitted;
 
   /**
    * Whether a purge or a move ended the entry. It then counts as visible, but is never logged or

@@ -41,7 +41,7 @@ final class ObsoleteEntries {
         continue;
       }
       inFlight.abandonWrite("the slot moved before the write was confirmed");
-      if (local.slots.hasObsoleteRow(payload) && !inFlight.loggedAsSaved) {
+      if (local.slots.hasObsoleteRow(payload) && !inFlight.loggedAsCommitted) {
         List<InFlightEntry> remainder = splitPayload(payload);
         table.removePending(inFlight);
         runWaitersAfter(remainder, inFlight);

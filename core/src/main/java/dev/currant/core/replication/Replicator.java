@@ -91,7 +91,7 @@ public final class Replicator {
       if (payload == null || isPurged(payload)) {
         return;
       }
-      if (!record.saved() && local.slots.hasObsoleteRow(payload)) {
+      if (!record.committed() && local.slots.hasObsoleteRow(payload)) {
         obsoleteEntries.splitPayload(payload);
         obsoleteEntries.requestRepetition(peer, payload);
         return;
@@ -111,9 +111,9 @@ public final class Replicator {
       }
     }
     int peerBit = 1 << peer.index;
-    boolean peerWaits = !record.saved() && !local.config.isReadReplica();
+    boolean peerWaits = !record.committed() && !local.config.isReadReplica();
     inFlight.waitingPeerMask = (inFlight.waitingPeerMask & ~peerBit) | (peerWaits ? peerBit : 0);
-    updateEntry(inFlight, record.saved());
+    updateEntry(inFlight, record.committed());
     if (!inFlight.visible && Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum()) {
       table.advanceGate(inFlight, Times.DISTANT_PAST);
     }
@@ -133,51 +133,53 @@ public final class Replicator {
     }
   }
 
-  /** A read replica has no vote to make durable, so it logs an entry only once that is saved. */
+  /**
+   * A read replica has no vote to make durable, so it logs an entry only once that is committed.
+   */
   private InFlightEntry addEntry(EntryRecord record, Payload payload, long nowNanos) {
     if (local.config.isReadReplica()) {
       return table.addGatingPending(payload, Times.DISTANT_PAST, nowNanos);
     }
     InFlightEntry inFlight = table.addGatingPending(payload, horizonSupplier.getAsLong(), nowNanos);
     long ageNanos = local.clock.getLastClock() - inFlight.getStamp();
-    inFlight.needsVote = !record.saved() || ageNanos < EntryTable.RETENTION_NANOS;
+    inFlight.needsVote = !record.committed() || ageNanos < EntryTable.RETENTION_NANOS;
     commit.enqueueEntry(inFlight);
     return inFlight;
   }
 
-  /** Logs and installs saved rows, and runs {@code onAccepted} once there is room for more. */
-  public void acceptSavedRows(List<Entry> rows, Runnable onAccepted) {
+  /** Logs and installs committed rows, and runs {@code onAccepted} once there is room for more. */
+  public void acceptCommittedRows(List<Entry> rows, Runnable onAccepted) {
     for (Entry row : rows) {
       if (!isPurged(row)) {
-        acceptSavedRow(row);
+        acceptCommittedRow(row);
       }
     }
     capacityWaiters.add(onAccepted);
   }
 
   /**
-   * As {@link #acceptSavedRows}, for a peer's current rows. No purged tombstone lies above those of
-   * a peer that has reached the reader clock, so rows of any age can be repaired.
+   * As {@link #acceptCommittedRows}, for a peer's current rows. No purged tombstone lies above
+   * those of a peer that has reached the reader clock, so rows of any age can be repaired.
    */
   public void acceptRepairedRows(List<Entry> rows, long donorVisibleThrough, Runnable onAccepted) {
     boolean donorCurrent = donorVisibleThrough >= local.purgeBound.getState().readerClock();
     for (Entry row : rows) {
       if (!isPurged(row) || (donorCurrent && row.getValue() != null)) {
         installer.repairIfMoved(row);
-        acceptSavedRow(row);
+        acceptCommittedRow(row);
       }
     }
     capacityWaiters.add(onAccepted);
   }
 
-  private void acceptSavedRow(Entry row) {
+  private void acceptCommittedRow(Entry row) {
     if (local.slots.hasObsoleteRow(row)) {
       return;
     }
     InFlightEntry inFlight = table.findEntry(row.getVersion());
     if (inFlight == null) {
       installer.installPayload(row);
-      commit.enqueueSavedRow(row);
+      commit.enqueueCommittedRow(row);
     } else {
       updateEntry(inFlight, true);
     }
@@ -185,14 +187,14 @@ public final class Replicator {
 
   /**
    * Logs a new purge state, and discards the pending entries up to its bound. Each is a repetition,
-   * or was never saved and now never will be.
+   * or was never committed and now never will be.
    */
   void applyPurgeState() {
     commit.requestBatch();
     for (InFlightEntry inFlight : table.listPendingEntries()) {
       if (isPurged(inFlight.getPayload())) {
         inFlight.discarded = true;
-        inFlight.loggedAsSaved = true;
+        inFlight.loggedAsCommitted = true;
         table.markVisible(inFlight);
         inFlight.runVisibilityWaiters();
       }
@@ -266,17 +268,17 @@ public final class Replicator {
     }
   }
 
-  private void onFlushed(InFlightEntry inFlight, boolean votes, boolean saved) {
+  private void onFlushed(InFlightEntry inFlight, boolean votes, boolean committed) {
     boolean castsVote = votes && !inFlight.hasVoteOf(localIndex);
     if (castsVote) {
       inFlight.voterMask |= 1 << localIndex;
     }
-    makeVisibleIfSaved(inFlight, saved);
+    makeVisibleIfCommitted(inFlight, committed);
     if (castsVote) {
       publishVote(inFlight, local.getNowNanos());
     }
     acknowledgeIfDue(inFlight);
-    if (saved && !inFlight.queuedForLog) {
+    if (committed && !inFlight.queuedForLog) {
       inFlight.payload = null;
       publisher.notifyWaitingPeers(inFlight);
     }
@@ -291,14 +293,14 @@ public final class Replicator {
     }
   }
 
-  private void updateEntry(InFlightEntry inFlight, boolean knownSaved) {
-    makeVisibleIfSaved(inFlight, knownSaved);
+  private void updateEntry(InFlightEntry inFlight, boolean knownCommitted) {
+    makeVisibleIfCommitted(inFlight, knownCommitted);
     acknowledgeIfDue(inFlight);
   }
 
-  private void makeVisibleIfSaved(InFlightEntry inFlight, boolean knownSaved) {
-    boolean saved = knownSaved || peers.isWriteQuorum(inFlight.voterMask);
-    if (inFlight.visible || !saved) {
+  private void makeVisibleIfCommitted(InFlightEntry inFlight, boolean knownCommitted) {
+    boolean committed = knownCommitted || peers.isWriteQuorum(inFlight.voterMask);
+    if (inFlight.visible || !committed) {
       return;
     }
     installer.installPayload(inFlight.getPayload());
@@ -306,7 +308,7 @@ public final class Replicator {
     if (inFlight.write != null) {
       inFlight.write.setLeaseEndNanos(local.leases.getLeaseEndNanos());
     }
-    if (!inFlight.loggedAsSaved) {
+    if (!inFlight.loggedAsCommitted) {
       commit.enqueueEntry(inFlight);
     }
     inFlight.runVisibilityWaiters();

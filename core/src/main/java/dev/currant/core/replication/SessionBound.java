@@ -63,7 +63,7 @@ public final class SessionBound {
     long stamp = inFlight.getStamp();
     // A peer can fetch a row from the log before this thread learns of the flush, and a quorum read
     // can save one row of a batch with votes of its own.
-    if (inFlight.loggedAsSaved
+    if (inFlight.loggedAsCommitted
         || inFlight.payload instanceof EntryBatch
         || Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum()) {
       return stamp - 1;

@@ -100,7 +100,7 @@ public final class StagedBatches {
       receiveRecord(peer, record, nowNanos);
     } else if (resolvedIds.contains(stagingId)) {
       // Only a visible entry leaves the table, and the peer may have no other way to learn that.
-      if (!record.saved()) {
+      if (!record.committed()) {
         peer.appendRecord(EntryRecord.createCommittedNotice(record.version()));
       }
     } else if (!peer.getIncoming().isBroken()) {

@@ -24,13 +24,15 @@ final class StreamFollower {
   }
 
   void receiveRecord(Peer voter, EntryRecord record, long nowNanos) {
-    if (!record.saved() && record.payload() instanceof Entry entry && isSuperseded(entry, record)) {
+    if (!record.committed()
+        && record.payload() instanceof Entry entry
+        && isSuperseded(entry, record)) {
       // The row may be from a snapshot import that no lease has listed yet.
       local.leases.recordInstallation(entry);
       return;
     }
     replicator.receiveRecord(voter, record, nowNanos);
-    InFlightEntry inFlight = record.saved() ? null : table.findEntry(record.version());
+    InFlightEntry inFlight = record.committed() ? null : table.findEntry(record.version());
     if (inFlight != null && !inFlight.visible && !inFlight.streamed) {
       inFlight.streamed = true;
       table.readReplicaGates.addEntry(inFlight, voter, record);

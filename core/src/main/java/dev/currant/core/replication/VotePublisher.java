@@ -54,7 +54,7 @@ public final class VotePublisher {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropPayload() : record);
     }
     inFlight.waitingPeerMask =
-        record.saved() ? 0 : inFlight.waitingPeerMask | peers.getReadReplicaMask();
+        record.committed() ? 0 : inFlight.waitingPeerMask | peers.getReadReplicaMask();
   }
 
   /**

@@ -30,8 +30,8 @@ public record PurgeState(
             || (other.bound == highestBound && other.boundCommitted));
   }
 
-  public PurgeState replaceBound(long newBound, boolean saved) {
-    return new PurgeState(sealedClock, voterClock, readerClock, newBound, saved);
+  public PurgeState replaceBound(long newBound, boolean committed) {
+    return new PurgeState(sealedClock, voterClock, readerClock, newBound, committed);
   }
 
   /**

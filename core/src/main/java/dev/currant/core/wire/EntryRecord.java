@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What one replica says about one version, in a stream or a quorum reply.
  *
  * @param voted whether the sender has flushed the entry and votes for it
- * @param saved whether the sender knows that the entry is on W disks
+ * @param committed whether the sender knows that the entry is on W disks
  * @param maturityNanos on the sender's monotonic clock, when the vote may count toward an
  *     acknowledgement
  * @param firmNanos the same, for an acknowledgement that has the votes of all N; at most {@code
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record EntryRecord(
     long version,
     boolean voted,
-    boolean saved,
+    boolean committed,
     long maturityNanos,
     long firmNanos,
     @Nullable Payload payload)
@@ -39,8 +39,12 @@ public record EntryRecord(
 
   /** Creates a record whose vote, if any, counts at once among the votes of all N. */
   public EntryRecord(
-      long version, boolean voted, boolean saved, long maturityNanos, @Nullable Payload payload) {
-    this(version, voted, saved, maturityNanos, Times.DISTANT_PAST, payload);
+      long version,
+      boolean voted,
+      boolean committed,
+      long maturityNanos,
+      @Nullable Payload payload) {
+    this(version, voted, committed, maturityNanos, Times.DISTANT_PAST, payload);
   }
 
   public boolean hasFirmTime() {
@@ -66,7 +70,7 @@ public record EntryRecord(
   }
 
   public EntryRecord replacePayload(@Nullable Payload newPayload) {
-    return new EntryRecord(version, voted, saved, maturityNanos, firmNanos, newPayload);
+    return new EntryRecord(version, voted, committed, maturityNanos, firmNanos, newPayload);
   }
 
   @Override
@@ -86,7 +90,7 @@ public record EntryRecord(
   public void encodeTo(ByteBuffer buffer) {
     Entry entry = payload instanceof Entry single ? single : null;
     byte[] value = entry == null ? null : entry.getValue();
-    int flags = (voted ? VOTED : 0) | (saved ? COMMITTED : 0);
+    int flags = (voted ? VOTED : 0) | (committed ? COMMITTED : 0);
     flags |= (entry == null ? 0 : HAS_KEY) | (value == null ? 0 : HAS_VALUE);
     flags |= payload instanceof EntryBatch ? HAS_BATCH : 0;
     flags |= hasFirmTime() ? HAS_FIRM_TIME : 0;

@@ -80,7 +80,7 @@ class WriteAdmissionTest {
         new RequestCallback<>() {
           @Override
           public void onSuccess(Long version) {
-            outcomes.add(name + " saved");
+            outcomes.add(name + " committed");
           }
 
           @Override
