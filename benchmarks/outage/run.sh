@@ -14,7 +14,7 @@ cluster_directory=${CLUSTER_DIRECTORY:-$SLOW_DISK_DIRECTORY/cluster}
 cc -O2 -shared -fPIC -o "$SLOW_DISK_DIRECTORY/slow-disk.so" benchmarks/outage/slow-disk.c
 LD_PRELOAD=$SLOW_DISK_DIRECTORY/slow-disk.so ./currant bench "$@" --dir "$cluster_directory" &
 bench_pid=$!
-trap 'kill "$bench_pid"' INT TERM
+trap 'kill "$bench_pid"; wait "$bench_pid"' INT TERM
 
 read_cores
 declare -A pinned_cores
