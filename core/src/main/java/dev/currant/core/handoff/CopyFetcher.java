@@ -125,6 +125,7 @@ final class CopyFetcher {
 
     final int donorIndex;
     CatchUpSource.@Nullable Fetch handle;
+    private volatile int donorFinalAttempt;
 
     ActiveFetch(@Nullable SourceCopy copy, int donorIndex) {
       this.copy = copy;
@@ -147,6 +148,7 @@ final class CopyFetcher {
 
     @Override
     public void recordChanges(long visibleThrough, int finalAttempt) {
+      donorFinalAttempt = finalAttempt;
       updateCopy(target -> target.recordChanges(visibleThrough, finalAttempt, local.getNowNanos()));
     }
 
@@ -162,7 +164,9 @@ final class CopyFetcher {
             activeFetch = null;
             keepDonorUntilNanos = Times.DISTANT_PAST;
             local.slots.refreshView();
-            if (copy == null && !local.slots.hasAllCopies()) {
+            // A source voter with a pending entry never has the final rows, although others do.
+            if (!local.slots.hasAllCopies()
+                && donorFinalAttempt < local.slots.getView().known.attempt()) {
               recordFailure("its copy is incomplete too");
             }
           });

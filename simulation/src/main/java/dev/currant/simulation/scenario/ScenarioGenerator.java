@@ -28,7 +28,7 @@ public final class ScenarioGenerator {
   private static final double HIGH_LOAD_PROBABILITY = 0.03;
 
   private static final double READ_REPLICA_PROBABILITY = 0.35;
-  private static final double MOVE_PROBABILITY = 0;
+  private static final double MOVE_PROBABILITY = 0.2;
   private static final double PURGE_PROBABILITY = 0.4;
   private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5);
   private static final List<Double> CONFIDENCES = List.of(0.0, 0.9, 0.99, 0.999, 0.9999, 1.0);

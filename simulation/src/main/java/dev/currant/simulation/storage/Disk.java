@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The durable contents of one data directory: what a power loss leaves. */
@@ -57,7 +58,7 @@ public final class Disk {
     this.purgeState = original.purgeState;
   }
 
-  void persistBatch(LogBatch batch) {
+  void persistBatch(LogBatch batch, Predicate<Entry> isSkippedByRecovery) {
     if (batch.clock() <= lastBatch.clock() || batch.visibleThrough() < getVisibleThrough()) {
       throw new IllegalStateException(
           "a batch with clock %d and visibleThrough %d follows one with %d and %d"
@@ -70,7 +71,7 @@ public final class Disk {
     for (Entry entry : listEntries(batch.committedEntries())) {
       if (entry.isControl()) {
         controlRows.add(entry);
-      } else {
+      } else if (!isSkippedByRecovery.test(entry)) {
         committedRows.mergeRow(entry);
       }
       pendingEntries.remove(new EntryId(entry));

@@ -23,9 +23,6 @@ public final class SimulatedStorage implements ReplicaLog {
   private final SimulatedRowStore rowStore;
   private final SlotCopies slotCopies;
 
-  /** Recovery would find the rows that the batch in flight has in these slots obsolete. */
-  private final BitSet slotsDeletedInFlight = new BitSet();
-
   private @Nullable LogBatch batchInFlight;
   private boolean flushFailed;
   private long logPinEndNanos;
@@ -53,7 +50,7 @@ public final class SimulatedStorage implements ReplicaLog {
     RowTable rows = rowStore.getVisibleRows();
     rows.deleteRows(deletedSlots);
     disk.deleteRows(deletedSlots);
-    slotsDeletedInFlight.or(deletedSlots);
+
     persistVisibleRows(1);
     disk.writeManifest(manifest);
   }
@@ -64,11 +61,11 @@ public final class SimulatedStorage implements ReplicaLog {
   }
 
   private void persistBatch(LogBatch batch) {
-    disk.persistBatch(batch);
-    disk.deleteRows(slotsDeletedInFlight);
-    if (!slotsDeletedInFlight.isEmpty()) {
-      persistVisibleRows(1);
-    }
+    // Recovery skips a logged row that is obsolete under the stored manifest and the later control
+    // rows.
+    disk.persistBatch(
+        batch,
+        row -> disk.getManifest().isObsolete(row) && slotCopies.getManifest().isObsolete(row));
   }
 
   public SlotCopies getSlotCopies() {
@@ -83,7 +80,7 @@ public final class SimulatedStorage implements ReplicaLog {
       throw new IllegalStateException("appendBatch was called with a batch in flight");
     }
     batchInFlight = batch;
-    slotsDeletedInFlight.clear();
+
     throttleEndNanos = context.getNowNanos() + conditions.throttleNanos;
     long flushNanos = profile.flushNanos() / 2 + context.drawUpTo(profile.flushNanos());
     context
