@@ -99,3 +99,15 @@ Each node had scanned every row four times per pass: for each peer, and for each
 - Not built: receiving with `MSG_PEEK`, so that the acknowledgement leaves with the reply. It could save 4% of a node, and adds a call per socket.
 - Replies to a writer's health probes had counted as a steady flow for `ReplyCadence`. Only replies with values do now.
 
+### Result
+
+[The manual](../docs/performance.md#mixed-traffic) has the medians. Each build had 10 of 32 vCPUs, swapped between runs, with the Valkey comparison on the rest; 72d2396 was driven by its own client. Cores in each run:
+
+| client, mix | 72d2396 | aeaa413 | its write p50, ms |
+| --- | --- | --- | --- |
+| Java, standard | 1.67, 1.55, 1.60 | 0.92, 0.83, 0.81 | 57.8, 56.7, 56.4 |
+| Java, write-heavy | 2.18, 2.28, 1.85 | 1.24, 1.31, 1.08 | 61.5, 61.0, 60.3 |
+| RESP, standard | 1.93, 1.91, 1.69 | 1.09, 1.12, 1.11 | 59.2, 57.2, 57.4 |
+| RESP, write-heavy | 2.41, 2.36, 2.19 | 1.28, 1.34, 1.14 | 61.1, 58.4, 58.0 |
+
+Half is missed, and nearly all of the permitted latency is spent.

@@ -127,6 +127,13 @@ I expected the closed form to cut its share by two thirds. It removed most of th
 100 to 160 on a node. **The target is still missed.** Under `always`, histories, replay and the model take 0.7, 0.5 and 0.3%. Not built: sampling by time instead of by slot, which would keep the code warm
 but weight the calibration toward hot keys. A profile of a catch-up did not finish within its 170 s on six cores; during its load, the two live nodes had 1.6 and 1.0%.
 
+### Under the strict budget
+
+At 450,000 reads/s on one-core nodes, the estimator took 0.97 to 1.45%: estimates and their audit 38% of that, replay 25%, the model 15%, answer counts 10% and histories 4%.
+A strict budget keeps the bound however late the model reacts. So it now samples 130 reads a second instead of 400, from as little as one slot in 1,024, remembers them for 300 s, and recalibrates every 2 s. The audit's timer went from 10 to 50 ms.
+Together these gave 0.40 to 0.66%, after 1.1 and 1.3% in the first window; they were not measured apart, and the second machine was quieter.
+A restarted node still misses: it has few reads at first, and samples 2,000 a second until it has evidence. Recalibrating it only every 2 s failed `ErrorBudgetRestartTest`, so it keeps 0.5 s.
+
 ## What remains
 
 - `adaptive` needs a round trip to get a hold. Each change of traffic makes about 0.45% of a 10-second window slow at

@@ -28,13 +28,43 @@ Only the ceiling beside reads remains apart (`BulkCeiling`), since a controller 
 A window on the unadopted round trip was rejected on paper: a link that slows from 1 to 400 ms would carry 0.3 MB/s until the baseline expired.
 
 
+With parities on the stream, the case with 300 ms deadlines failed again. Varying the test's capacity from 6 to 10 packets per millisecond gives 12 cases, and showed two causes:
+
+| | cases that pass |
+| --- | --- |
+| As above. A queue shows two intervals late, so the rate overshot the capacity twofold. | 7 |
+| The rate grows by 8% instead of 25% for 2 s after a queue | 10, and one of the others saved nothing |
+| Queued and refused writes do not count toward the inbox's 256 per poll. At that pace 40,000 writes had all expired in it, for ever. | 8 |
+| **Both** | 12 |
+
+`benchmarks/overload/writes.sh --duration-s 6 --in-flight 8000,16000,16000,64000,160000,16000`, with 72d2396 on other cores at the same time. Thousands of saved writes per second in the last four steps:
+
+| run | aeaa413 | 72d2396 |
+| --- | --- | --- |
+| 1 | 125, 107, 117, 112 | 110, 28, 13, 98 |
+| 2 | 102, 102, 117, 135 | 92, 21, 12, 81 |
+| 3 | 132, 151, 166, 169 | 136, 49, 27, 134 |
+
+The second run's worst step is 75% of its last. Another benchmark's load varied on the other half of the machine meanwhile. A quarter of the refusal rate, or a queue target of 30 ms, gained nothing in one run each.
+
+`benchmarks/import.sh` with 4 million rows beside 50,000 reads/s, in turn on 12 cores of a busy machine. The last two rows are from a later, busier period:
+
+| controller | thousands of rows/s | read p99 in the worst 10 s, ms |
+| --- | --- | --- |
+| `BulkRate` | 271, 247 | 6.6, 4.9 |
+| **Merged** | 245, 238 | 6.0, **14.8** |
+| `BulkRate` | 149 | **13.1** |
+| Merged, and the ceiling also falls at a first queue (not kept) | 177, 172, 171 | 9.9, **12.4**, **14.1** |
+
+Another run of the merged controller, with 6 million rows beside two other benchmarks, had **16.8**. So the merge may delay reads beside an import; these runs do not separate that from the machine.
+
 ## Switched off
 
 | mechanism | without it | verdict |
 | --- | --- | --- |
 | `RepairThrottle`, `SaturationDetector` | [Shared passes](cpu-time.md#a-second-round) scan a quarter as much, and write no buffer early. | Removed by dc55bbc. |
 | The longer hold during a large flush | Core's tests and 600 seeds passed, so I removed it. `ScriptedFaultTest` then failed. | Restored by 0e2fb54. |
-| `WriteThrottle` | `WriteOverloadTest` fails: another node's writer loses over a fifth. | Stays. |
+| `WriteThrottle` | `WriteOverloadTest` fails: another node's writer loses over a fifth. The inbox's limit was off too, and may be the cause. | Stays. |
 | `WorkQuantum` | `LargeValueTest` fails. | Stays. |
 | `ReplyCadence` | At full size it saves 1,250 of a client machine's 5,000 packets/s. | Stays. |
 | The limits of `RequestInbox`, `BoundedTaskEventLoop`, `Link` and `ValueWindow`; `FairQueue`; the refusals at half the deadline and for a slow flush | Five overload, slow-disk and large-value test classes pass, and so do 300 seeds without the last. | They stay, **without a run on real nodes**. Each bounds a queue or a delay that those tests do not fill. |

@@ -58,3 +58,5 @@ A run failed 258,000 items in its first seconds, with a fifth of the cores idle.
 One such node's log had "warm-up failed": it had released its temporary ports before binding them, and another starting node's connection took one. Of 18 nodes, three had no complete warm-up.
 The ports now stay bound (`PortReservations`), and 18 of 18 ran. No test saw it, since a failed warm-up is only logged.
 
+**That was not the main cause.** At aeaa413 the scenario still failed 156,000 items, and 25 more in the next 40 s. The five shards with the most missed deadlines were the same, in the same order, as before the fix, with the same seed.
+So the failures follow the keys, perhaps the hottest, and not a random node. That was not diagnosed, nor why e8b4018 failed only 6,718. The run also missed two read limits: 11.3 ms for the sale, and 94.7 against 72 for the frozen node's keys.

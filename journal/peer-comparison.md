@@ -114,3 +114,16 @@ with its refused reads, its failovers, and the percentages of time in which the 
 | Cassandra | Three data centers at the same round trips, 8 GiB G1 heaps, one uncompressed SSTable, 60 s of warm-up under load. A page is one `IN` query without paging. In the mix it reads and writes at `ONE` with a periodic commit log, so its writes are not yet flushed when acknowledged. For saved writes it uses `QUORUM`, `commitlog_sync: batch` and larger thread pools. |
 
 The figures were measured with `heartbeat_ms=2`. A node on one core now defaults to 8, with which the `valkey` suite was not repeated.
+
+## After the second round of CPU work
+
+`run compare valkey --keys 2000000 --distributions UNIFORM --duration-s 2 --warm-up-s 36` at aeaa413, on 12 of 32 vCPUs with two other clusters on the rest. Thousands of items per CPU-second:
+
+| command | Currant | Valkey | replicated Valkey |
+| --- | --- | --- | --- |
+| `MGET` of 20 | 806, 790, 861 | 739, 686, 752 | 559, 567, 519 |
+| `GET`, pipeline 16 | 662, 550, 536 | 617, 506, 569 | 372, 400, 409 |
+| `GET` | 56, 39, 69 | 64, 65, 66 | 42, 59, 54 |
+
+The ratios are below [e8b4018's](poll-pacing.md#result) by less than the runs vary, and below the release's. No earlier build ran beside it, so a regression is not excluded.
+[The profile](request-path.md#why-the-factor-of-2-stays-out-of-reach) is mostly the kernel's send path.

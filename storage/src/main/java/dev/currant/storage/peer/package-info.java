@@ -25,8 +25,8 @@
  *
  * <p>A serving node compares its rows with each peer, one range at a time, at {@code
  * repair_rows_per_second} in total. The digests cover keys and versions. A key written in the last
- * 5 s on either side is left out on both, so live writes cause no mismatch. On a mismatch the node
- * pulls the rows of which the peer has a higher version. At the default pace and N=3, a pass over
- * 10 million rows takes about 35 minutes.
+ * 5 s on either side is left out on both, so live writes cause no mismatch. The voters share one
+ * pass. If a range differs twice, the node pulls the rows of which the peer has a higher version.
+ * At the default pace and N=3, a pass over 10 million rows takes about 35 minutes.
  */
 package dev.currant.storage.peer;
