@@ -107,6 +107,8 @@ A stream that opened after the stamp proves nothing, since the vote may have bee
 Without faults, p99 in `c` for imported tokens on shared keys fell from 54, 55 and 56 ms to 37 in three runs; the limit is 45. A dead voter may have voted for anything, so during its outage they still take 52 to 74 ms.
 
 The first proof was wrong, and one of 500 seeds showed it: a quorum read can commit one row of a batch with votes of its own, which the batch's coordinator never records. Batches are therefore bounded by their stamp.
+One of 1,500 later seeds, at 5 of 5, found a second hole. An entry lacked only the local vote, which was being flushed. The proof took that vote for later than every clock so far, but its packet carried the current clock, and the token
+equalled the bound. The bound now stays below that clock. At W = N it is not used, since nothing there shows that a wiped peer's clock will pass it.
 
 ## Two faults in the writes of a sale key
 

@@ -43,7 +43,8 @@ public final class SessionBound {
 
   /** Every entry that was committed by {@code streamClock} must be visible or pending. */
   public void updateBound(long streamClock) {
-    if (streamClock <= getCoveredClock()) {
+    // At W = N, streamClock does not show that a wiped peer will vote above it.
+    if (streamClock <= getCoveredClock() || local.config.getRequiredPeerCount() == 0) {
       return;
     }
     int countableMask = peers.getCountableVoterMask();
@@ -68,7 +69,8 @@ public final class SessionBound {
         || Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum()) {
       return stamp - 1;
     }
-    long clock = Long.MAX_VALUE;
+    // The packet with a later local vote may carry the current clock.
+    long clock = local.clock.getLastClock() - 1;
     for (int index = 0; index < watermarkClocks.length; index++) {
       if (index != local.config.replicaIndex() && !inFlight.hasVoteOf(index)) {
         clock = Math.min(clock, stamp > streamStartClocks[index] ? watermarkClocks[index] : 0);
