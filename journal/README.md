@@ -75,6 +75,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Faults of the host](host-faults.md)
 - [Where stock clients assume Redis](stock-clients.md)
 - [Hot keys, slow commands and large replies](diagnosis.md)
+- [Moving slots between shards](slot-moves.md)
 - [Resharding: the slot map, the command and the clients](resharding.md)
 
 ## Past runs

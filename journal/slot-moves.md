@@ -46,9 +46,10 @@ Only the chosen options were built; the rates are from [results](../docs/results
 | Tokens need the fence only after the opening. | A session read the last rows at the destination, and older ones at a paused source voter. | `READABLE` raises it too. |
 | A member that does not own a slot may start its copy. | It had missed the slot's arrival as well, and then applied those rows on top of the copy. | It first passes a causal horizon. |
 | A withheld vote delays only that write. | It also stalled the key's quorum reads, until the handoff's timeout. | A visible row gets its vote, and any other entry reopens the slots at once. |
+| A donor that answers will reach the final rows. | One with an undecided entry never does, and a single dead voter then kept the slots unwritable. | Once the slots are readable, such a donor is left. |
 | Another voter can take over once the first is unreachable. | With both leading voters killed, writes waited for up to 1.35 s. | Suspicion is enough: 0.85 s. |
 
-The first five were among 24 failures in 9,000 seeds, or in the first 170. They also showed an older bug: at W = N, a voter that got an entry only from a read replica
+The first five were among 24 failures in 9,000 seeds, or in the first 170; the sixth was one of the next 12,000. They also showed an older bug: at W = N, a voter that got an entry only from a read replica
 did not advance its clock, and stamped a lower version. That takes a link which is slow in one direction for seconds, beside writes of few keys.
 
 ## What it could not find

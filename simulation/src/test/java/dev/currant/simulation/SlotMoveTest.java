@@ -34,10 +34,15 @@ class SlotMoveTest {
   private record TracedCall(
       String kind, int regionIndex, boolean hasSession, double latencyMillis, boolean succeeded) {}
 
-  private final Scenario scenario = new Scenario(1, 3, 2);
+  private Scenario scenario;
   private final List<String> trace = new ArrayList<>();
 
   SlotMoveTest() {
+    createScenario(2);
+  }
+
+  private void createScenario(int writeQuorum) {
+    scenario = new Scenario(1, 3, writeQuorum);
     scenario.setRoundTripsMillis(12, 70, 62);
     scenario.keyCount = 100;
     scenario.remoteRequestProbability = 0;
@@ -53,6 +58,7 @@ class SlotMoveTest {
     addMove(5 * SECOND);
     scenario.trafficPhases.add(TrafficPhase.createFlashSale(0, 8 * SECOND, 0, 3000, 1000));
     runAndCheck();
+    assertThat(trace).filteredOn(line -> line.matches(".*node 0.*: move \\d is SEALED")).hasSize(2);
     assertThat(listCalls())
         .allMatch(TracedCall::succeeded)
         .allMatch(call -> call.latencyMillis < 1000);
@@ -101,7 +107,7 @@ class SlotMoveTest {
     scenario.confidences = List.of(0.0);
     addTraffic(6);
     addFault(
-        MovePhase.COPYING, SOURCE, new Fault(FaultKind.REPLICA_THREAD_PAUSE, 0, 4 * SECOND, 2));
+        MovePhase.COMMITTED, SOURCE, new Fault(FaultKind.REPLICA_THREAD_PAUSE, 0, 3 * SECOND, 2));
     runAndCheck();
   }
 
@@ -111,6 +117,19 @@ class SlotMoveTest {
     scenario.confidences = List.of(1.0);
     addTraffic(6);
     addFault(MovePhase.SEALED, SOURCE, new Fault(FaultKind.OVERLOADED_ROW_STORE, 0, 3 * SECOND, 2));
+    runAndCheck();
+  }
+
+  /** Voter 1 votes for the release, and then applies no stream, so it never sees the last vote. */
+  @Test
+  void pendingReleaseEndsTheReadsOfAVoter() {
+    createScenario(3);
+    scenario.confidences = List.of(1.0);
+    addTraffic(6);
+    addFault(
+        MovePhase.RELEASED,
+        SOURCE,
+        new Fault(FaultKind.OVERLOADED_ROW_STORE, 30 * MILLISECOND, 2 * SECOND, 1));
     runAndCheck();
   }
 
