@@ -32,10 +32,7 @@ changes/s, against 560,000 rows/s for a full export (one run each). One reader f
 ## What purging and slot moves must do
 
 - **Purging.** `peekRow` reports the purge bound for a removed tombstone, a cursor below the bound expires, and [the log is kept for the retention](tombstone-purge.md#the-log).
-- **Moves.** A cursor has one position per slot range. Split a range at the new owners' boundaries when parsing, with the same `sinceClock` for each part, and refuse a
-  range that the node does not wholly own. The destination's floor for moved slots is their import clock (`ImportProgress` is per slot already; the reader takes the
-  minimum over all). An older position must be read from the source's log up to the handoff, or expire. The source must never advance a range's `sinceClock` past the handoff,
-  and the destination's clock must start above it.
+- **Moves.** See [resharding.md](resharding.md#the-changes-feed).
 
 ## The cost of an export
 

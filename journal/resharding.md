@@ -58,3 +58,34 @@ A position is valid only in one shard's logs, so each range of a cursor now has 
 | Copy the source's log with the rows | Up to `log_retention_mb` per move, also without a reader. |
 | **Get the keys from the former owner's log, up to the handoff clock, and read their rows locally** | Chosen. The cost follows the changes. |
 | **Return every row and tombstone of the range** | Chosen for when that log is gone. It expires if a tombstone that the reader lacks may have been purged. |
+
+## Faults found
+
+- A node that restarted after a shrink had no router for a slot's previous owner, and closed every connection that wrote such a key. The promise check found it. The simulation has no server routing,
+  and the end-to-end test restarted nodes only before the removal; it now does so afterwards too.
+- A write's `BEFORE` passed at half its deadline while it waited for the handoff, and it could not be repeated past a later write of its key. While a shard reports a move, the client now allows the whole
+  deadline. The price: if a node freezes during a move, later writes of the same key wait that long too.
+- Planning again gave the remainder slot to another shard, which cost an extra handoff of one slot.
+
+## Read latency during a move: not solved
+
+All runs are `scenarios/reshard.yaml`, one each, and kept every promise.
+
+| Build | Rows, reads/s, vCPUs | Worst 10 s read p99 | Failures |
+| --- | --- | --- | --- |
+| Clients learn of the move from their next probe | 1 million, 60,000, 12 | Failed | 0.56%: one I/O thread could not forward the sale for a second |
+| The same | 4 million, 200,000, 32 | 155 ms | None; slowest write 494 ms |
+| The destination announces the map while both shards answer; writes resume 32 at a time (f45ac001) | The same | 134 ms | None; 514 ms |
+| And evictions alternate among the cache's partitions | 1 million, 40,000, 12 | 196 ms | None |
+| That, and a move in each node's warm-up (dropped: the warm-up took 26 s instead of 12) | The same | 88 ms | None |
+| Instead, 2 download threads and 1 cache warmer (31e93d49), under JFR | The same | 200 ms | 72 writes |
+| That, and `INFO` polled twice a second | 20 million, 200,000, 32 | Failed; 220 to 295 ms for the standard mix | 0.15% |
+
+The 12 vCPUs were saturated during every move, so those rows say little. The last run waited 669 s for its host's CPUs, against 2 and 19 s for the two of 4 million rows. Its moves of 3.3 million rows
+took 8.4, 11.2, 14.7 and 18.2 s; a catch-up reaches 710,000 rows/s. Alternating evictions, fewer threads and slower polling show no measured gain.
+
+In all three runs on 32 vCPUs the first copy, into an idle shard, cost reads almost nothing. They stall at each handoff, and while a destination that already serves imports rows. JFR showed no monitor wait
+over 12 ms during the moves once evictions alternate, but 25 to 50 deoptimizations on a node's replica and I/O threads in 7 s. Many stalls last about 70 ms, the round trip of a failover to `c`, so a short pause may be amplified.
+Not tried: lower priority for the copy's threads, waiting for the whole cache before the handoff (it waits 5 s), and pacing the source's eviction and compaction.
+
+Two Java clients of 72d2396, connected at 2 and at 3 shards, made 7,188 pairs of a write and a read through growth and shrinking without an error. On starved cores and without warm-up, some of their writes missed the deadline of 1 s.
