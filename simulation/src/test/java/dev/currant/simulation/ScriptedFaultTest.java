@@ -324,6 +324,21 @@ class ScriptedFaultTest {
     assertThat(runAndCheck(scenario).getDynamicReadCount(ReadPath.LEASE)).isGreaterThan(5000);
   }
 
+  /** The restart moves node 0's clock a second ahead, and its peer never hears of that. */
+  @Test
+  void diskFromBeforeAWipeCatchesUpWhenEveryWriteNeedsAllVotes() {
+    Scenario scenario = new Scenario(1, 2, 2);
+    scenario.setRoundTripsMillis(2);
+    addTraffic(scenario, 5, 1000, 300);
+    scenario.faults.add(new Fault(FaultKind.SHUTDOWN, SECOND, SECOND / 10, 0));
+    scenario.faults.add(new Fault(FaultKind.ONE_WAY_CUT, 1050 * MILLISECOND, 350 * MILLISECOND, 0, 1, 0));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 1400 * MILLISECOND, MILLISECOND, 0));
+    scenario.faults.add(
+        new Fault(FaultKind.OLD_DISK, 1900 * MILLISECOND, MILLISECOND, 0, 0, 501 * MILLISECOND));
+
+    runAndCheck(scenario);
+  }
+
   private static Scenario createThreeRegionScenario() {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);

@@ -1,5 +1,6 @@
 package dev.currant.simulation;
 
+import dev.currant.simulation.network.NetworkProfile;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -145,6 +146,22 @@ class SlotMoveTest {
     assertThat(
             writes.stream().filter(call -> !call.succeeded || call.latencyMillis >= 1000).limit(3))
         .isEmpty();
+  }
+
+  /** The voter stamps its queued writes before its lossy streams have brought either move. */
+  @Test
+  void voteOfAVoterThatMissedAReleaseAndAReturnDoesNotCount() {
+    scenario.keyCount = 2;
+    scenario.networkProfile = NetworkProfile.createWithLoss(0.03);
+    scenario.socketBufferPacketCount = 100;
+    addMove(4 * SECOND);
+    addTraffic(10);
+    scenario.faults.add(
+        new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, 1500 * MILLISECOND, 6 * SECOND, 2));
+    scenario.faults.add(
+        new Fault(FaultKind.THROTTLED_DISK, 7500 * MILLISECOND, SECOND / 10, 1, 0, 2 * SECOND));
+
+    runAndCheck();
   }
 
   private void addMove(long startNanos) {

@@ -99,7 +99,12 @@ public final class Gate {
               horizonNanos,
               peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), DISTANT_FUTURE));
       streamClock = Math.max(streamClock, peers.getStreamClock());
-      local.raiseVisibleThrough(Math.min(streamClock, table.getLowestPendingStamp() - 1));
+      // At W = N the stream clock is the local one, and this disk can return after a wipe.
+      long lastingClock =
+          local.config.getRequiredPeerCount() == 0
+              ? Math.min(streamClock, peers.getReachedClock())
+              : streamClock;
+      local.raiseVisibleThrough(Math.min(lastingClock, table.getLowestPendingStamp() - 1));
       sessionBound.updateBound(streamClock);
       table.setUnvotedGateNanos(findEarliestSafeUntil(nowNanos));
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));

@@ -111,6 +111,21 @@ public final class LocalSlots implements SlotAccess {
     return false;
   }
 
+  /** Returns whether a move after {@code epoch} brought a slot of {@code payload} to this shard. */
+  public boolean hasRowAcquiredAfter(Payload payload, int epoch) {
+    MoveState state = view.committed;
+    if (state.getSettledEpoch() <= epoch || payload.isControl()) {
+      return false;
+    }
+    for (int index = 0; index < payload.getEntryCount(); index++) {
+      SlotOwnership ownership = state.ownership().getValue(payload.getEntrySlot(index));
+      if (ownership.owned() && ownership.epoch() > epoch) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public List<Entry> removeObsoleteRows(Payload payload) {
     return payload.getEntries().stream().filter(row -> !hasObsoleteRow(row)).toList();
   }

@@ -45,6 +45,11 @@ public record MoveState(
     return move.epoch();
   }
 
+  /** Returns the epoch of the last move that can have changed {@link #ownership}. */
+  public int getSettledEpoch() {
+    return phase == MovePhase.OPEN || phase == MovePhase.RELEASED ? getEpoch() : getEpoch() - 1;
+  }
+
   public BitSet selectOwnedSlots() {
     return ownership.selectSlots(SlotOwnership::owned);
   }

@@ -24,6 +24,9 @@ public final class IncomingStream {
   private long headReceivedNanos = Times.DISTANT_FUTURE;
   private long fetchEndNanos = Times.DISTANT_FUTURE;
 
+  /** The last move that the sender had committed, as far as the stream is applied. */
+  public int settledEpoch;
+
   IncomingStream(int streamId) {
     this.receiver = new StreamReceiver(streamId);
   }

@@ -227,9 +227,17 @@ public final class PeerSet implements Iterable<Peer> {
         getRankedValue(
             peer -> getClock(peer, peer.getTrustedWatermark(), countableMask),
             local.config.getRequiredPeerCount()),
-        getRankedValue(
-            peer -> getClock(peer, peer.getIncoming().getWatermark(), countableMask),
-            local.config.getWriteQuorumPeerCount()));
+        getReachedClock());
+  }
+
+  /** Returns a clock that W-1 peers have reached, so that a wiped voter resumes above it. */
+  public long getReachedClock() {
+    int peerCount = local.config.getWriteQuorumPeerCount();
+    int countableMask = getCountableVoterMask();
+    return peerCount == 0
+        ? Long.MAX_VALUE
+        : getRankedValue(
+            peer -> getClock(peer, peer.getIncoming().getWatermark(), countableMask), peerCount);
   }
 
   private static long getClock(Peer peer, @Nullable Watermark watermark, int countableMask) {

@@ -1,5 +1,9 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.move.ControlValue;
+import dev.currant.core.peer.IncomingStream;
+import org.jspecify.annotations.Nullable;
+import dev.currant.core.move.MoveState;
 import static dev.currant.core.api.Invariants.checkInvariant;
 
 import dev.currant.core.peer.LocalReplica;
@@ -85,6 +89,13 @@ public final class Replicator {
 
   /** Handles a record from the peer's stream or from its quorum reply. */
   public void receiveRecord(Peer peer, EntryRecord record, long nowNanos) {
+    if (record.committed()
+        && record.payload() instanceof Entry row
+        && row.isControl()
+        && ControlValue.decodeRow(row) instanceof MoveState state) {
+      IncomingStream stream = peer.getIncoming();
+      stream.settledEpoch = Math.max(stream.settledEpoch, state.getSettledEpoch());
+    }
     InFlightEntry inFlight = table.findEntry(record.version());
     if (inFlight == null) {
       Payload payload = record.payload();
@@ -99,7 +110,7 @@ public final class Replicator {
       local.slots.observePayload(payload);
       inFlight = addEntry(record, payload, nowNanos);
     }
-    if (record.voted()) {
+    if (record.voted() && !hasMissedMove(peer, inFlight.payload)) {
       inFlight.voterMask |= 1 << peer.index;
       if (inFlight.write != null) {
         inFlight.write.recordVote(
@@ -120,6 +131,12 @@ public final class Replicator {
     if (inFlight.payload == null) {
       publisher.notifyWaitingPeers(inFlight);
     }
+  }
+
+  /** A voter that missed a slot's release and return discards what it voted for meanwhile. */
+  private boolean hasMissedMove(Peer voter, @Nullable Payload payload) {
+    return payload != null
+        && local.slots.hasRowAcquiredAfter(payload, voter.getIncoming().settledEpoch);
   }
 
   /** Handles an entry that is overdue at a read replica. Nothing else in its record counts. */

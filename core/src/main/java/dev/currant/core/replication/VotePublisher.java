@@ -22,6 +22,7 @@ public final class VotePublisher {
   private final VoteHold hold;
   private final HeldKeys heldKeys;
   private final int localIndex;
+  private int publishedEpoch;
 
   public VotePublisher(
       LocalReplica local,
@@ -46,6 +47,12 @@ public final class VotePublisher {
         inFlight.visible || !inFlight.gating || inFlight.gateAdvanced,
         "an entry is visible or gates every read before this replica votes for it",
         inFlight.version);
+    // A snapshot import brings control rows that no stream has carried.
+    int settledEpoch = local.slots.getView().committed.getSettledEpoch();
+    if (settledEpoch > publishedEpoch) {
+      publishedEpoch = settledEpoch;
+      local.slots.getControlRows().forEach(this::publishControlRow);
+    }
     hold.countVotes(inFlight.getPayload().getEntryCount(), nowNanos);
     EntryRecord record = createVoteRecord(inFlight, nowNanos);
     inFlight.maturityNanos = record.maturityNanos();
