@@ -60,6 +60,16 @@ Seeds 0 to 7,999 at 747edac used at most 27% of a shard's share. Two failed, and
 | 488 | A node with a stopped clock stamped a session's write below an earlier one that had got `UNKNOWN`. The simulated client sent no bounds. | See [abandoned writes](abandoned-writes.md). |
 | 852 | 25 of 2,277 requests failed, with a round trip of 235 ms, a heartbeat of 20 ms and socket buffers of 45 packets. The streams measured 8% loss on a lossless network and sent four copies, which probably feeds the overflow. | **Open.** The seed passes before and after that commit, by chance. |
 
+### With slot moves and purges
+About 90,000 seeds at 8cec5510 had four failures. Each fix moves the seeds, so the second and third have scripts that fail without their fix.
+
+| seed | cause | state |
+| --- | --- | --- |
+| 46009080 | At W = N, `SessionBound` covered a pending entry that a session had seen. | Fixed in ee4f2646, which turns it off there. |
+| 46029921 | At W = N a voter's `visibleThrough` was its own clock. A restart behind a cut put that a second ahead; the node was wiped, resumed at its peer's clock, and then got the first disk back. It skipped a second of writes. By reading, 72d2396 has this too. | Fixed: the disk records only a clock that W-1 peers have reached, as at other W. |
+| 46081174 | A voter was frozen while a slot left and returned. It stamped a write under its first map, and discarded it on learning of the release, while a peer counted its vote. A version was read with one copy on disk. | Fixed: a vote counts only after its stream has carried the slot's opening. Refusing to stamp while a peer reports a later move was rejected, since a status can be 500 ms old. |
+| 46014748 | 19 of 1,091 requests failed, at a read replica that kept serving while it and its region's voter imported snapshots, with a retention of 6 ms. | **Open.** No answer was wrong. |
+
 ## The promise check
 `cluster link` starts a JVM, and the burst that followed it was read 104 ms or more past the horizon. The phase therefore calls the link emulator directly. With 100,000 calm reads the estimated
 risk was 0.008, above the limit of 0.005; with 200,000 it was 0.0015. At 72d2396 the phase then gave **1,412 stale reads in a window that allows 1,000**, in its one run.

@@ -82,7 +82,7 @@ All runs are `scenarios/reshard.yaml`, one each, and kept every promise.
 | That, and `INFO` polled twice a second | 20 million, 200,000, 32 | Failed; 220 to 295 ms for the standard mix | 0.15% |
 
 The 12 vCPUs were saturated during every move, so those rows say little. The last run waited 669 s for its host's CPUs, against 2 and 19 s for the two of 4 million rows. Its moves of 3.3 million rows
-took 8.4, 11.2, 14.7 and 18.2 s; a catch-up reaches 710,000 rows/s. Alternating evictions, fewer threads and slower polling show no measured gain.
+took 8.4, 11.2, 14.7 and 18.2 s; a catch-up reaches 710,000 rows/s. Alternating evictions, fewer threads and slower polling show no measured gain, so the first two were removed; d4812e61 last held them.
 
 In all three runs on 32 vCPUs the first copy, into an idle shard, cost reads almost nothing. They stall at each handoff, and while a destination that already serves imports rows. JFR showed no monitor wait
 over 12 ms during the moves once evictions alternate, but 25 to 50 deoptimizations on a node's replica and I/O threads in 7 s. Many stalls last about 70 ms, the round trip of a failover to `c`, so a short pause may be amplified.

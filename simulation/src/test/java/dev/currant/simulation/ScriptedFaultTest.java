@@ -331,7 +331,8 @@ class ScriptedFaultTest {
     scenario.setRoundTripsMillis(2);
     addTraffic(scenario, 5, 1000, 300);
     scenario.faults.add(new Fault(FaultKind.SHUTDOWN, SECOND, SECOND / 10, 0));
-    scenario.faults.add(new Fault(FaultKind.ONE_WAY_CUT, 1050 * MILLISECOND, 350 * MILLISECOND, 0, 1, 0));
+    scenario.faults.add(
+        new Fault(FaultKind.ONE_WAY_CUT, 1050 * MILLISECOND, 350 * MILLISECOND, 0, 1, 0));
     scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 1400 * MILLISECOND, MILLISECOND, 0));
     scenario.faults.add(
         new Fault(FaultKind.OLD_DISK, 1900 * MILLISECOND, MILLISECOND, 0, 0, 501 * MILLISECOND));

@@ -1,6 +1,5 @@
 package dev.currant.simulation;
 
-import dev.currant.simulation.network.NetworkProfile;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
+import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.MoveFault;

@@ -1,11 +1,10 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.move.ControlValue;
-import dev.currant.core.peer.IncomingStream;
-import org.jspecify.annotations.Nullable;
-import dev.currant.core.move.MoveState;
 import static dev.currant.core.api.Invariants.checkInvariant;
 
+import dev.currant.core.move.ControlValue;
+import dev.currant.core.move.MoveState;
+import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -19,6 +18,7 @@ import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each entry from arrival to acknowledgement: log it, vote for it in every outgoing stream,

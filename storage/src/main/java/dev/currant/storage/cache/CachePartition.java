@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One hash partition of the cache. Writers hold its monitor; readers take no lock. */
@@ -185,27 +184,18 @@ final class CachePartition {
     uncachedKeys.beginImport(maxVersion);
   }
 
-  /**
-   * Returns scans that evict the rows of {@code slots}. Each call takes one step, and is true until
-   * the last.
-   */
-  List<BooleanSupplier> createEvictionScans(BitSet slots) {
-    List<BooleanSupplier> scans = new ArrayList<>();
+  /** Evicts the rows of {@code slots} in steps, between which other writers proceed. */
+  void endImport(BitSet slots) {
     for (RecordQueue queue : policy.getQueues()) {
-      long[] position = {0};
-      scans.add(
-          () -> {
-            synchronized (this) {
-              position[0] = closed ? -1 : policy.evictSlots(queue, position[0], slots);
-            }
-            return position[0] >= 0;
-          });
+      for (long position = 0; position >= 0; ) {
+        synchronized (this) {
+          position = closed ? -1 : policy.evictSlots(queue, position, slots);
+        }
+      }
     }
-    return scans;
-  }
-
-  synchronized void endImport() {
-    uncachedKeys.endImport();
+    synchronized (this) {
+      uncachedKeys.endImport();
+    }
   }
 
   /** Faults in the memory that the next rows need, without holding the lock meanwhile. */

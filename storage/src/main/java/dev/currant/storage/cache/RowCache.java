@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -136,15 +135,9 @@ public final class RowCache implements AutoCloseable {
 
   /** Evicts every row of the imported {@code slots}. */
   public void endImport(BitSet slots) {
-    List<BooleanSupplier> scans = new ArrayList<>();
     for (CachePartition partition : partitions) {
-      scans.addAll(partition.createEvictionScans(slots));
+      partition.endImport(slots);
     }
-    // The partitions alternate, as in visitHotKeys.
-    while (!scans.isEmpty()) {
-      scans.removeIf(scan -> !scan.getAsBoolean());
-    }
-    Arrays.stream(partitions).forEach(CachePartition::endImport);
   }
 
   public long getRowCount() {

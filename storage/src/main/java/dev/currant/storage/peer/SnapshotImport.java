@@ -77,12 +77,10 @@ final class SnapshotImport {
     importSlots(
         plan,
         imported.findSlotsBefore(plan.requiredClock()),
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8),
         (_, clocks) -> imported.raiseClocks(clocks));
   }
 
-  void importSlots(SnapshotPlan plan, BitSet slots, int maxThreadCount, ImportListener listener)
-      throws IOException {
+  void importSlots(SnapshotPlan plan, BitSet slots, ImportListener listener) throws IOException {
     waitingRanges.addAll(plan.splitSlots(slots));
     int usedSlotCount = plan.countUsedSlots(0, Slots.SLOT_COUNT);
     int missingSlotCount =
@@ -100,7 +98,7 @@ final class SnapshotImport {
         .startPhase("snapshot", donorIndex, (long) usedSlotCount - missingSlotCount, usedSlotCount);
     DurableFiles.createDirectory(target.directory());
     try {
-      startDownloads(plan, maxThreadCount);
+      startDownloads(plan);
       while (threads.sleepUnlessStopping(IMPORT_INTERVAL_NANOS)) {
         target.rowStore().runWithoutPurge(() -> importFinishedChunks(listener));
       }
@@ -118,7 +116,7 @@ final class SnapshotImport {
     }
   }
 
-  private void startDownloads(SnapshotPlan plan, int maxThreadCount) {
+  private void startDownloads(SnapshotPlan plan) {
     RangeDownload.Destination destination =
         new RangeDownload.Destination(
             target.rowStore().getDatabase(),
@@ -128,7 +126,9 @@ final class SnapshotImport {
             target.purgeState(),
             origin,
             finishedChunks::add);
-    int threadCount = Math.min(waitingRanges.size(), maxThreadCount);
+    int threadCount =
+        Math.min(
+            waitingRanges.size(), Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8));
     runningThreadCount.set(threadCount + 1);
     for (int index = 0; index < threadCount; index++) {
       threads.startThread("snapshot-download", () -> downloadRanges(destination));

@@ -29,9 +29,6 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
   /** A handoff waits at most this long for the cache, into which the reads then move at once. */
   private static final long MAX_WARMING_NANOS = 5_000_000_000L;
 
-  /** Fewer than in a catch-up, since both nodes serve. */
-  private static final int DOWNLOAD_THREAD_COUNT = 2;
-
   private static final long WARMING_CHECK_NANOS = 20_000_000;
 
   private interface Transfer {
@@ -90,7 +87,6 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
               .importSlots(
                   requestPlan(connections, donorIndex, slots),
                   slots,
-                  DOWNLOAD_THREAD_COUNT,
                   (imported, clocks) ->
                       listener.recordImport(
                           imported,
@@ -107,11 +103,7 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
         connections -> {
           SnapshotOrigin origin = new SnapshotOrigin(rowStore.getSlotCopies(), _ -> {});
           new SnapshotImport(peerTarget, connections, donorIndex, origin, _ -> {})
-              .importSlots(
-                  requestPlan(connections, donorIndex, slots),
-                  slots,
-                  DOWNLOAD_THREAD_COUNT,
-                  (_, _) -> {});
+              .importSlots(requestPlan(connections, donorIndex, slots), slots, (_, _) -> {});
           rowStore.startWarmingCache(slots);
         });
   }

@@ -47,10 +47,10 @@ final class CacheWarmer {
   }
 
   /** Starts a pass over the rows for which the cache has room, and ends any earlier one. */
-  void startPass(long firstPosition, long limitPosition, int maxThreadCount) {
+  void startPass(long firstPosition, long limitPosition) {
     int pass = latestPass.incrementAndGet();
     passStartNanos = System.nanoTime();
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, maxThreadCount);
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     runningThreadCount.addAndGet(threadCount);
     for (int index = 0; index < threadCount; index++) {
       long startPosition = firstPosition + (limitPosition - firstPosition) * index / threadCount;

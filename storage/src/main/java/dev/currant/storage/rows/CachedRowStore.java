@@ -225,18 +225,13 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   }
 
   public void startWarmingCache() {
-    warmer.startPass(0, RowCodec.END_POSITION, /* maxThreadCount= */ 4);
+    warmer.startPass(0, RowCodec.END_POSITION);
   }
 
-  /**
-   * As {@link #startWarmingCache()}, from the first of {@code slots} to the last, and on one thread
-   * since the node serves.
-   */
+  /** As {@link #startWarmingCache()}, from the first of {@code slots} to the last. */
   public void startWarmingCache(BitSet slots) {
     warmer.startPass(
-        RowCodec.getSlotPosition(slots.nextSetBit(0)),
-        RowCodec.getSlotPosition(slots.length()),
-        /* maxThreadCount= */ 1);
+        RowCodec.getSlotPosition(slots.nextSetBit(0)), RowCodec.getSlotPosition(slots.length()));
   }
 
   /** Does nothing if the database is so small that {@link #startWarmingCache} loads every row. */
