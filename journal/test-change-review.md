@@ -37,7 +37,7 @@ Two bulk writes that time out at the end of a phase with 135 of them failed the 
 
 Those writes still count against 99% in the phase that caused their failure. A unit test has one such write and seven similar requests that must stay in their phase.
 Even this exception can pass a run that the first rule fails, so each report also prints the lowest availability by the first rule, and
-[the final record](promise-check.md#the-final-check) gives it. The tightening was committed before those runs, and has had no second reviewer.
+[the final record](promise-check.md#the-final-check) gives it. The tightening was committed before those runs.
 
 ## Abandoned writes in the simulation (`ec40182`, `2304cd7`)
 A model that wrote neither the product nor these changes reviewed them. **Verdict: the narrower rule matches the guarantees, but these
@@ -63,7 +63,7 @@ The promise for one connection rests on the server's `Dispatcher`, which only th
 
 ### Refusals that availability leaves out
 Every refusal for an expired `BEFORE` was exempt, also of a write that had not stalled. A planted coordinator that refused **every** write with bounds, and so every write of the Java client, passed 300 of 300 seeds.
-Now such refusals are exempt only for one second after the first, in which a probe corrects the estimate. The same bug fails 13 of 40 seeds. This tightening has had no second reviewer.
+Now such refusals are exempt only for one second after the first, in which a probe corrects the estimate. The same bug fails 13 of 40 seeds.
 The exemption for `AFTER` stays: it covers only writes to another region, so a node that refuses wrongly still fails on its own region's.
 
 ## Two estimator tests (`d1d9acb`)
@@ -82,3 +82,23 @@ Reviewed by reading. **Verdict: each is as strict about what it promises, and tw
 
 ## The feed after a backfill that loses (`88019df`)
 Reviewed by reading. **Verdict: as strict.** The feed may repeat a key. The test now expects the live tombstone with its exact version, so a backfill that won would still fail it.
+
+## Second reviews
+A model that wrote none of these changes reviewed them. **One was still too wide.**
+
+| change | verdict | reason |
+| --- | --- | --- |
+| Only an interrupted forwarded write counts in a later phase (`3aec745`) | As strict as its reason allows | It needs `UNKNOWN` and an outage of that coordinator before the reply. The write is still counted, and the report prints the earlier rule's figure too. |
+| An expired `BEFORE` is exempt for one second | **Too wide** | Any saved write restarted that second. A voter 0 that refused every write with bounds failed only 1 of 200 seeds. It is now counted per node (`80175a9`). |
+| `MOVED` from a stopping read replica | Justified | It is documented, and allowed only for that node's untagged commands during its removal. Such a write must never appear. The limit of 21 per connection is not checked. |
+| The last old node's outage in `upgrade-mixed` | Justified, slightly wide | It has no peers from then on. Its deadlines are exempt too, but it runs the previous release. |
+
+## Tests beside the clock confirmation and the client's packages
+Reviewed by reading, by the same model.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| No scans in the script that times single reads (`ea976dc`) | As strict for single reads | Limit, seed and faults are unchanged. Nothing now bounds a scan after a disk stall, which costs only time. |
+| `StoppedClockTest` replaces `ClockConfirmationTest` (`e0a5a26`) | Stricter on answers | It lost the confirmation beside a silent peer; `80175a9` restored that. |
+| The adaptive hold test's warm-up is 90 s instead of 45 (`30e8b28`) | **Weaker** | It is the second increase after a failure. The evaluation already used 90 s and no safety assertion changed, but no test now bounds the release at 45 s. |
+| The client's engine counts as one slice (`a29ced4`) | Slightly weaker | Ignoring its inner dependencies also hides a cycle from one of its packages through the cache to another. A new rule now forbids that. |
