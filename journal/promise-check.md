@@ -36,7 +36,10 @@ has its traffic, phases and rules.
 | Write bounds | A write with `UNKNOWN` never replaces a later one of its connection or Java client | abandoned writes |
 | Backfill | It loses to every live write and delete, and to a later backfill | backfills, write order, durability |
 | Changes | A caught-up pass covers every earlier write; rows do not go backwards in a session; a cursor works on any node, across restarts and wipes | changes feed, sessions, replies |
-| Not checked, new since 72d2396 | That plain reads on *different* connections of a region do not go backwards; stock cluster clients; a suspended client machine; cursor expiry; the Java client with TLS, N = 5 or several I/O threads; fixes of `import`'s parsing, of host faults and of write overload | |
+| Changes | A scan and then the changes reach the cluster's state; a slow reader gets every delete, or an expired cursor | exports, retention and cursors |
+| Purging | No row returns, however long a node or disk was away; a purged key's version never falls; a bound hides no value; a late backfill is refused | `purge*`, `moves-purge`: purged keys, retention, all others |
+| Moving slots | The five promises, leases, tokens, scans and cursors hold across a move; the command resumes after any crash; two cannot corrupt the map; without a fault no request fails | `reshard`, `moves*`: all checks |
+| Not checked, new since 72d2396 | That plain reads on *different* connections of a region do not go backwards; stock cluster clients; a suspended client machine; cursor expiry by log size; the space that a purge frees; moves of more than 100,000 rows, at N = 5, or with added hosts; the Java client with TLS, N = 5 or several I/O threads; fixes of `import`'s parsing, of host faults and of write overload | |
 | Not checked | Latency, throughput, estimator cost, clock faults, `fdatasync` and failed flushes, `HEALTH`, the admin role, metrics, a rollback, the files that `import` and `restore` refuse | |
 | Not checked, new since b2ee76f | Duplicated failover reads, which only the Java client sends; `busy_hold_margin_ms`, which starts at 150,000 reads/s on a node, 20 times this load; reads beside slow disks; the bulk window above 16 shards; the heartbeat of a crowded local cluster; `-` as a file name; the import's time limit | |
 
@@ -438,7 +441,7 @@ Can the new scenarios fail? Each bug ran once, with only the named phases:
 | `cursor-off-the-ring-counts` | `load_behind_paused_client` | 21 stale answers |
 | `read-replica-token-only-in-one-entry` | `pause_copies_in_turn`, `run_flash_sale` | 2 in moving sessions |
 | The client ignores a key's minimum version | The same | 50 in default sessions, 1 in another |
-| `higher-version-keeps-the-cached-row` | `run_flash_sale` | **None.** Only the simulation finds it. |
+| `higher-version-keeps-the-cached-row` | `run_flash_sale` | **None** then; [now 20](#a-cached-row-that-outlives-a-newer-answer) |
 | The client before `bf361c5` | `overwrite_behind_paused_voter` | 9 reads of replaced writes, and 5 writes out of order |
 
 | finding | evidence | outcome |
@@ -449,7 +452,7 @@ Can the new scenarios fail? Each bug ran once, with only the named phases:
 
 Reading the cache's code found no hole, although it had one: a lookup that was descheduled while its row left the cache could use a later lease. Its author fixed that in `691ffd2`; a million recorded hits had not shown it either.
 
-Two changes to the check followed failures of its new scenarios, and have had no second reviewer. It rejected the documented `MOVED` of a stopping read replica; that is now allowed for untagged commands during a removal only, and such a write must never appear.
+Two changes to the check followed failures of its new scenarios, and were [reviewed later](test-change-review.md#second-reviews). It rejected the documented `MOVED` of a stopping read replica; that is now allowed for untagged commands during a removal only, and such a write must never appear.
 And `upgrade-mixed` expected answers from the last old node after its peers had left, because stopping that node overwrote the start of its outage.
 
 Before the last commit, six whole scenarios ran at load averages of 40 to 140 on 32 cores. `upgrade` passed, and `near-cache` failed only on the feed. `read-replicas`, `read-replicas-off`, `near-cache-small` and `upgrade-mixed`
@@ -483,3 +486,56 @@ The port conflicts were a mistake of the run: `--base-port 16000` put the peer p
 A repeat of `operations` at a load average over 100 failed deadlines and availability, and stopped when `import` found its seed node already killed.
 Repeats of `five` and `near-cache-small` beside it failed both too, with 0% of writes in some phases, and stopped when a node did not reply within 60 s. They had no wrong answer and no final reads.
 In `five`, drift repair fixed two rows at a serving voter, which was not investigated. A repeat of `near-cache` was aborted; one of its nodes had failed to bind a warm-up port.
+
+## The causes of those failures
+A model that wrote none of the product repeated them between cf5aad9 and 26a3a79. The failed runs' logs were gone, so each cause comes from a reproduction.
+
+| failure | evidence | cause |
+| --- | --- | --- |
+| The first 6 s of `secure` and `five` | In `secure`, 16, 25, 24, 41 and 28 of about 3,600 writes failed on 8 exclusive cores, and 2, 3 and 0 on 12. In the two runs examined, all were sent in the first 2.5 s, and most got `BUSY` for their queueing. The median read took 450 to 500 ms at first, and 5 ms at 5 s. The compilers used 3.5 cores, and I/O threads waited for a core three times as long as they ran. `five` had the same curve, but no failure in two runs. | Code that the warm-up had left cold: it ran one shard, so nothing was forwarded. It now includes forwarding. |
+| 37% in `read-replicas-off` | The same seed gave 99.5% on 20 shared cores. On 5 exclusive cores, three of its phases saved 9 to 73% of their writes, and replica threads waited three to ten times as long as they ran. | Lack of CPU: the scenario runs 11 JVMs |
+| No report from `read-replicas` | The same seed passed, after 6.5 minutes of load and 4.2 of judging on one thread. The comparison of scans was quadratic. | Probably the judging on a slower machine; a hang is not excluded. Checks now run in four processes, and a load that does not stop is aborted with its stacks. |
+| Port conflicts | With the same seeds, `operations` passed. Both `near-cache` scenarios passed every safety check, final reads included, at load averages near 100. They missed deadlines, and one missed availability by a write (98.6%), while the clients themselves were stalled for up to 9 s. | `run` now refuses ports in the ephemeral range. |
+
+**A wrong guess:** that `secure` failed because its clients were starved, and so sent an old `CLOCK`. With a scheduling group each, they were never stalled, and *more* writes failed: 33, 93 and 47.
+
+### Anti-entropy without damage
+It called a row settled 5 s after its *stamp*. A write that is pending for longer is committed later, and then differs between replicas while its votes travel.
+
+- On three real nodes, a's outgoing links were cut for 8.5 s after a write, and c's link to b for 1 s longer. Anti-entropy repaired rows in 4 of 8 rounds. Without it, all 8 converged alike.
+- `read-replicas-off` logged a repair at three nodes. A voter had just restarted, and scans show two of its writes becoming visible 15 to 20 s after their stamps. The log does not name the key.
+
+So no repair was needed. But anti-entropy could have hidden a real loss from the final reads, so five scenarios now run without it. `five-no-repair` converged and lost nothing, in a run that fell to 2% availability.
+
+### A cached row that outlives a newer answer
+`higher-version-keeps-the-cached-row` needs a newer answer that cannot replace the row, and a hit within the old lease of 12 ms.
+
+| attempt | violations |
+| --- | --- |
+| Each read at confidence 1 is followed, in its callback, by one that can hit; a write every 25 ms | 0: the answer replaced the row |
+| And 2% loss, 10 ms of jitter and short pauses (`alternate_misses_and_hits`) | 20 with read replicas, 1 without |
+
+## Purging, moving slots and key turnover
+The phases were written from the issue, the interface and the authors' notes, before the features ran. Four gaps in the traffic and the checks had to close first:
+
+- Every delete followed its write at once, so no old disk held a row that could return. `turnover_load.py` deletes after up to 30 s, rewrites or backfills around the purge, and reads for a minute more.
+- A lost row reads as nil with the purge bound, which is *higher* than its version, so every comparison of versions passes. `check_purged_keys` demands a delete between the two.
+- The feed's reader was never late. `mirror_load.py` scans, waits for up to five retentions, applies the changes, and has its copy checked as an export.
+- Clients knew only the first nodes. `roaming_load.py` takes its sessions to the added ones.
+
+The first version sent backfills throughout, and a backfill defers every purge. They now pause until the first one. Their documented refusal afterwards is left out of availability, in purging scenarios only.
+
+| finding | evidence | outcome |
+| --- | --- | --- |
+| After a shrink, a restarted node closed every connection that named a moved key, and still said `PONG` | 3,982 exceptions and 32,000 lost requests. It looked up the removed shard's write fence. | Fixed. The check now also fails on a runtime exception in a log. |
+| A Java write got `UNAVAILABLE` in a move without a fault | 2 in five moves on idle cores, after 617 and 872 ms of 1,000: `BEFORE` passed during the handoff | Fixed in `da44110` |
+| Anti-entropy copied moved rows back to source voters that had dropped them | 44,240 rows in one run, without a wrong answer | Fixed; none in the last run |
+| After a cut of 10 s, the healed node accepts writes whose votes wait behind the backlog | On loaded cores, 267 got `UNKNOWN` within 1.1 s, and 138 reads `DEADLINE`. On idle cores they took up to 421 ms. | Open. After a pause, a node forwards such writes. |
+
+Can these scenarios fail? Each planted bug ran once, with one phase:
+
+| bug | phase | violations |
+| --- | --- | --- |
+| `old-disk-kept-after-a-purge` | `restore_region_from_before_purge` | 7 stale answers, 43 returned rows in copies, and unequal digests |
+| A source keeps the rows of slots that left | `restore_disks_from_before_moves` of `moves-purge` | 202 stale answers, 13 rows in copies, and unequal digests |
+| The same | `reshard_without_fault` | None: without a purge, the tombstones come back with the slots |

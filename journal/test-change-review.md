@@ -102,3 +102,12 @@ Reviewed by reading, by the same model.
 | `StoppedClockTest` replaces `ClockConfirmationTest` (`e0a5a26`) | Stricter on answers | It lost the confirmation beside a silent peer; `80175a9` restored that. |
 | The adaptive hold test's warm-up is 90 s instead of 45 (`30e8b28`) | **Weaker** | It is the second increase after a failure. The evaluation already used 90 s and no safety assertion changed, but no test now bounds the release at 45 s. |
 | The client's engine counts as one slice (`a29ced4`) | Slightly weaker | Ignoring its inner dependencies also hides a cycle from one of its packages through the cache to another. A new rule now forbids that. |
+
+## Tests beside the moves and the pacer
+Reviewed by reading, by the same model.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| `SlotMoveTest` times only single writes (`83438e6`) | **Weaker** than its reason requires | The simulated transport delays batches with or without a move. Turning that loss off would have kept them under the limit; now no simulated test bounds a batch in a handoff. |
+| `RedundancyTest` (`dbbc3ea`, `29303e9`) | Stricter | The late share must be below 0.1% instead of 0.5%, at three rates and in bursts. The deleted case tested a rule that is gone. Two expected copy counts followed the mechanism. |
+| `BulkCeilingTest` replaces `BulkRateTest` (`dbbc3ea`) | As strict beside reads, **weaker** without | Two cases keep their limits. The case that a load without reads fills 90% of a bottleneck was deleted, and that commit adds no equivalent for the pacer. |

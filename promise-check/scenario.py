@@ -407,6 +407,7 @@ def list_phases(
     if scenario.is_resharding():
         reshard_faults = ReshardFaults(cluster, recorder, seed)
         phases = reshard_faults.list_phases(has_node_faults=scenario.phase_set == "moves")
+        phases.append(faults.freeze_nodes)  # The negative controls need a long outage.
         last_phases = [reshard_faults.grow_for_final_reads]
     random.Random(seed).shuffle(phases)
     if scenario.has_java_load:
