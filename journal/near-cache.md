@@ -149,7 +149,17 @@ Thousands of items/s per node core within 10 ms: 500,000 keys, three reading cli
 The second series gives no ratio: the host withheld 60, 355 and 125 CPU-seconds from the old build's runs, and 2, 288 and 59 from the new one's. Best against best over both series is **1.8** and **1.3**.
 
 Three quarters of the items were hits, but the cache removes no write, and each node applies 9 writes per 100 reads of its region. Near capacity the replica thread is as busy as the I/O thread, or busier.
-Many searches also ended at one stall, with cores to spare and often the compiler running; a second search usually got further. Longer warm-ups and trials would settle the ratio.
+Many searches also ended at one stall, with cores to spare and often the compiler running; a second search usually got further. Others ended with the generator itself late, so its heap is now touched at the start.
+
+With that change in both builds, and under 2 s of steal per run:
+
+| cores per node | 72d2396 | ee4f264 with the cache | ratio of medians |
+| --- | --- | --- | --- |
+| 1 | 133, 202, 133 | 397, 432, 556 | 3.2 |
+| 2 | 112, 133, 240 | 186, 261, 261 | **1.96** |
+
+Both sizes end below 600,000 items/s, which come with 54,000 writes/s, and the larger node then used only 1.3 cores. That limit was not identified.
+In the same runs a hit among 100,000 keys had p50 461 to 563 ns and p99 1.0 to 1.5 µs, and 16 threads made 22 to 27 million a second.
 
 ### Valkey behind Lettuce's cache
 
