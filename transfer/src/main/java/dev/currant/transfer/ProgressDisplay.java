@@ -107,8 +107,19 @@ public final class ProgressDisplay implements InputListener {
         .setUpdateIntervalMillis(terminal ? TERMINAL_INTERVAL_MILLIS : LOG_INTERVAL_MILLIS)
         .setConsumer(
             new DelegatingProgressBarConsumer(renderer, BAR_WIDTH_CHARACTERS) {
+              // The library's thread can still draw after the bar was closed.
+              private boolean closed;
+
               @Override
-              public void close() {
+              public synchronized void accept(String text) {
+                if (!closed) {
+                  super.accept(text);
+                }
+              }
+
+              @Override
+              public synchronized void close() {
+                closed = true;
                 if (terminal) {
                   output.println();
                   output.flush();
