@@ -539,3 +539,35 @@ Can these scenarios fail? Each planted bug ran once, with one phase:
 | `old-disk-kept-after-a-purge` | `restore_region_from_before_purge` | 7 stale answers, 43 returned rows in copies, and unequal digests |
 | A source keeps the rows of slots that left | `restore_disks_from_before_moves` of `moves-purge` | 202 stale answers, 13 rows in copies, and unequal digests |
 | The same | `reshard_without_fault` | None: without a purge, the tombstones come back with the slots |
+
+## The check around ee4f264
+Each ran once with a random seed. **Eleven runs passed, two failed, and two gave no report.** No run had a wrong answer, and none with final reads lost a write.
+Two later commits changed the system (`1176f3b`, `5ce1213`), so **the check has to be repeated.**
+
+| scenario | commit | cores | seed | reads | lowest availability | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `purge` | 8cec551 | 8 | 7096 | 3,061,023 | 99.78% | Passed |
+| `purge-read-replicas` | 8cec551 | 8 | 22782 | 2,761,203 | 99.79% | Passed |
+| `migration` | 8cec551 | 8 | 9197 | 2,183,603 | 99.96% | Passed |
+| `secure` | 8cec551 | 8 | 14914 | 1,727,369 | 99.80% | Passed |
+| `five-no-repair` | 8cec551 | 8 | 16799 | 1,720,185 | 99.56% | Passed |
+| `always` | 8cec551 | 8 | 6141 | 1,426,254 | 99.77% | Passed |
+| `bulk` | 8cec551 | 8 | 1252 | 1,295,414 | 99.83% | Passed |
+| `operations` | 8cec551 | 8 | 8945 | 676,268 | 99.71% | Passed |
+| `upgrade` | ee4f264 | 11 | 4554 | 722,615 | 99.74% | Passed |
+| `upgrade-mixed` | ee4f264 | 11 | 13987 | 774,688 | 99.98% | Passed |
+| `moves-purge`, three of seven phases | ee4f264 | 11 | 29961 | 2,598,330 | 99.98% | Passed |
+| `reshard` | 68ab290 | 11 | 29611 | 5,993,527 | 100% | **Failed** only coverage: it had no outage for the negative controls. It now freezes a node. |
+| `read-replicas` | 8cec551 | 8 | 8300 | 3,318,000 | **0%** | **Failed**, and had no final reads |
+| `near-cache` | 8cec551 | 8 | | | | Stopped before its report |
+| `moves` | 68ab290 | 11 | | | | Stopped during its judging |
+
+`read-replicas` missed availability in three phases in which JVMs had just started, which resembles the lack of CPU above. It then ended on a second failure, **which is open: the shard never became idle.**
+That repeats on 11 cores, with no read arriving and no entry pending. It costs CPU time, and its cause is not isolated. The last phase alone does become idle.
+
+```sh
+promise-check/run --scenario read-replicas --seed 8300 --set warm_up=false --phase restore_old_disks \
+  --phase cut_one_link --phase load_behind_paused_client --phase end_idle_periods
+```
+
+Not run: `five`, `off`, `adaptive`, `small-buffers`, `replacement`, `near-cache-small`, `read-replicas-off` and `moves-read-replicas`.
