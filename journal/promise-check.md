@@ -571,3 +571,6 @@ promise-check/run --scenario read-replicas --seed 8300 --set warm_up=false --pha
 ```
 
 Not run: `five`, `off`, `adaptive`, `small-buffers`, `replacement`, `near-cache-small`, `read-replicas-off` and `moves-read-replicas`.
+
+One short run included both later commits: `moves-purge` at d5f222a, seed 1067, with only `freeze_nodes` and `isolate_region_across_move`, on 11 busy cores. Its 1,498,093 reads passed every safety check,
+and availability was 99.92%. **It failed deadlines,** with 424 late replies. The three printed ones came from a node that had just woken; the cause was not examined.
