@@ -61,7 +61,7 @@ Seeds 0 to 7,999 at 747edac used at most 27% of a shard's share. Two failed, and
 | 852 | 25 of 2,277 requests failed, with a round trip of 235 ms, a heartbeat of 20 ms and socket buffers of 45 packets. The streams measured 8% loss on a lossless network and sent four copies, which probably feeds the overflow. | **Open.** The seed passes before and after that commit, by chance. |
 
 ### With slot moves and purges
-About 90,000 seeds at 8cec5510 had four failures. Each fix moves the seeds, so the second and third have scripts that fail without their fix.
+About 90,000 seeds at 8cec5510 had four failures. Each fix moves the seeds, so the second and third have scripts that fail without their fix. With the fixes, all 100,000 ran, and only the fourth failed.
 
 | seed | cause | state |
 | --- | --- | --- |
