@@ -564,6 +564,7 @@ Two later commits changed the system (`1176f3b`, `5ce1213`), so **the check has 
 
 `read-replicas` missed availability in three phases in which JVMs had just started, which resembles the lack of CPU above. It then ended on a second failure, **which is open: the shard never became idle.**
 That repeats on 11 cores, with no read arriving and no entry pending. It costs CPU time, and its cause is not isolated. The last phase alone does become idle.
+In one sample the voters were idle, and all three read replicas were in urgent mode with no waiting read and no lease, which points to `HeartbeatPolicy.isDegraded`.
 
 ```sh
 promise-check/run --scenario read-replicas --seed 8300 --set warm_up=false --phase restore_old_disks \
