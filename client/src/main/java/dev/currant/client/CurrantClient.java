@@ -3,6 +3,7 @@ package dev.currant.client;
 import dev.currant.client.internal.MultiplexingClient;
 import dev.currant.client.internal.loop.Blocking;
 import dev.currant.protocol.ChangeCursor;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,6 +51,14 @@ public interface CurrantClient extends Commands, AutoCloseable {
    * was acknowledged before the call.
    */
   long fetchVersionBound(RequestOptions options);
+
+  /**
+   * As {@link #fetchVersionBound}, but with one bound per slot range, by its first slot. Each is
+   * its own shard's clock, so a shard whose clock is ahead raises no other shard's bound.
+   */
+  default NavigableMap<Integer, Long> fetchVersionBounds(RequestOptions options) {
+    throw new UnsupportedOperationException(getClass() + " does not implement fetchVersionBounds");
+  }
 
   /**
    * Returns a cursor whose changes include every write that is sent after this call, and every one

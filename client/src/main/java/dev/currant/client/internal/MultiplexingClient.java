@@ -17,6 +17,8 @@ import dev.currant.client.internal.routing.RouterTable;
 import dev.currant.client.internal.session.ClientSession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The implementation of {@link CurrantClient}: starts and stops its threads. */
@@ -107,7 +109,20 @@ public final class MultiplexingClient implements CurrantClient {
 
   @Override
   public long fetchVersionBound(RequestOptions options) {
-    return new ClientSession(context.topology, routerTable).fetchVersionBound(options);
+    return Collections.max(fetchVersionBounds(options).values());
+  }
+
+  @Override
+  public NavigableMap<Integer, Long> fetchVersionBounds(RequestOptions options) {
+    while (true) {
+      int generation = routerTable.getRoutes().generation;
+      NavigableMap<Integer, Long> bounds =
+          new ClientSession(context.topology, routerTable).fetchVersionBounds(options);
+      // A new slot map has other ranges, and merges the session's tokens of all shards.
+      if (routerTable.getRoutes().generation == generation) {
+        return bounds;
+      }
+    }
   }
 
   @Override

@@ -27,11 +27,12 @@ import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -163,19 +164,23 @@ public final class ClientSession implements Session {
   }
 
   /** A scan waits until its replica is current, so its token covers the whole shard. */
-  public long fetchVersionBound(RequestOptions options) {
+  public NavigableMap<Integer, Long> fetchVersionBounds(RequestOptions options) {
     SlotRoutes routes = getRoutes();
-    List<CompletableFuture<ScanPage>> pages = new ArrayList<>();
+    Map<Integer, CompletableFuture<ScanPage>> pagesByFirstSlot = new TreeMap<>();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
       if (slot == 0 || !routes.getRouter(slot).equals(routes.getRouter(slot - 1))) {
-        pages.add(scanAsync((long) slot << Integer.SIZE, 1, options));
+        pagesByFirstSlot.put(slot, scanAsync((long) slot << Integer.SIZE, 1, options));
       }
     }
-    pages.forEach(page -> Blocking.awaitResult(() -> page));
-    SessionToken token = topology.createEmptyToken();
-    byte[] text = exportToken().getBytes(StandardCharsets.US_ASCII);
-    token.mergeText(text, 0, text.length);
-    return token.getHighestClock() | Versions.REPLICA_INDEX_MASK;
+    NavigableMap<Integer, Long> bounds = new TreeMap<>();
+    pagesByFirstSlot.forEach(
+        (slot, page) -> {
+          Blocking.awaitResult(() -> page);
+          SessionToken token = topology.createEmptyToken();
+          tokens.getShardToken(routes.getRouter(slot)).mergeInto(token);
+          bounds.put(slot, token.getHighestClock() | Versions.REPLICA_INDEX_MASK);
+        });
+    return bounds;
   }
 
   /** Returns one batcher per shard. */
