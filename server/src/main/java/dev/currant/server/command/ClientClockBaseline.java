@@ -29,6 +29,9 @@ final class ClientClockBaseline {
   /** The probes have shown that the client's clock is at least this far behind the wall clock. */
   private long provenSkewNanos;
 
+  /** The probes have shown that local time minus the client's clock is at least this. */
+  private long lowestOffsetNanos = Long.MIN_VALUE;
+
   private long windowStartNanos;
   private long currentMinimumNanos;
   private long previousMinimumNanos;
@@ -68,6 +71,20 @@ final class ClientClockBaseline {
       provenSkewNanos = Math.max(provenSkewNanos, ageNanos - (arrivalNanos - earliestSendNanos));
     }
     return Math.max(provenSkewNanos, ageNanos) - provenSkewNanos;
+  }
+
+  /**
+   * Returns the longest time for which the probes allow a request to have been queued. {@link
+   * #measureQueuedNanos} exceeds it for up to two windows after a stop of the client's clock.
+   */
+  long measureMaxQueuedNanos(long arrivalNanos, long clientClockNanos) {
+    if (earliestSendNanos == Times.DISTANT_PAST) {
+      return Long.MAX_VALUE;
+    }
+    long delayNanos = arrivalNanos - clientClockNanos;
+    lowestOffsetNanos =
+        Math.min(delayNanos, Math.max(lowestOffsetNanos, earliestSendNanos - clientClockNanos));
+    return Math.max(0, delayNanos - lowestOffsetNanos);
   }
 
   long measureQueuedNanos(long arrivalNanos, long clientClockNanos) {

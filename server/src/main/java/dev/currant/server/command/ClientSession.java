@@ -1,9 +1,6 @@
 package dev.currant.server.command;
 
-import dev.currant.core.api.ClientClockTracker;
 import dev.currant.core.api.LeaseCursor;
-import dev.currant.core.api.ReplicaReader;
-import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.Connection;
@@ -24,6 +21,7 @@ final class ClientSession implements CommandHandler {
   final ClientActivity activity;
   final LeaseCursor leaseCursor = new LeaseCursor();
   final ClientClockBaseline clockBaseline = new ClientClockBaseline();
+  final ClientClock clientClock = new ClientClock();
   final RefusedModes refusedModes = new RefusedModes();
   @Nullable String name;
 
@@ -35,8 +33,6 @@ final class ClientSession implements CommandHandler {
   final ClientRedirector.Quota redirectQuota = new ClientRedirector.Quota();
 
   private final CommandExecutor executor;
-  private @Nullable ReplicaReader trackedReader;
-  private @Nullable ClientClockTracker clockTracker;
 
   ClientSession(
       long id,
@@ -89,13 +85,5 @@ final class ClientSession implements CommandHandler {
       clockBaseline.convertToLocalNanos(clientClockNanos).ifPresent(input::observeSendTime);
     }
     return queuedNanos;
-  }
-
-  void applyClientClock(ReplicaReader reader, long clientClockNanos, RequestOptions options) {
-    if (clockTracker == null || !reader.equals(trackedReader)) {
-      trackedReader = reader;
-      clockTracker = reader.createClientClockTracker();
-    }
-    clockTracker.applyClientClock(clientClockNanos, options);
   }
 }

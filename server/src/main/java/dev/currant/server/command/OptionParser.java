@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Limits;
@@ -23,6 +24,7 @@ final class OptionParser {
     DEADLINE,
     SESSION,
     CLOCK,
+    ORIGINCLOCK,
     AFTER,
     BEFORE,
     MAXVALUE,
@@ -44,7 +46,13 @@ final class OptionParser {
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final RepeatedOptions repeatedOptions;
+  private final OriginClocks originClocks = new OriginClocks();
+  private boolean hasOriginClock;
   private long queuedNanos;
+
+  /** As {@link #queuedNanos}, without the time that the sender's clock is known to have lost. */
+  private long correctedQueuedNanos;
+
   private long clientClockNanos = NO_CLOCK;
 
   OptionParser(Arguments arguments, RequestSettings settings, Dispatcher dispatcher) {
@@ -81,6 +89,8 @@ final class OptionParser {
   /** Forgets the previous command's {@code CLOCK}. */
   void resetParser() {
     queuedNanos = 0;
+    correctedQueuedNanos = 0;
+    hasOriginClock = false;
     clientClockNanos = NO_CLOCK;
   }
 
@@ -118,6 +128,10 @@ final class OptionParser {
       case CONFIDENCE -> parseConfidence(index + 1);
       case SESSION -> parseToken(index + 1);
       case CLOCK -> parseClock(session, index + 1);
+      case ORIGINCLOCK -> {
+        parseOriginClock(session, index + 1);
+        return index + 3;
+      }
       case AFTER ->
           settings.options.afterClock =
               Math.max(settings.options.afterClock, parseNanos(index + 1, option));
@@ -148,6 +162,10 @@ final class OptionParser {
    * limit: a queue that grew to the whole limit would let every answer arrive too late.
    */
   void chargeQueuedTime(boolean write) {
+    // The correction assumes one HEALTH at a time, and only BEFORE protects a write otherwise.
+    if (!write || settings.options.beforeClock != WriteFence.NO_BEFORE_CLOCK) {
+      queuedNanos = Math.min(queuedNanos, correctedQueuedNanos);
+    }
     long timeoutNanos = settings.options.timeoutNanos;
     if (queuedNanos >= timeoutNanos) {
       throw new CommandException(
@@ -215,10 +233,37 @@ final class OptionParser {
   private void parseClock(ClientSession session, int index) {
     clientClockNanos = parseNanos(index, Option.CLOCK);
     queuedNanos = session.measureQueuedNanos(settings.arrivalNanos, clientClockNanos);
+    correctedQueuedNanos =
+        session.clockBaseline.measureMaxQueuedNanos(settings.arrivalNanos, clientClockNanos);
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
+    applyClock(session.clientClock, clientClockNanos);
+  }
+
+  private void parseOriginClock(ClientSession session, int index) {
+    if (index + 1 == arguments.getCount()) {
+      throw new CommandException("option ORIGINCLOCK needs an id and a clock");
+    }
+    long originId = arguments.parseInteger(index, "ORIGINCLOCK", 0, Long.MAX_VALUE);
+    applyClock(
+        originClocks.resolveClock(session.id, originId), parseNanos(index + 1, Option.ORIGINCLOCK));
+    hasOriginClock = true;
+  }
+
+  /** Of a forwarded request's two clocks, either may have stopped together with the local one. */
+  private void applyClock(ClientClock clock, long clockNanos) {
     LocalReplicaView replica = dispatcher.getServingView();
     if (replica != null) {
-      session.applyClientClock(replica.reader(), clientClockNanos, settings.options);
+      RequestOptions options = settings.options;
+      long otherLostNanos = options.lostNanos;
+      boolean isOtherProven =
+          options.provenByEcho || settings.originClockId == RequestSettings.NO_ORIGIN_CLOCK;
+      clock.applyClock(replica.reader(), clockNanos, options);
+      options.lostNanos = Math.max(options.lostNanos, otherLostNanos);
+      options.provenByEcho &= isOtherProven;
+    }
+    if (!hasOriginClock) {
+      settings.originClockId = clock.id;
+      settings.originClockNanos = clockNanos;
     }
   }
 }

@@ -213,6 +213,11 @@ final class RemoteCalls {
       addArgument("EPOCH");
       addArgument(epoch);
     }
+    if (settings.originClockId != RequestSettings.NO_ORIGIN_CLOCK) {
+      addArgument("ORIGINCLOCK");
+      addArgument(settings.originClockId);
+      addArgument(settings.originClockNanos);
+    }
     addArgument("SESSION");
     writer.writeToken(settings.token);
     ForwardedRequest request =

@@ -11,6 +11,8 @@ import dev.currant.server.resp.Confidence;
  * that outlives its command has a copy.
  */
 public final class RequestSettings {
+  public static final long NO_ORIGIN_CLOCK = 0;
+
   private static final int DEFAULT_BILLIONTHS = 999_000_000;
   private static final double DEFAULT_CONFIDENCE = Confidence.convertToDouble(DEFAULT_BILLIONTHS);
   private static final long DEFAULT_TIMEOUT_NANOS = 1_000_000_000;
@@ -43,6 +45,12 @@ public final class RequestSettings {
   /** The reply has the length of a longer value instead of the value. */
   public int maxReplyValueBytes;
 
+  /** The client's {@code CLOCK}, which a forwarded request carries as {@code ORIGINCLOCK}. */
+  public long originClockNanos;
+
+  /** Identifies that clock, or is {@link #NO_ORIGIN_CLOCK}. */
+  public long originClockId;
+
   public long arrivalNanos;
 
   /** The I/O thread's stall count before the command can have been sent. */
@@ -65,6 +73,7 @@ public final class RequestSettings {
     maxReplyValueBytes = Limits.MAX_VALUE_BYTES;
     monotonic = false;
     explicitDeadline = false;
+    originClockId = NO_ORIGIN_CLOCK;
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
     options.bulk = false;
@@ -84,6 +93,8 @@ public final class RequestSettings {
     maxReplyValueBytes = source.maxReplyValueBytes;
     monotonic = source.monotonic;
     explicitDeadline = source.explicitDeadline;
+    originClockId = source.originClockId;
+    originClockNanos = source.originClockNanos;
     options.confidence = source.options.confidence;
     options.quorum = source.options.quorum;
     options.bulk = source.options.bulk;
@@ -112,6 +123,8 @@ public final class RequestSettings {
     copy.maxReplyValueBytes = maxReplyValueBytes;
     copy.monotonic = monotonic;
     copy.explicitDeadline = explicitDeadline;
+    copy.originClockId = originClockId;
+    copy.originClockNanos = originClockNanos;
     copy.arrivalNanos = arrivalNanos;
     copy.stallCount = stallCount;
     return copy;
