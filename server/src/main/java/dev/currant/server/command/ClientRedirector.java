@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves Redis Cluster clients to the region's other copy of the shard just before this node stops.
  * Nothing tells such a client from a standalone one, to which {@code MOVED} is an error. So a
- * connection gets only a few redirects, and none once it has named another shard's key during the
- * shutdown. Thread-safe.
+ * connection gets only a few redirects, and none once it has named another shard's key.
+ *
+ * <p>Only reads are redirected, since a client may repeat a redirected write after a later one. See
+ * journal/bug-01-redirect-order.md. Thread-safe.
  */
 public final class ClientRedirector {
   /** redis-py reloads its slot map after this many redirects at most. */
@@ -25,6 +27,14 @@ public final class ClientRedirector {
     private boolean standalone;
     private int redirectCount;
     private long lastRedirectNanos;
+
+    /**
+     * If true, the connection's writes must be refused: nothing orders them with the commands that
+     * its client now sends to the other copy.
+     */
+    boolean hasRedirected() {
+      return redirectCount > 0;
+    }
   }
 
   private volatile @Nullable Address target;
@@ -34,6 +44,10 @@ public final class ClientRedirector {
 
   public boolean hasRedirected() {
     return redirected;
+  }
+
+  boolean isRedirecting() {
+    return target != null;
   }
 
   public void startRedirects(Address address, long nowNanos) {
@@ -49,7 +63,7 @@ public final class ClientRedirector {
         lastCommandNanos + IDLE_TIMEOUT_NANOS - nowNanos);
   }
 
-  /** Returns the error for a command on {@code slot} at a leaving node, or null to execute it. */
+  /** Returns the error for a read of {@code slot} at a leaving node, or null to execute it. */
   @Nullable String findRedirect(Quota quota, int slot, boolean ownsSlot, long nowNanos) {
     Address address = target;
     quota.standalone |= !ownsSlot;

@@ -2,7 +2,6 @@ package dev.currant.server.command;
 
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
-import dev.currant.protocol.Slots;
 import dev.currant.server.config.Topology;
 import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.Connection;
@@ -42,7 +41,6 @@ public final class CommandExecutor {
       new @Nullable CommandType[ParsedCommands.MAX_COMMAND_COUNT];
 
   private final boolean[] taggedFlags = new boolean[ParsedCommands.MAX_COMMAND_COUNT];
-  private boolean leaving;
   private boolean draining;
 
   public CommandExecutor(NodeServices services, IoThread thread) {
@@ -62,7 +60,9 @@ public final class CommandExecutor {
     settings = new RequestSettings(taggedToken);
     recorder = new CommandRecorder(services.metrics(), arguments, dispatcher);
     BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
-    keyCommands = new KeyCommands(arguments, writer, settings, dispatcher, blockingTasks);
+    keyCommands =
+        new KeyCommands(
+            arguments, writer, settings, dispatcher, blockingTasks, services.redirector());
     connectionCommands =
         new ConnectionCommands(arguments, writer, services.credentials().clientPasswords());
     clusterCommands = new ClusterCommands(arguments, writer, services, thread.getEventLoop());
@@ -91,7 +91,6 @@ public final class CommandExecutor {
     session.activity.lastInputNanos = nowNanos;
     settings.options.clientId = session.id;
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
-    leaving = services.leaving().getAsBoolean();
     draining = services.draining().getAsBoolean();
     dispatcher.beginPipeline();
   }
@@ -159,7 +158,7 @@ public final class CommandExecutor {
     ErrorCode errorCode = null;
     try {
       ConnectionCommands.requirePermission(session, types[commandIndex]);
-      pendingReply = runCommand(session, validateCommand(types[commandIndex]));
+      pendingReply = runCommand(session, validateCommand(session, types[commandIndex]));
     } catch (CommandException exception) {
       writer.truncateBytes(bodyStart);
       errorCode = exception.getCode();
@@ -179,7 +178,7 @@ public final class CommandExecutor {
     return arguments.getCount() == 0 ? null : CommandType.NAMES.findConstant(arguments, 0);
   }
 
-  private CommandType validateCommand(@Nullable CommandType type) {
+  private CommandType validateCommand(ClientSession session, @Nullable CommandType type) {
     CommandException rejection = batch.getRejection();
     if (rejection != null) {
       throw rejection;
@@ -192,7 +191,8 @@ public final class CommandExecutor {
     if (!type.acceptsArgumentCount(arguments.getCount())) {
       throw type.createArityError();
     }
-    if (draining && type.access == CommandType.Access.WRITE) {
+    if (type.access == CommandType.Access.WRITE
+        && (draining || session.redirectQuota.hasRedirected())) {
       throw new CommandException(ErrorCode.UNAVAILABLE, "the node is shutting down");
     }
     return type;
@@ -200,30 +200,11 @@ public final class CommandExecutor {
 
   private @Nullable PendingReply runCommand(ClientSession session, CommandType type) {
     session.refusedModes.checkCommand(type);
-    if (leaving && tryRedirect(session, type)) {
-      return null;
-    }
     return switch (type.access) {
       case READ -> keyCommands.executeRead(session, type);
       case WRITE -> keyCommands.createWrite(session, type);
       case NONE -> runKeylessCommand(session, type);
     };
-  }
-
-  private boolean tryRedirect(ClientSession session, CommandType type) {
-    if (settings.tagged || type.firstKeyIndex == 0) {
-      return false;
-    }
-    int slot = Slots.computeSlot(arguments.copyBytes(type.firstKeyIndex));
-    String redirect =
-        services
-            .redirector()
-            .findRedirect(
-                session.redirectQuota, slot, dispatcher.ownsSlot(slot), settings.arrivalNanos);
-    if (redirect != null) {
-      writer.writeError(redirect);
-    }
-    return redirect != null;
   }
 
   private @Nullable PendingReply runKeylessCommand(ClientSession session, CommandType type) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
+import dev.currant.protocol.Slots;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.request.BatchWriteRequest;
 import dev.currant.server.request.BlockingTasks;
@@ -39,6 +40,7 @@ final class KeyCommands {
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final BlockingTasks blockingTasks;
+  private final ClientRedirector redirector;
   private final OptionParser optionParser;
   private final ReadCommands reads;
 
@@ -47,12 +49,14 @@ final class KeyCommands {
       RespWriter writer,
       RequestSettings settings,
       Dispatcher dispatcher,
-      BlockingTasks blockingTasks) {
+      BlockingTasks blockingTasks,
+      ClientRedirector redirector) {
     this.arguments = arguments;
     this.writer = writer;
     this.settings = settings;
     this.dispatcher = dispatcher;
     this.blockingTasks = blockingTasks;
+    this.redirector = redirector;
     this.optionParser = new OptionParser(arguments, settings, dispatcher);
     this.reads = new ReadCommands(arguments, writer, settings, dispatcher);
   }
@@ -97,6 +101,7 @@ final class KeyCommands {
       case CEXPLAIN -> {
         KeyLimits.getKeyLength(arguments, 1);
         optionParser.parseOptions(session, 2, false);
+        session.keyOrder.observeSlot(computeSlot(1));
         return new ExplainRequest(
             session.connection.getReplies(), dispatcher, settings, arguments.copyBytes(1));
       }
@@ -106,7 +111,35 @@ final class KeyCommands {
     }
     KeyLimits.checkKeyCount(endIndex - firstIndex);
     optionParser.parseOptions(session, endIndex, false);
+    if (redirector.isRedirecting() && tryRedirectRead(session, firstIndex, endIndex)) {
+      return null;
+    }
     return reads.readKeys(session, format, firstIndex, endIndex);
+  }
+
+  /** The client would repeat a read from the middle of a pipeline after the commands behind it. */
+  private boolean tryRedirectRead(ClientSession session, int firstIndex, int endIndex) {
+    if (settings.tagged || session.connection.hasLaterInput()) {
+      return false;
+    }
+    for (int index = firstIndex; index < endIndex; index++) {
+      session.keyOrder.observeSlot(computeSlot(index));
+    }
+    String redirect =
+        redirector.findRedirect(
+            session.redirectQuota,
+            computeSlot(firstIndex),
+            !session.keyOrder.hasForeignSlot(),
+            settings.arrivalNanos);
+    if (redirect != null) {
+      writer.writeError(redirect);
+    }
+    return redirect != null;
+  }
+
+  private int computeSlot(int keyIndex) {
+    return Slots.computeSlot(
+        arguments.getBuffer(), arguments.getOffset(keyIndex), arguments.getLength(keyIndex));
   }
 
   /** Validates the whole command before anything is written. */

@@ -41,6 +41,7 @@ public final class Connection {
   private int refusalCount;
   private boolean ignoringInput;
   private boolean closingWhenIdle;
+  private boolean hasLaterInput;
   private long receivedBytes;
   private long bulkBytesBeforeRead;
   private long lastReadNanos;
@@ -82,6 +83,11 @@ public final class Connection {
 
   public StalledInput getStalledInput() {
     return stalledInput;
+  }
+
+  /** Returns whether received bytes follow the command that is being executed. */
+  public boolean hasLaterInput() {
+    return hasLaterInput;
   }
 
   public boolean isOpen() {
@@ -245,7 +251,7 @@ public final class Connection {
       if (parsedEnd == position && batch.getCommandCount() == 0) {
         break;
       }
-      position = executeBatch(batch, parsedEnd);
+      position = executeBatch(batch, parsedEnd, end);
       if (parser.hasFailed()) {
         closeAfterReplies();
       }
@@ -266,13 +272,14 @@ public final class Connection {
     return ignoringInput ? end : position;
   }
 
-  private int executeBatch(ParsedCommands batch, int parsedEnd) {
+  private int executeBatch(ParsedCommands batch, int parsedEnd, int inputEnd) {
     thread.pollPacer.countCommands(batch.getCommandCount());
     handler.prepareBatch();
     for (int index = 0; index < batch.getCommandCount(); index++) {
       if (index > 0 && !canExecute()) {
         return batch.getEndPosition(index - 1);
       }
+      hasLaterInput = batch.getEndPosition(index) < inputEnd;
       handler.executeCommand(index);
       if (authentication.exceedsCommandLimit()) {
         closeAfterReplies();

@@ -11,6 +11,7 @@ import java.util.Map;
 public final class KeyOrder {
   private final Dispatcher dispatcher;
   private final Map<ByteBuffer, KeyLane> lanes = new HashMap<>();
+  private boolean hasForeignSlot;
 
   public KeyOrder(Dispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -21,7 +22,17 @@ public final class KeyOrder {
     return !lanes.isEmpty() && lanes.containsKey(ByteBuffer.wrap(buffer, offset, length));
   }
 
+  /** Returns whether the connection has ever named a key of another shard. */
+  public boolean hasForeignSlot() {
+    return hasForeignSlot;
+  }
+
+  public void observeSlot(int slot) {
+    hasForeignSlot = hasForeignSlot || !dispatcher.ownsSlot(slot);
+  }
+
   void addOperation(Operation operation) {
+    observeSlot(operation.slot);
     lanes
         .computeIfAbsent(
             ByteBuffer.wrap(operation.key), key -> new KeyLane(dispatcher, () -> lanes.remove(key)))
