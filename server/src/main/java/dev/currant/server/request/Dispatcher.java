@@ -68,7 +68,13 @@ public final class Dispatcher {
     this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder, this::getSlotMap);
     this.writeFence = forwarder.getWriteFence(config.getNode().shard());
     this.forwarder = forwarder;
-    this.handoffQueue = new HandoffQueue(this, thread.getEventLoop());
+    this.handoffQueue =
+        new HandoffQueue(
+            this::beginPipeline,
+            this::isInHandoff,
+            this::ownsSlot,
+            this::resumeWrite,
+            thread.getEventLoop());
     this.shardIndex = config.getNode().shard();
     this.memberId = config.getReplicaConfig().replicaIndex();
     this.hasReplacedNode = config.getNode().joinedVersion() > 0 && !isReadReplica;
@@ -230,7 +236,7 @@ public final class Dispatcher {
 
   void attemptOperation(Operation operation, long nowNanos) {
     if (!rejectLateOperation(operation, nowNanos)
-        && !(operation.write && handoffQueue.tryDeferWrite(operation))) {
+        && !(operation.write && handoffQueue.tryDeferWrite(operation, /* refused= */ false))) {
       routeOperation(operation, nowNanos);
     }
   }
@@ -257,6 +263,7 @@ public final class Dispatcher {
     RequestOptions options = copyOptions(settings, operation.deadlineNanos - nowNanos);
     if (operation.write) {
       operation.coordinator = replica;
+      handoffQueue.recordSubmission(operation);
       replica
           .instance()
           .replica()
@@ -308,7 +315,7 @@ public final class Dispatcher {
 
   private void forwardOperation(Operation operation, @Nullable String refusal) {
     RequestSettings settings = operation.request.settings;
-    if ((settings.local || operation.overlapping) && !hasMovedAway(operation.slot, settings)) {
+    if (operation.isOrdered() && !hasMovedAway(operation.slot, settings)) {
       String detail = refusal == null ? describeRefusal(operation.slot) : refusal;
       operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
     } else if (settings.local && settings.usesLeases && !operation.write) {
@@ -336,7 +343,7 @@ public final class Dispatcher {
     if (code != ErrorCode.UNAVAILABLE) {
       finishAttempt(operation, Outcome.createFailure(code, message));
     } else if (!rejectLateOperation(operation, System.nanoTime())
-        && !(operation.write && handoffQueue.tryDeferWrite(operation))) {
+        && !(operation.write && handoffQueue.tryDeferWrite(operation, /* refused= */ true))) {
       forwardOperation(operation, message);
     }
   }
@@ -430,6 +437,7 @@ public final class Dispatcher {
     public void onSuccess(Long version) {
       executeTask(
           () -> {
+            handoffQueue.recordOutcome(operation, /* mayHaveVersion= */ true);
             mergeSessionClock(operation.request.settings.token, replica);
             operation.completeOperation(Outcome.createWrite(version));
           });
@@ -438,7 +446,11 @@ public final class Dispatcher {
     @Override
     public void onFailure(ErrorCode code, String message) {
       recordWriteFailure(code, replica);
-      executeTask(() -> handleLocalFailure(operation, code, message));
+      executeTask(
+          () -> {
+            handoffQueue.recordOutcome(operation, code == ErrorCode.UNKNOWN);
+            handleLocalFailure(operation, code, message);
+          });
     }
   }
 }

@@ -1,17 +1,28 @@
 package dev.currant.server.request;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
  * The writes that wait for the handoff of their slot, and then continue in the order in which they
  * started. Bounded by the memory budget of their requests. Owned by one I/O thread.
+ *
+ * <p>The replica refuses a write of a moved slot only when it leaves the replica's own queue. So an
+ * ordered write is forwarded or repeated only once the replica has no other write of its slot.
  */
 final class HandoffQueue {
   private static final long CHECK_INTERVAL_MILLIS = 1;
@@ -21,7 +32,10 @@ final class HandoffQueue {
 
   private static final long EXPIRY_INTERVAL_NANOS = 10_000_000;
 
-  private final Dispatcher dispatcher;
+  private final Runnable pipelineStarter;
+  private final IntPredicate isInHandoff;
+  private final IntPredicate ownsSlot;
+  private final ObjLongConsumer<Operation> resumer;
   private final ScheduledExecutorService eventLoop;
 
   /** The replica's refusal of a write can arrive after a later write was queued. */
@@ -31,37 +45,100 @@ final class HandoffQueue {
   /** Empty exactly while no check is scheduled. */
   private final BitSet queuedSlots = new BitSet();
 
+  /** By slot, the writes that the replica has not answered yet. */
+  private final int[] submittedCounts = new int[Slots.SLOT_COUNT];
+
+  /** By slot, the ordered writes that wait until its count is zero. */
+  private final Map<Integer, List<Operation>> blockedWrites = new HashMap<>();
+
   private long lastExpiryNanos = System.nanoTime();
 
-  HandoffQueue(Dispatcher dispatcher, ScheduledExecutorService eventLoop) {
-    this.dispatcher = dispatcher;
+  HandoffQueue(
+      Runnable pipelineStarter,
+      IntPredicate isInHandoff,
+      IntPredicate ownsSlot,
+      ObjLongConsumer<Operation> resumer,
+      ScheduledExecutorService eventLoop) {
+    this.pipelineStarter = pipelineStarter;
+    this.isInHandoff = isInHandoff;
+    this.ownsSlot = ownsSlot;
+    this.resumer = resumer;
     this.eventLoop = eventLoop;
   }
 
-  /** Returns false if {@code write} need not wait. */
-  boolean tryDeferWrite(Operation write) {
-    if (!queuedSlots.get(write.slot) && !dispatcher.isInHandoff(write.slot)) {
+  /** Returns false if {@code write}, which the replica may have {@code refused}, need not wait. */
+  boolean tryDeferWrite(Operation write, boolean refused) {
+    if (!queuedSlots.get(write.slot)
+        && !isInHandoff.test(write.slot)
+        && !isBlocked(write, /* refused= */ false)) {
       return false;
     }
     if (queuedSlots.isEmpty()) {
       eventLoop.execute(this::checkWrites);
     }
     queuedSlots.set(write.slot);
-    writes.add(write);
+    if (isBlocked(write, refused)) {
+      blockWrite(write);
+    } else {
+      writes.add(write);
+    }
     return true;
   }
 
+  /** Counts {@code write} until {@link #recordOutcome}. */
+  void recordSubmission(Operation write) {
+    submittedCounts[write.slot]++;
+  }
+
+  /** Takes the replica's answers, in the order in which it gave them. */
+  void recordOutcome(Operation write, boolean mayHaveVersion) {
+    int submittedCount = --submittedCounts[write.slot];
+    List<Operation> blocked = blockedWrites.isEmpty() ? null : blockedWrites.get(write.slot);
+    if (blocked == null) {
+      return;
+    }
+    List<Operation> supersededWrites =
+        mayHaveVersion
+            ? removeWrites(
+                blocked,
+                other -> other.sequence < write.sequence && Arrays.equals(other.key, write.key))
+            : List.of();
+    if (submittedCount == 0) {
+      blockedWrites.remove(write.slot);
+      writes.addAll(blocked);
+    }
+    rejectWrites(
+        supersededWrites, "the replica refused the write, and took a later one of its key");
+  }
+
+  private boolean isBlocked(Operation write, boolean refused) {
+    return submittedCounts[write.slot] > 0
+        && write.isOrdered()
+        && (refused
+            || !ownsSlot.test(write.slot)
+            || (!blockedWrites.isEmpty() && blockedWrites.containsKey(write.slot)));
+  }
+
+  private void blockWrite(Operation write) {
+    blockedWrites.computeIfAbsent(write.slot, _ -> new ArrayList<>()).add(write);
+  }
+
   private void checkWrites() {
-    dispatcher.beginPipeline();
+    pipelineStarter.run();
     long nowNanos = System.nanoTime();
     if (nowNanos - lastExpiryNanos >= EXPIRY_INTERVAL_NANOS) {
       lastExpiryNanos = nowNanos;
       rejectLateWrites(nowNanos);
     }
     for (int count = 0; count < MAX_RESUMED_COUNT && canResumeWrite(); count++) {
-      dispatcher.resumeWrite(writes.remove(), nowNanos);
+      Operation write = writes.remove();
+      if (isBlocked(write, /* refused= */ false)) {
+        blockWrite(write);
+      } else {
+        resumer.accept(write, nowNanos);
+      }
     }
-    if (writes.isEmpty()) {
+    if (writes.isEmpty() && blockedWrites.isEmpty()) {
       queuedSlots.clear();
     } else if (canResumeWrite()) {
       eventLoop.execute(this::checkWrites);
@@ -72,7 +149,7 @@ final class HandoffQueue {
 
   /** A shard has one move at a time, so the first write stands for all. */
   private boolean canResumeWrite() {
-    return !writes.isEmpty() && !dispatcher.isInHandoff(writes.element().slot);
+    return !writes.isEmpty() && !isInHandoff.test(writes.element().slot);
   }
 
   /**
@@ -82,12 +159,21 @@ final class HandoffQueue {
   private void rejectLateWrites(long nowNanos) {
     Predicate<Operation> isLate =
         write -> write.deadlineNanos - nowNanos < 2 * EXPIRY_INTERVAL_NANOS;
-    List<Operation> lateWrites = writes.stream().filter(isLate).toList();
-    writes.removeIf(isLate);
-    for (Operation write : lateWrites) {
-      write.completeOperation(
-          Outcome.createFailure(
-              ErrorCode.UNAVAILABLE, "the slot's handoff outlasted the deadline"));
+    List<Operation> lateWrites = new ArrayList<>(removeWrites(writes, isLate));
+    blockedWrites.values().forEach(blocked -> lateWrites.addAll(removeWrites(blocked, isLate)));
+    rejectWrites(lateWrites, "the slot's handoff outlasted the deadline");
+  }
+
+  private static List<Operation> removeWrites(
+      Collection<Operation> source, Predicate<Operation> filter) {
+    List<Operation> removedWrites = source.stream().filter(filter).toList();
+    source.removeIf(filter);
+    return removedWrites;
+  }
+
+  private static void rejectWrites(List<Operation> rejectedWrites, String detail) {
+    for (Operation write : rejectedWrites) {
+      write.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
     }
   }
 }

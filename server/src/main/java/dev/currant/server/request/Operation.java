@@ -66,6 +66,11 @@ final class Operation {
     return outcome;
   }
 
+  /** Returns whether the sender relies on the order of this write and others of its key. */
+  boolean isOrdered() {
+    return request.settings.local || overlapping;
+  }
+
   int getSizeBytes() {
     return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
   }
