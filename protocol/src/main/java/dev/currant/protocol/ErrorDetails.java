@@ -11,6 +11,9 @@ public final class ErrorDetails {
   /** Follows {@code UNAVAILABLE} if the slot is moving, or has moved. Nothing was written. */
   public static final String SLOT_NOT_SERVED = "this replica does not serve the slot now";
 
+  /** Ends the {@code ERR} of a command, or of one of its keys, whose reply would be too large. */
+  public static final String REPLY_LIMIT_SUFFIX = " bytes; request fewer keys";
+
   public static final String FOREIGN_TOKEN = "session token belongs to another cluster";
 
   /** Follows {@code UNAVAILABLE} in one replica's reply to {@code CHANGES}. */

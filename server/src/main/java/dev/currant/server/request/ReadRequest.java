@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.RespWriter;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadRequest extends KeyRequest {
   public static final int MAX_REPLY_BYTES = 32 << 20;
   public static final String REPLY_LIMIT_ERROR =
-      "reply exceeds the limit of " + MAX_REPLY_BYTES + " bytes; request fewer keys";
+      "reply exceeds the limit of " + MAX_REPLY_BYTES + ErrorDetails.REPLY_LIMIT_SUFFIX;
 
   /** A waiting read copies a value of up to this size at once; it is about the read's own size. */
   private static final int MAX_EAGER_VALUE_BYTES = 1024;

@@ -6,6 +6,7 @@ import dev.currant.client.internal.request.BulkRequest;
 import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.Slots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,9 @@ public final class BulkBatcher {
   }
 
   public void addRow(BulkRow row) {
+    if (routes.generation > 0) {
+      routes.inheritWriteFences(Slots.computeSlot(row.key));
+    }
     BulkRequest request;
     synchronized (this) {
       waitingRows.add(row);
@@ -114,13 +118,18 @@ public final class BulkBatcher {
   }
 
   /** While no replica accepts a request, each batch in turn would wait for its whole deadline. */
-  private synchronized void refuseWaitingRows(CurrantException error) {
-    if (!waitingRows.isEmpty()) {
-      BulkRequest unsent = new BulkRequest(router, session, List.copyOf(waitingRows), waitingBytes);
+  private void refuseWaitingRows(CurrantException error) {
+    BulkRequest unsent;
+    synchronized (this) {
+      if (waitingRows.isEmpty()) {
+        return;
+      }
+      unsent = new BulkRequest(router, session, List.copyOf(waitingRows), waitingBytes);
       waitingRows.clear();
       waitingBytes = 0;
-      unsent.completeCall(error);
-      completionListener.accept(unsent);
     }
+    // Outside the lock, since this can add rows to other batchers.
+    unsent.completeCall(error);
+    completionListener.accept(unsent);
   }
 }

@@ -1,9 +1,11 @@
 package dev.currant.client.internal.bulk;
 
 import dev.currant.client.CurrantException;
+import dev.currant.client.internal.session.KeySequencer;
+import dev.currant.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
-/** One row of a {@link WindowedBulkWriter}. An I/O thread reads only its key and its value. */
+/** One row of a {@link WindowedBulkWriter}. An I/O thread uses only its key, value and group. */
 public final class BulkRow {
   private static final byte[] RELEASED = new byte[0];
 
@@ -24,6 +26,9 @@ public final class BulkRow {
   @Nullable CurrantException lastError;
   boolean finished;
 
+  /** Set before the first attempt. */
+  KeySequencer.@Nullable Group group;
+
   public BulkRow(Kind kind, long index, long keyHash, byte[] key, byte[] value) {
     this.kind = kind;
     this.index = index;
@@ -32,12 +37,27 @@ public final class BulkRow {
     this.value = value;
   }
 
+  /** Only BUSY and UNAVAILABLE guarantee that the attempt never appears. */
+  static boolean isRefusal(CurrantException error) {
+    return error.getCode() == ErrorCode.BUSY || error.getCode() == ErrorCode.UNAVAILABLE;
+  }
+
+  /** Lets later writes of the key start, without waiting for the writer's thread. */
+  public void finishAttempt(@Nullable CurrantException error) {
+    if (group != null) {
+      group.finishWrite(error != null && isRefusal(error));
+    }
+  }
+
   int getSizeBytes() {
     return key.length + value.length;
   }
 
   void markFinished() {
     finished = true;
+    if (group != null && lastError != null) {
+      group.discardRow();
+    }
     key = RELEASED;
     value = RELEASED;
   }

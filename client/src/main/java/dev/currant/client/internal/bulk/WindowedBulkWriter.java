@@ -6,9 +6,13 @@ import dev.currant.client.internal.loop.Blocking;
 import dev.currant.client.internal.request.BulkRequest;
 import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.session.ClientSession;
+import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,6 +40,9 @@ public final class WindowedBulkWriter implements BulkWriter {
   /** The growth per committed row after the first refusal; before it, the growth is one row. */
   private static final double SLOW_GROWTH_ROWS = 1.0 / 16;
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  private record Failure(long rowIndex, byte[] key, byte[] value, CurrantException error) {}
+
   private final ClientSession session;
   private final BooleanSupplier clientClosed;
   private final int maxWindowRows;
@@ -51,6 +58,11 @@ public final class WindowedBulkWriter implements BulkWriter {
   /** The rows from the first unfinished one on, at most {@code maxWindowRows}. */
   private final ArrayDeque<BulkRow> recentRows = new ArrayDeque<>();
 
+  /** These rows have left the window, so that a listener's own rows never wait for them. */
+  private final PriorityQueue<Failure> unreportedFailures =
+      new PriorityQueue<>(Comparator.comparingLong(Failure::rowIndex));
+
+  private boolean listenerRunning;
   private SlotRoutes routes;
   private List<BulkBatcher> batchers;
   private long highestCommittedVersion;
@@ -115,15 +127,17 @@ public final class WindowedBulkWriter implements BulkWriter {
       throw new IllegalArgumentException(
           key == null ? "key must not be null" : "value must not be null; deleteRow removes a key");
     }
+    if (listenerRunning && clientClosed.getAsBoolean()) {
+      // A listener that repeats failed rows would otherwise never end.
+      throw CurrantException.createForCode(ErrorCode.UNAVAILABLE, "the client is closed");
+    }
     CurrantException sizeError = ClientSession.checkWriteSize(key, value);
     if (sizeError != null) {
-      failedRowCount++;
-      failureListener.handleFailure(nextRowIndex++, key, value, sizeError);
+      unreportedFailures.add(new Failure(nextRowIndex++, key, value, sizeError));
+      reportFailures();
       return;
     }
-    while (!completedRequests.isEmpty()) {
-      handleCompletion(completedRequests.remove());
-    }
+    reportFailures();
     long keyHash = unfinishedKeys.computeHash(key);
     // An unfinished row with the same key blocks this one, so that the later row wins.
     while (!refusedRows.isEmpty()
@@ -143,6 +157,7 @@ public final class WindowedBulkWriter implements BulkWriter {
   @Override
   public void flushRows() throws InterruptedException {
     Blocking.checkBlockingAllowed();
+    reportFailures();
     while (unfinishedRowCount > 0) {
       awaitProgress();
     }
@@ -160,7 +175,9 @@ public final class WindowedBulkWriter implements BulkWriter {
 
   @Override
   public long getFirstUnfinishedRowIndex() {
-    return recentRows.isEmpty() ? nextRowIndex : recentRows.getFirst().index;
+    long rowIndex = recentRows.isEmpty() ? nextRowIndex : recentRows.getFirst().index;
+    Failure failure = unreportedFailures.peek();
+    return failure == null ? rowIndex : Math.min(rowIndex, failure.rowIndex());
   }
 
   @Override
@@ -190,6 +207,7 @@ public final class WindowedBulkWriter implements BulkWriter {
     BulkRow oldest = refusedRows.peek();
     if (retriesExhausted && oldest != null && System.nanoTime() - oldest.retryDeadlineNanos >= 0) {
       handleOutcome(refusedRows.remove(), oldest.lastError);
+      reportFailures();
       return;
     }
     int inFlightRowCount = unfinishedRowCount - refusedRows.size();
@@ -204,27 +222,67 @@ public final class WindowedBulkWriter implements BulkWriter {
     } else if (canRetry) {
       sendRow(refusedRows.remove());
     }
+    reportFailures();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Neither the future nor the action can fail.
   private void sendRow(BulkRow row) {
+    KeySequencer.Group group = row.group;
+    if (group == null) {
+      // A backfill loses to other writes in any order, so it follows only other backfills.
+      long keyHash = LeaseGrant.hashKey(row.key);
+      group =
+          session.sequencer.addWrite(
+              row.kind == BulkRow.Kind.BACKFILL ? ~keyHash : keyHash, /* isRow= */ true);
+      row.group = group;
+    } else if (!group.tryRepeatRow()) {
+      finishRow(
+          row,
+          CurrantException.createForCode(
+              ErrorCode.UNAVAILABLE,
+              "the row was refused, and the session has since written its key again"));
+      return;
+    }
     row.generation = generation;
     if (!routes.equals(session.getRoutes())) {
       // The former batchers send their waiting rows as their requests complete.
       routes = session.getRoutes();
       batchers = session.createBatchers(routes, completedRequests::add);
     }
-    batchers.get(routes.findRouter(row.key).shardIndex).addRow(row);
+    BulkBatcher batcher = batchers.get(routes.findRouter(row.key).shardIndex);
+    group.ready.thenRun(() -> batcher.addRow(row));
   }
 
-  /** Settles every row of the request, even if the listener throws for one. */
   private void handleCompletion(BulkRequest request) {
     highestCommittedVersion = Math.max(highestCommittedVersion, request.highestVersion);
-    RuntimeException listenerFailure = null;
     for (int index = 0; index < request.errors.length; index++) {
+      handleOutcome(request.rows.get(index), request.errors[index]);
+    }
+  }
+
+  /**
+   * Handles the completed requests and reports every failure, even if the listener throws for one.
+   * A call from within the listener leaves the reports to the outer call.
+   */
+  private void reportFailures() {
+    RuntimeException listenerFailure = null;
+    while (true) {
+      while (!completedRequests.isEmpty()) {
+        handleCompletion(completedRequests.remove());
+      }
+      if (listenerRunning || unreportedFailures.isEmpty()) {
+        break;
+      }
+      Failure failure = unreportedFailures.remove();
+      failedRowCount++;
+      listenerRunning = true;
       try {
-        handleOutcome(request.rows.get(index), request.errors[index]);
+        failureListener.handleFailure(
+            failure.rowIndex(), failure.key(), failure.value(), failure.error());
       } catch (RuntimeException exception) {
         listenerFailure = listenerFailure == null ? exception : listenerFailure;
+      } finally {
+        listenerRunning = false;
       }
     }
     if (listenerFailure != null) {
@@ -236,8 +294,12 @@ public final class WindowedBulkWriter implements BulkWriter {
     if (error != null && canRepeatRow(row, error)) {
       reduceWindow(row);
       refusedRows.add(row);
-      return;
+    } else {
+      finishRow(row, error);
     }
+  }
+
+  private void finishRow(BulkRow row, @Nullable CurrantException error) {
     byte[] key = row.key;
     byte[] value = row.value;
     unfinishedKeys.removeHash(row.keyHash);
@@ -253,14 +315,12 @@ public final class WindowedBulkWriter implements BulkWriter {
       windowRows = Math.min(maxWindowRows, windowRows + (generation == 0 ? 1 : SLOW_GROWTH_ROWS));
       backoffNanos = MIN_BACKOFF_NANOS;
     } else {
-      failedRowCount++;
-      failureListener.handleFailure(row.index, key, value, error);
+      unreportedFailures.add(new Failure(row.index, key, value, error));
     }
   }
 
-  /** Only BUSY and UNAVAILABLE guarantee that the earlier attempt never appears. */
   private boolean canRepeatRow(BulkRow row, CurrantException error) {
-    if (error.getCode() != ErrorCode.BUSY && error.getCode() != ErrorCode.UNAVAILABLE) {
+    if (!BulkRow.isRefusal(error)) {
       return false;
     }
     long nowNanos = System.nanoTime();

@@ -304,7 +304,8 @@ public final class Connection {
     }
     Request request = inFlight.removeRequest(tag);
     request.replyingNode = node;
-    if (error == null && !request.finished && !request.isCancelled()) {
+    // The token of a cancelled write orders the session's later writes at other nodes.
+    if (error == null && !request.finished && !(request.isRead() && request.isCancelled())) {
       try {
         error = request.decodeReply(reader);
       } catch (ProtocolException exception) {

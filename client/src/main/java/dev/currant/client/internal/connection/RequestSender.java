@@ -147,6 +147,7 @@ public final class RequestSender {
     while (encoder.writer.getLength() < CHUNK_BYTES && canSendRequest()) {
       Request request = queuedRequests.remove();
       if (request.finished || request.deadlineNanos <= nowNanos || request.isCancelled()) {
+        request.router.handleSkippedAttempt(request, nowNanos);
         continue;
       }
       if (entryCount == chunkEntries.length) {

@@ -17,8 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -73,7 +71,7 @@ public final class EventLoop extends Thread {
 
   public void submitRequest(Request request) {
     if (stopping) {
-      completeCall(request, createClosedError(request));
+      request.completeCall(createClosedError(request));
       return;
     }
     CurrantException refusal = request.router.checkAdmission(request);
@@ -81,7 +79,7 @@ public final class EventLoop extends Thread {
       refusal = addUsage(request);
     }
     if (refusal != null) {
-      completeCall(request, refusal);
+      request.completeCall(refusal);
       return;
     }
     do {
@@ -117,20 +115,7 @@ public final class EventLoop extends Thread {
     if (!request.getFuture().isAwaited()) {
       pacer.recordRequest();
     }
-    completeCall(request, error);
-  }
-
-  private void completeCall(Request request, @Nullable CurrantException error) {
-    Executor executor = context.settings.callbackExecutor();
-    if (executor == null) {
-      request.completeCall(error);
-      return;
-    }
-    try {
-      executor.execute(() -> request.completeCall(error));
-    } catch (RejectedExecutionException exception) {
-      request.completeCall(error);
-    }
+    request.completeCall(error);
   }
 
   @Override
@@ -198,7 +183,7 @@ public final class EventLoop extends Thread {
   /** Thread-safe, because a caller that races with the stop fails its own submission. */
   private void failSubmissions() {
     for (Request request = takeSubmissions(); request != null; request = request.nextRequest) {
-      completeCall(request, createClosedError(request));
+      request.completeCall(createClosedError(request));
     }
   }
 

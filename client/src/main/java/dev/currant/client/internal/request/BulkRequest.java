@@ -32,7 +32,7 @@ public final class BulkRequest extends Request {
   /** The error of the request as a whole, which every row then has. */
   public @Nullable CurrantException failure;
 
-  private final CallFuture<BulkRequest> future = new CallFuture<>();
+  private final CallFuture<BulkRequest> future = new CallFuture<>(/* executor= */ null);
 
   public BulkRequest(ShardRouter router, SessionTokens session, List<BulkRow> rows, int sizeBytes) {
     super(router, session, OPTIONS, sizeBytes);
@@ -105,6 +105,9 @@ public final class BulkRequest extends Request {
     failure = error;
     if (error != null) {
       Arrays.fill(errors, error);
+    }
+    for (int index = 0; index < errors.length; index++) {
+      rows.get(index).finishAttempt(errors[index]);
     }
     future.complete(this);
   }

@@ -11,26 +11,40 @@ import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A CMGET for the keys of a batch that belong to one shard. */
 public final class MultiGetRequest extends Request {
   private static final byte[] CMGET = RespWriter.encodeArguments("CMGET");
+  private static final int[] NO_KEY_INDEXES = {};
+
+  /** Values of equal size that total under 256 MiB need only one split for replies of 32 MiB. */
+  private static final int SPLIT_FACTOR = 10;
 
   /** The state that a batch's requests share. Each item's outcome has one writing thread. */
   public static final class Batch {
-    public final CallFuture<BatchResult> future = new CallFuture<>();
+    public final CallFuture<BatchResult> future;
     private final byte[][] keys;
     private final Object[] outcomes;
     private final AtomicInteger missingItemCount;
 
-    public Batch(byte[][] keys) {
-      this.keys = keys;
-      this.outcomes = new Object[keys.length];
-      this.missingItemCount = new AtomicInteger(keys.length);
+    public Batch(int keyCount, @Nullable Executor callbackExecutor) {
+      this.future = new CallFuture<>(callbackExecutor);
+      this.keys = new byte[keyCount][];
+      this.outcomes = new Object[keyCount];
+      this.missingItemCount = new AtomicInteger(keyCount);
+    }
+
+    /** Copies a key to request: the caller may complete the future, and then reuse its arrays. */
+    public void copyKey(int keyIndex, byte[] key) {
+      keys[keyIndex] = key.clone();
     }
 
     /** Finishes the items at {@code keyIndexes}; those without an outcome get {@code error}. */
@@ -40,7 +54,9 @@ public final class MultiGetRequest extends Request {
           outcomes[keyIndex] = error;
         }
       }
-      countFinishedItems(keyIndexes.length);
+      if (missingItemCount.addAndGet(-keyIndexes.length) == 0) {
+        future.dispatchCompletion(this::completeFuture);
+      }
     }
 
     /** Sets the outcome of an item that needs no request. The caller must count it as finished. */
@@ -48,10 +64,15 @@ public final class MultiGetRequest extends Request {
       outcomes[keyIndex] = outcome;
     }
 
+    /** For the caller's thread, before it returns the future. */
     public void countFinishedItems(int itemCount) {
       if (missingItemCount.addAndGet(-itemCount) == 0) {
-        future.complete(new BatchResult(outcomes));
+        completeFuture();
       }
+    }
+
+    private void completeFuture() {
+      future.complete(new BatchResult(outcomes));
     }
 
     private int countKeyBytes(int[] keyIndexes) {
@@ -65,6 +86,9 @@ public final class MultiGetRequest extends Request {
 
   private final Batch batch;
   private final int[] keyIndexes;
+
+  /** The keys of further requests, once a reply has exceeded the node's size limit. */
+  private int[] deferredKeyIndexes = NO_KEY_INDEXES;
 
   public MultiGetRequest(
       ShardRouter router,
@@ -129,7 +153,8 @@ public final class MultiGetRequest extends Request {
       if (batch.outcomes[keyIndexes[index]] != null) {
         continue;
       }
-      if (items[index] instanceof CurrantException error && error.getCode() != ErrorCode.ERR) {
+      if (items[index] instanceof CurrantException error
+          && (error.getCode() != ErrorCode.ERR || exceedsReplyLimit(error))) {
         refusal = refusal == null ? error : refusal;
       } else if (items[index] instanceof ReadResult answer
           && !reachesMinimumVersion(index, answer)) {
@@ -150,6 +175,48 @@ public final class MultiGetRequest extends Request {
 
   @Override
   public void completeCall(@Nullable CurrantException error) {
+    if (error != null && exceedsReplyLimit(error) && keyIndexes.length > 1) {
+      requestKeys(
+          IntStream.concat(Arrays.stream(keyIndexes), Arrays.stream(deferredKeyIndexes)).toArray(),
+          Math.max(1, keyIndexes.length / SPLIT_FACTOR));
+      return;
+    }
     batch.finishItems(keyIndexes, error);
+    if (deferredKeyIndexes.length == 0) {
+      return;
+    }
+    if (error != null && replyingNode == null) {
+      batch.finishItems(deferredKeyIndexes, error);
+    } else {
+      requestKeys(deferredKeyIndexes, keyIndexes.length);
+    }
+  }
+
+  private static boolean exceedsReplyLimit(CurrantException error) {
+    return String.valueOf(error.getMessage()).endsWith(ErrorDetails.REPLY_LIMIT_SUFFIX);
+  }
+
+  /** Requests {@code maxKeyCount} keys at a time, which bounds the node's memory for replies. */
+  private void requestKeys(int[] openKeyIndexes, int maxKeyCount) {
+    Duration timeout = Duration.ofNanos(deadlineNanos - router.context.clock.getNanos());
+    if (timeout.toMillis() < 1 || isCancelled()) {
+      batch.finishItems(
+          openKeyIndexes,
+          CurrantException.createForCode(
+              ErrorCode.DEADLINE, "the deadline passed before all values of the batch were read"));
+      return;
+    }
+    int keyCount = Math.min(maxKeyCount, openKeyIndexes.length);
+    MultiGetRequest request =
+        new MultiGetRequest(
+            router,
+            session,
+            options.withDeadline(timeout),
+            batch,
+            Arrays.copyOf(openKeyIndexes, keyCount));
+    request.deferredKeyIndexes =
+        Arrays.copyOfRange(openKeyIndexes, keyCount, openKeyIndexes.length);
+    request.routes = routes;
+    router.loop.submitRequest(request);
   }
 }

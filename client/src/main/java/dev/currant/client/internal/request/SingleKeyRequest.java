@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that is a whole call, and so has its own future. */
 public abstract class SingleKeyRequest<T> extends Request {
+  /** A copy: the caller may complete the future at any time, and then reuse its array. */
   public final byte[] key;
+
   public @Nullable T result;
-  private final CallFuture<T> future = new CallFuture<>();
+  private final CallFuture<T> future;
 
   SingleKeyRequest(
       ShardRouter router,
@@ -19,7 +21,8 @@ public abstract class SingleKeyRequest<T> extends Request {
       byte[] key,
       int valueBytes) {
     super(router, session, options, key.length + valueBytes);
-    this.key = key;
+    this.key = key.clone();
+    this.future = new CallFuture<>(router.context.settings.callbackExecutor());
   }
 
   @Override
@@ -29,10 +32,11 @@ public abstract class SingleKeyRequest<T> extends Request {
 
   @Override
   public void completeCall(@Nullable CurrantException error) {
+    T value = result;
     if (error != null) {
-      future.completeExceptionally(error);
-    } else if (result != null) {
-      future.complete(result);
+      future.dispatchCompletion(() -> future.completeExceptionally(error));
+    } else if (value != null) {
+      future.dispatchCompletion(() -> future.complete(value));
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.routing.WriteOrder;
+import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.client.internal.session.SessionTokens;
 import java.net.ProtocolException;
 import java.util.Objects;
@@ -18,6 +19,7 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
   private static final byte[] CDEL = RespWriter.encodeArguments("CDEL");
 
   public final int slot;
+  public final KeySequencer.Group group;
 
   /** Set by {@link WriteOrder#addWrite}. */
   public WriteOrder.@Nullable Lane lane;
@@ -26,10 +28,11 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
 
   private byte @Nullable [] value;
 
-  /** {@code routes} has counted the write. */
+  /** {@code routes} and {@code group} have counted the write. It keeps {@code value}. */
   public WriteRequest(
       SlotRoutes routes,
       int slot,
+      KeySequencer.Group group,
       SessionTokens session,
       RequestOptions options,
       byte[] key,
@@ -38,6 +41,7 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
     this.value = value;
     this.routes = routes;
     this.slot = slot;
+    this.group = group;
   }
 
   @Override
@@ -74,6 +78,7 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
       value = new byte[0];
     }
     Objects.requireNonNull(routes).finishWrite(slot);
+    group.finishWrite(/* mayRepeat= */ false);
     super.completeCall(error);
   }
 }

@@ -286,6 +286,17 @@ public final class ShardRouter {
     }
   }
 
+  /**
+   * Handles an attempt that stays unsent because its request has ended, expired or is cancelled.
+   */
+  public void handleSkippedAttempt(Request request, long nowNanos) {
+    if (!request.isRead() && !request.finished) {
+      // WriteOrder takes a write with an attempt to be on the node's current connection.
+      request.attemptMask = 0;
+      loop.timers.advanceTimer(request, nowNanos);
+    }
+  }
+
   public void handleRequestTimer(Request request, long nowNanos) {
     if (request.abandoned) {
       settleRequest(request, request.lastError, nowNanos);

@@ -66,16 +66,27 @@ public final class SlotRoutes {
    * Otherwise orders it after the abandoned writes of those owners.
    */
   boolean tryOrderAfterFormerOwners(int slot) {
-    ShardRouter router = getRouter(slot);
-    boolean isOrdered = true;
-    for (SlotRoutes earlier : predecessors) {
-      ShardRouter former = earlier.getRouter(slot);
-      if (!former.equals(router)) {
-        isOrdered &= earlier.activeWriteCounts.get(slot) == 0;
-        router.writeFence.recordAbandonedWrite(former.writeFence.getAfterClock());
+    List<SlotRoutes> earlierRoutes = predecessors;
+    // If the slot has moved away and back, its present owner may have forwarded a write.
+    boolean hasMoved = false;
+    for (int index = earlierRoutes.size() - 1; index >= 0; index--) {
+      SlotRoutes earlier = earlierRoutes.get(index);
+      hasMoved |= !earlier.getRouter(slot).equals(getRouter(slot));
+      if (hasMoved && earlier.activeWriteCounts.get(slot) > 0) {
+        return false;
       }
     }
-    return isOrdered;
+    inheritWriteFences(slot);
+    return true;
+  }
+
+  /** Orders later writes of {@code slot} after the abandoned writes of its former owners. */
+  public void inheritWriteFences(int slot) {
+    for (SlotRoutes earlier : predecessors) {
+      getRouter(slot)
+          .writeFence
+          .recordAbandonedWrite(earlier.getRouter(slot).writeFence.getAfterClock());
+    }
   }
 
   /** Returns the routes that replace these, which the caller must publish at once. */
@@ -84,7 +95,7 @@ public final class SlotRoutes {
     List<SlotRoutes> active = new ArrayList<>(predecessors);
     active.removeIf(earlier -> !earlier.hasActiveWrites());
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-      tryOrderAfterFormerOwners(slot);
+      inheritWriteFences(slot);
     }
     predecessors = List.copyOf(active);
     active.add(this);

@@ -28,8 +28,13 @@ public final class WriteOrder {
   /** The active writes of one key and session, oldest first. */
   public static final class Lane {
     private final LaneKey key;
+    private int activeCount;
+
+    /** Omits a write whose expired attempt the shard's fence covers. */
     private final TreeMap<Long, WriteRequest> writesBySequence = new TreeMap<>();
-    private long highestAttemptedSequence;
+
+    /** Every write that has an attempt or is abandoned. Refused ones are removed lazily. */
+    private final TreeMap<Long, WriteRequest> attemptedWrites = new TreeMap<>();
 
     /** The highest finished write that has, or may have, a version. */
     private long highestStampedSequence;
@@ -54,6 +59,7 @@ public final class WriteOrder {
     Lane lane =
         lanes.computeIfAbsent(new LaneKey(write.session, LeaseGrant.hashKey(write.key)), Lane::new);
     write.lane = lane;
+    lane.activeCount++;
     write.sequence = ++lastSequence;
     lane.writesBySequence.put(write.sequence, write);
   }
@@ -70,13 +76,15 @@ public final class WriteOrder {
     long startNanos =
         isSuperseded(write, lane) ? NEVER : findStartNanos(write, lane, node, nowNanos);
     if (startNanos <= nowNanos
-        && !Objects.requireNonNull(write.routes).tryOrderAfterFormerOwners(write.slot)) {
+        && !(write.group.ready.isDone()
+            && Objects.requireNonNull(write.routes).tryOrderAfterFormerOwners(write.slot))) {
       startNanos = nowNanos + NANOS_PER_MILLI;
     }
     if (startNanos > nowNanos) {
       lane.firstBlockedSequence = Math.min(lane.firstBlockedSequence, write.sequence);
     } else {
-      lane.highestAttemptedSequence = Math.max(lane.highestAttemptedSequence, write.sequence);
+      lane.writesBySequence.put(write.sequence, write);
+      lane.attemptedWrites.put(write.sequence, write);
     }
     return startNanos;
   }
@@ -95,10 +103,11 @@ public final class WriteOrder {
   void removeWrite(WriteRequest write, @Nullable CurrantException error) {
     Lane lane = Objects.requireNonNull(write.lane);
     lane.writesBySequence.remove(write.sequence);
+    lane.attemptedWrites.remove(write.sequence);
     if (error == null || error.getCode() == ErrorCode.UNKNOWN) {
       lane.highestStampedSequence = Math.max(lane.highestStampedSequence, write.sequence);
     }
-    if (lane.writesBySequence.isEmpty()) {
+    if (--lane.activeCount == 0) {
       lanes.remove(lane.key);
     }
     resumeWrites(write);
@@ -127,19 +136,21 @@ public final class WriteOrder {
   }
 
   private static boolean isSuperseded(WriteRequest write, Lane lane) {
-    return write.sequence < lane.highestAttemptedSequence
-        && lane
-            .writesBySequence
-            .subMap(write.sequence, false, lane.highestAttemptedSequence, true)
-            .descendingMap()
-            .values()
-            .stream()
-            .anyMatch(later -> later.attemptMask != 0 || later.abandoned);
+    while (lane.attemptedWrites.higherKey(write.sequence) != null) {
+      WriteRequest later = lane.attemptedWrites.lastEntry().getValue();
+      if (later.attemptMask != 0 || later.abandoned) {
+        return true;
+      }
+      lane.attemptedWrites.remove(later.sequence);
+    }
+    return false;
   }
 
   private long findStartNanos(WriteRequest write, Lane lane, Node node, long nowNanos) {
-    for (WriteRequest earlier :
-        lane.writesBySequence.headMap(write.sequence, false).descendingMap().values()) {
+    for (var previous = lane.writesBySequence.lowerEntry(write.sequence);
+        previous != null;
+        previous = lane.writesBySequence.lowerEntry(write.sequence)) {
+      WriteRequest earlier = previous.getValue();
       if (earlier.attemptMask == node.attemptBit
           && earlier.options.isBulk() == write.options.isBulk()) {
         // That write was itself ordered after all before it.
@@ -152,6 +163,7 @@ public final class WriteOrder {
         return earlier.expiryNanos;
       }
       router.writeFence.recordAbandonedWrite(earlier.beforeClock);
+      lane.writesBySequence.remove(earlier.sequence);
     }
     return nowNanos;
   }

@@ -8,6 +8,7 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
 import dev.currant.client.Session;
 import dev.currant.client.WriteResult;
+import dev.currant.client.internal.ClientContext;
 import dev.currant.client.internal.bulk.BulkBatcher;
 import dev.currant.client.internal.loop.Blocking;
 import dev.currant.client.internal.request.BulkRequest;
@@ -23,6 +24,7 @@ import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates calls and submits their requests to the shards' I/O threads. Thread-safe. */
 public final class ClientSession implements Session {
+  public final KeySequencer sequencer = new KeySequencer();
+
   private final Topology topology;
   private final RouterTable routerTable;
   private final SessionTokens tokens;
@@ -72,12 +76,14 @@ public final class ClientSession implements Session {
     if (keys.length == 0) {
       return CompletableFuture.completedFuture(new BatchResult(new Object[0]));
     }
-    MultiGetRequest.Batch batch = new MultiGetRequest.Batch(keys);
     // Sorting (shard index, key index) pairs groups the keys at a cost independent of shard count.
     long[] pairs = new long[keys.length];
     int pairCount = 0;
     SlotRoutes routes = getRoutes();
-    long nowNanos = routes.routers.get(0).context.clock.getNanos();
+    ClientContext context = routes.routers.get(0).context;
+    MultiGetRequest.Batch batch =
+        new MultiGetRequest.Batch(keys.length, context.settings.callbackExecutor());
+    long nowNanos = context.clock.getNanos();
     long wallMillis = System.currentTimeMillis();
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
       byte[] key = keys[keyIndex];
@@ -95,6 +101,7 @@ public final class ClientSession implements Session {
       if (cache != null) {
         cache.countMiss();
       }
+      batch.copyKey(keyIndex, key);
       pairs[pairCount++] = (long) router.shardIndex << 32 | keyIndex;
     }
     batch.countFinishedItems(keys.length - pairCount);
@@ -207,12 +214,22 @@ public final class ClientSession implements Session {
     if (sizeError != null) {
       return CompletableFuture.failedFuture(sizeError);
     }
+    Objects.requireNonNull(options, "options");
     int slot = Slots.computeSlot(key);
-    SlotRoutes routes = getRoutes();
-    while (!routes.tryStartWrite(slot)) {
-      routes = getRoutes();
+    long keyHash = LeaseGrant.hashKey(key);
+    // The caller may complete the future at any time, and then reuse its array.
+    byte[] valueCopy = value == null ? null : value.clone();
+    // If the sequencer, the routes and WriteOrder saw different orders, writes could wait in a
+    // cycle.
+    synchronized (sequencer) {
+      SlotRoutes routes = getRoutes();
+      while (!routes.tryStartWrite(slot)) {
+        routes = getRoutes();
+      }
+      KeySequencer.Group group = sequencer.addWrite(keyHash, /* isRow= */ false);
+      return submitRequest(
+          routes, new WriteRequest(routes, slot, group, tokens, options, key, valueCopy));
     }
-    return submitRequest(routes, new WriteRequest(routes, slot, tokens, options, key, value));
   }
 
   /** Returns the routes for a call of this session that starts now. */

@@ -31,8 +31,7 @@ public final class SharedMisses {
 
   /** Returns whether {@code read} waits for an earlier request, or else for its own timer. */
   public boolean tryShareRequest(ReadRequest read, long nowNanos) {
-    // The caller may reuse its array once it has cancelled the call.
-    ByteBuffer key = ByteBuffer.wrap(read.key.clone());
+    ByteBuffer key = ByteBuffer.wrap(read.key);
     Group group = groupsByKey.get(key);
     if (group != null && nowNanos < group.waitEndNanos()) {
       group.waitingReads().add(read);

@@ -1,0 +1,68 @@
+package dev.currant.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.currant.client.FakeNode.Command;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+final class BulkListenerTest {
+  @AutoClose private final FakeCluster cluster = new FakeCluster(1, 1);
+  private final FakeNode node = cluster.getNode(0);
+
+  /** Its writers have a window of 8 rows. */
+  private final CurrantClient client =
+      cluster.connectClient(cluster.createConfig().setMaxInFlightRequests(16));
+
+  private final BulkWriter writer = client.createBulkWriter(this::repeatRow);
+  private final List<Long> firstUnfinishedIndexes = new ArrayList<>();
+
+  BulkListenerTest() throws Exception {}
+
+  @Test
+  void listenerMayWriteAndFlushRows() throws Exception {
+    for (int index = 0; index < 8; index++) {
+      writer.writeRow(new byte[] {(byte) index}, "first".getBytes(UTF_8));
+    }
+    Command firstBatch = node.takeCommand();
+    node.handler =
+        command -> {
+          if (command.arguments.contains("first")) {
+            command.replyError("ERR scripted");
+          } else {
+            command.replyItems(8, FakeNode.encodeBulk("0000000000000008"));
+          }
+        };
+    node.handler.accept(firstBatch);
+    writer.flushRows();
+
+    assertThat(writer.getFailedRowCount()).isEqualTo(8);
+    assertThat(writer.getSavedRowCount()).isEqualTo(8);
+    assertThat(firstUnfinishedIndexes).startsWith(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void listenerCannotRepeatRowsOnceTheClientIsClosed() throws Exception {
+    writer.writeRow(new byte[1], new byte[1]);
+    client.close();
+
+    assertThatThrownBy(writer::flushRows).hasMessageContaining("the client is closed");
+    assertThat(writer.getFailedRowCount()).isEqualTo(1);
+  }
+
+  private void repeatRow(long rowIndex, byte[] key, byte[] value, CurrantException error) {
+    firstUnfinishedIndexes.add(writer.getFirstUnfinishedRowIndex());
+    try {
+      writer.writeRow(key, "second".getBytes(UTF_8));
+      writer.flushRows();
+    } catch (InterruptedException exception) {
+      throw new AssertionError("interrupted in the listener", exception);
+    }
+  }
+}
