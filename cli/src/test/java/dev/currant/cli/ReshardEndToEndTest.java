@@ -188,6 +188,16 @@ class ReshardEndToEndTest {
     consumer.checkPass(client, 1000);
   }
 
+  @Test
+  void removalOfAShardDeletesTheDataOfItsFormerReadReplica() throws Exception {
+    startCluster("--regions=1", "--shards=2");
+    nodes.removeReadReplica(nodes.addReadReplica("a1"));
+    assertThat(directory.resolve("a1-r1/data")).exists();
+    reshardCluster("--shards=1");
+
+    assertThat(directory.resolve("a1-r1/data")).doesNotExist();
+  }
+
   private void startCluster(String... options) throws IOException {
     cluster = cluster == null ? TestCluster.createWithReshardPorts(directory) : cluster;
     List<String> allOptions = new ArrayList<>(List.of(options));

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.currant.client.TlsTrust;
 import dev.currant.cluster.json.Json;
-import dev.currant.cluster.process.Polling;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
@@ -16,18 +15,15 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The files of a local cluster, below the real path {@code root}. */
 record ClusterDirectory(Path root) {
-  private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(2);
   private static final String STATE_FILE_NAME = "cluster.json";
 
   static boolean containsCluster(Path directory) {
@@ -108,35 +104,16 @@ record ClusterDirectory(Path root) {
 
   /** Serializes changes to the cluster among threads and processes. Not reentrant. */
   Closeable acquireLock() throws IOException {
-    FileChannel channel = FileChannel.open(root.resolve("cluster.lock"), CREATE, WRITE);
-    try {
-      if (!Polling.waitUntil(() -> tryLock(channel), LOCK_TIMEOUT)) {
-        throw new IOException(
-            "another command has held the lock of %s for %d s"
-                .formatted(root, LOCK_TIMEOUT.toSeconds()));
-      }
-      return channel;
-    } catch (IOException exception) {
-      channel.close();
-      throw exception;
-    }
+    return FileLocks.acquireLock(root.resolve("cluster.lock"));
   }
 
   /** Fails at once if another reshard holds the lock. */
   Closeable acquireReshardLock() throws IOException {
     FileChannel channel = FileChannel.open(root.resolve("reshard.lock"), CREATE, WRITE);
-    if (!tryLock(channel)) {
+    if (!FileLocks.tryLock(channel)) {
       channel.close();
       throw new IllegalStateException("another 'cluster reshard' is running on " + root);
     }
     return channel;
-  }
-
-  private static boolean tryLock(FileChannel channel) throws IOException {
-    try {
-      return channel.tryLock() != null;
-    } catch (OverlappingFileLockException heldByAnotherThread) {
-      return false;
-    }
   }
 }

@@ -6,6 +6,7 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,17 +69,19 @@ public final class DeployedShardHosts implements ShardHosts {
 
   @Override
   public void applyTopology(Topology topology) throws IOException {
-    for (Topology.Node node : topology.listAllNodes()) {
-      if (topology.shards().get(node.shard()).addedStep() > 0
-          && topology.shards().get(node.shard()).slots().isEmpty()
-          && !Files.exists(files.getSettingsFile(node.id()))) {
-        NodeSettings template = readTemplate(topology, node.region());
-        files.writeSettings(node, files.assignMetricsPort(template, topology, node));
+    try (Closeable _ = files.acquireLock()) {
+      for (Topology.Node node : topology.listAllNodes()) {
+        if (topology.shards().get(node.shard()).addedStep() > 0
+            && topology.shards().get(node.shard()).slots().isEmpty()
+            && !Files.exists(files.getSettingsFile(node.id()))) {
+          NodeSettings template = readTemplate(topology, node.region());
+          files.writeSettings(node, files.assignMetricsPort(template, topology, node));
+        }
       }
+      TopologyFile.writeTopology(
+          TopologyFile.readTopology(files.topologyFile()).mergeChanges(topology),
+          files.topologyFile());
     }
-    TopologyFile.writeTopology(
-        TopologyFile.readTopology(files.topologyFile()).mergeChanges(topology),
-        files.topologyFile());
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,13 +17,20 @@ record DeploymentFiles(Path topologyFile) {
     return topologyFile.resolveSibling(nodeId + ".conf");
   }
 
+  /** A command holds this from its read of the topology file to its write. */
+  Closeable acquireLock() throws IOException {
+    // Reports a wrong path before a lock file is created there.
+    var _ = TopologyFile.readTopology(topologyFile);
+    return FileLocks.acquireLock(topologyFile.resolveSibling(topologyFile.getFileName() + ".lock"));
+  }
+
   /** Writes the settings of {@code node} and the topology that includes it, and tells all nodes. */
   TopologyChange publishNode(
       Topology topology, Topology.Node node, NodeSettings template, TopologyPublisher publisher)
       throws IOException {
     Topology changed = topology.putNode(node);
     Path settingsFile = getSettingsFile(node.id());
-    writeSettings(node, template);
+    writeSettings(node, assignMetricsPort(template, changed, node));
     TopologyFile.writeTopology(changed, topologyFile);
     Map<String, String> failures = publisher.publishTopology(changed);
     failures.remove(node.id());

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Starts and stops the nodes of a local cluster as its shards are added and removed. */
 record LocalShardHosts(ClusterDirectory directory) implements ShardHosts {
@@ -79,7 +80,12 @@ record LocalShardHosts(ClusterDirectory directory) implements ShardHosts {
             .map(LocalNode::id)
             .toList();
     JvmProcess.stopProcesses(nodeIds.stream().map(processes::getNodeProcess).toList());
-    for (String nodeId : nodeIds) {
+    // A read replica that was removed earlier has kept its data directory.
+    Stream<String> readReplicaIds =
+        directory.readTopology().readReplicaEntries().stream()
+            .filter(node -> node.shard() >= shardCount)
+            .map(Topology.Node::id);
+    for (String nodeId : Stream.concat(nodeIds.stream(), readReplicaIds).distinct().toList()) {
       FileTrees.deleteTree(directory.getDataDirectory(nodeId));
     }
   }

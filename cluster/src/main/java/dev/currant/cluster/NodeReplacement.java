@@ -10,6 +10,7 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,35 +38,37 @@ public final class NodeReplacement {
    */
   public TopologyChange replaceNode(
       String nodeId, String hostText, Path oldSettingsFile, boolean force) throws IOException {
-    Topology topology = TopologyFile.readTopology(topologyFile);
-    Topology.Node oldNode = topology.getNode(nodeId);
-    if (oldNode.isReadReplica()) {
-      throw new IllegalArgumentException(
-          "node %s is a read replica; use 'cluster remove-read-replica' and 'cluster add-read-replica'"
-              .formatted(nodeId));
+    try (Closeable _ = new DeploymentFiles(topologyFile).acquireLock()) {
+      Topology topology = TopologyFile.readTopology(topologyFile);
+      Topology.Node oldNode = topology.getNode(nodeId);
+      if (oldNode.isReadReplica()) {
+        throw new IllegalArgumentException(
+            "node %s is a read replica; use 'cluster remove-read-replica' and 'cluster add-read-replica'"
+                .formatted(nodeId));
+      }
+      NodeConfig oldConfig = new NodeConfig(NodeSettings.readSettings(oldSettingsFile), topology);
+      TopologyPublisher.requireClusterSecret(oldConfig.getSettings());
+      if (topology.regions().size() == 1) {
+        throw new IllegalArgumentException("a replacement needs a second region to copy from");
+      }
+      List<Exchange> exchanges = publisher.exchangeWithNodes(topology);
+      topology = TopologyPublisher.mergeReplies(topology, exchanges);
+      Topology.Node currentNode = topology.getReplica(oldNode.shard(), oldNode.region());
+      if (!currentNode.equals(oldNode)) {
+        throw new IllegalStateException(
+            "node %s was already replaced by %s; use the files of that replacement"
+                .formatted(nodeId, currentNode.id()));
+      }
+      if (!force) {
+        checkSafety(oldNode, oldConfig.getReplicaConfig().writeQuorum(), exchanges);
+      }
+      String newId =
+          VERSION_SUFFIX.matcher(nodeId).replaceFirst("") + ".v" + (topology.topologyVersion() + 1);
+      Topology.Node newNode =
+          Deployment.createJoiningNode(topology, newId, oldNode.getPosition(), hostText);
+      return new DeploymentFiles(topologyFile)
+          .publishNode(topology, newNode, oldConfig.getSettings(), publisher);
     }
-    NodeConfig oldConfig = new NodeConfig(NodeSettings.readSettings(oldSettingsFile), topology);
-    TopologyPublisher.requireClusterSecret(oldConfig.getSettings());
-    if (topology.regions().size() == 1) {
-      throw new IllegalArgumentException("a replacement needs a second region to copy from");
-    }
-    List<Exchange> exchanges = publisher.exchangeWithNodes(topology);
-    topology = TopologyPublisher.mergeReplies(topology, exchanges);
-    Topology.Node currentNode = topology.getReplica(oldNode.shard(), oldNode.region());
-    if (!currentNode.equals(oldNode)) {
-      throw new IllegalStateException(
-          "node %s was already replaced by %s; use the files of that replacement"
-              .formatted(nodeId, currentNode.id()));
-    }
-    if (!force) {
-      checkSafety(oldNode, oldConfig.getReplicaConfig().writeQuorum(), exchanges);
-    }
-    String newId =
-        VERSION_SUFFIX.matcher(nodeId).replaceFirst("") + ".v" + (topology.topologyVersion() + 1);
-    Topology.Node newNode =
-        Deployment.createJoiningNode(topology, newId, oldNode.getPosition(), hostText);
-    return new DeploymentFiles(topologyFile)
-        .publishNode(topology, newNode, oldConfig.getSettings(), publisher);
   }
 
   private void checkSafety(Topology.Node oldNode, int writeQuorum, List<Exchange> exchanges) {

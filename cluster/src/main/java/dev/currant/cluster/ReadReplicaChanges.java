@@ -9,6 +9,7 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,37 +33,40 @@ public final class ReadReplicaChanges {
    * @param hostText {@code host} or {@code host:port}
    */
   public TopologyChange addReadReplica(String nodeId, String hostText) throws IOException {
-    Topology topology = fetchTopology();
-    Topology.Position position = topology.getFreePosition(nodeId);
-    NodeSettings template = NodeSettings.readSettings(files.getSettingsFile(nodeId));
-    TopologyPublisher.requireClusterSecret(template);
-    // A removed node that starts with the new topology file must not find its id there.
-    String suffix =
-        topology.findEntry(position) == null ? "" : ".v" + (topology.topologyVersion() + 1);
-    Topology.Node node =
-        Deployment.createJoiningNode(
-            topology, position.formatNodeId() + suffix, position, hostText);
-    var _ = new NodeConfig(template, topology.putNode(node));
-    return files.publishNode(
-        topology, node, files.assignMetricsPort(template, topology, node), publisher);
+    try (Closeable _ = files.acquireLock()) {
+      Topology topology = fetchTopology();
+      Topology.Position position = topology.getFreePosition(nodeId);
+      NodeSettings template = NodeSettings.readSettings(files.getSettingsFile(nodeId));
+      TopologyPublisher.requireClusterSecret(template);
+      // A removed node that starts with the new topology file must not find its id there.
+      String suffix =
+          topology.findEntry(position) == null ? "" : ".v" + (topology.topologyVersion() + 1);
+      Topology.Node node =
+          Deployment.createJoiningNode(
+              topology, position.formatNodeId() + suffix, position, hostText);
+      var _ = new NodeConfig(template, topology.putNode(node));
+      return files.publishNode(topology, node, template, publisher);
+    }
   }
 
   /** Tells the read replica first, so that the voters stream to it until it has drained. */
   public TopologyChange removeReadReplica(String nodeId) throws IOException {
-    Topology topology = fetchTopology();
-    Topology.Node node = topology.getNode(nodeId);
-    Topology changed = topology.removeReadReplica(nodeId);
-    if (publisher.exchangeWithNode(node, changed).topology() != null) {
-      Polling.waitUntil(
-          () ->
-              NodeProbe.probeNode(nodeId, node.getAddress(node.region()), publisher.credentials())
-                      .state()
-                  == NodeState.DOWN,
-          DRAIN_TIMEOUT);
+    try (Closeable _ = files.acquireLock()) {
+      Topology topology = fetchTopology();
+      Topology.Node node = topology.getNode(nodeId);
+      Topology changed = topology.removeReadReplica(nodeId);
+      if (publisher.exchangeWithNode(node, changed).topology() != null) {
+        Polling.waitUntil(
+            () ->
+                NodeProbe.probeNode(nodeId, node.getAddress(node.region()), publisher.credentials())
+                        .state()
+                    == NodeState.DOWN,
+            DRAIN_TIMEOUT);
+      }
+      TopologyFile.writeTopology(changed, files.topologyFile());
+      return new TopologyChange(
+          node, files.getSettingsFile(nodeId), publisher.publishTopology(changed));
     }
-    TopologyFile.writeTopology(changed, files.topologyFile());
-    return new TopologyChange(
-        node, files.getSettingsFile(nodeId), publisher.publishTopology(changed));
   }
 
   /** Returns the file's topology with the changes that the nodes know. */

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Setting;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +62,18 @@ class DeploymentTest {
         .hasMessageContaining("region 'east' has 1 hosts and region 'west' has 2");
     assertThatThrownBy(() -> createDeployment(List.of("x:7000"), List.of("x:7001")))
         .hasMessageContaining("x:7001 overlaps");
+  }
+
+  @Test
+  void readerOfASettingsFileNeverSeesARewriteInProgress() throws IOException {
+    createDeployment(List.of("one.example"), List.of("two.example")).writeFiles(directory);
+    Path file = directory.resolve("east-0.conf");
+    byte[] expected = Files.readAllBytes(file);
+
+    try (InputStream reader = Files.newInputStream(file)) {
+      NodeSettings.readSettings(file).withValue(Setting.ACK_HOLD, "always").writeSettings(file);
+      assertThat(reader).hasBinaryContent(expected);
+    }
   }
 
   private static Deployment createDeployment(List<String> eastHosts, List<String> westHosts) {

@@ -1,14 +1,17 @@
 package dev.currant.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,11 +69,11 @@ public final class NodeSettings {
 
   /** Writes the settings that were given explicitly. */
   public void writeSettings(Path file) throws IOException {
-    Files.write(
-        file,
+    String text =
         values.entrySet().stream()
-            .map(entry -> entry.getKey().getName() + "=" + entry.getValue())
-            .toList());
+            .map(entry -> entry.getKey().getName() + "=" + entry.getValue() + "\n")
+            .collect(Collectors.joining());
+    DurableFiles.writeFileAtomically(file.toAbsolutePath(), text.getBytes(UTF_8));
   }
 
   /** Returns the given value or the default. */

@@ -1,0 +1,86 @@
+package dev.currant.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.cluster.status.ClientCredentials;
+import dev.currant.server.config.NodeSettings;
+import dev.currant.server.config.Setting;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The files that forced replacements write while no node runs. */
+final class NodeReplacementTest {
+  private static final int SHARD_COUNT = 4;
+  private static final int FIRST_PORT = 22_600;
+
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void configureCluster() throws IOException {
+    List<String> hosts = Collections.nCopies(SHARD_COUNT, "127.0.0.1");
+    new Deployment(
+            new TreeMap<>(Map.of("east", hosts, "west", hosts)),
+            0,
+            FIRST_PORT,
+            Path.of("data"),
+            Map.of("metrics_port", "9400"),
+            true)
+        .writeFiles(directory);
+  }
+
+  @Test
+  void concurrentReplacementsAllReachTheTopologyFile() throws Exception {
+    List<Future<Topology.Node>> results = new ArrayList<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < SHARD_COUNT; index++) {
+        int shardIndex = index;
+        results.add(threads.submit(() -> replaceNode(shardIndex)));
+      }
+    }
+
+    assertThat(readNodes()).containsAll(results.stream().map(Future::resultNow).toList());
+  }
+
+  @Test
+  void replacementGetsAMetricsPortThatIsFreeOnItsHost() throws IOException {
+    Path file = directory.resolve("west-0.conf");
+    NodeSettings.readSettings(file).withValue(Setting.METRICS_PORT, "9400").writeSettings(file);
+    replaceNode(0);
+
+    assertThat(readNodes())
+        .map(
+            node ->
+                NodeSettings.readSettings(directory.resolve(node.id() + ".conf"))
+                    .getInteger(Setting.METRICS_PORT))
+        .doesNotHaveDuplicates();
+  }
+
+  private Topology.Node replaceNode(int shardIndex) throws IOException {
+    String nodeId = "west-" + shardIndex;
+    return new NodeReplacement(
+            directory.resolve("topology.json"), new ClientCredentials(null, null))
+        .replaceNode(
+            nodeId,
+            "127.0.0.1:" + (FIRST_PORT + 50 + 2 * shardIndex),
+            directory.resolve(nodeId + ".conf"),
+            true)
+        .node();
+  }
+
+  private List<Topology.Node> readNodes() {
+    return TopologyFile.readTopology(directory.resolve("topology.json")).nodes();
+  }
+}
