@@ -6,6 +6,7 @@ import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
@@ -116,8 +117,8 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
-  public void setActiveMove(@Nullable SlotMove move) {
-    parts.mover.setActiveMove(move);
+  public void setActiveMove(@Nullable SlotMove move, CompletedMoves completedMoves) {
+    parts.mover.setActiveMove(move, completedMoves);
   }
 
   @Override

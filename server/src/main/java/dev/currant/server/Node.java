@@ -18,6 +18,7 @@ import dev.currant.server.membership.Membership;
 import dev.currant.server.membership.TopologySync;
 import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.monitoring.MonitoringServer;
+import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
 import dev.currant.server.request.HandbackFence;
 import dev.currant.server.security.ClusterSecret;
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
   private final ReconnectWait reconnectWait;
   private final Channel portReservation;
   private final List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
+  private @Nullable TopologySync topologySync;
   private volatile boolean draining;
   private volatile boolean listening;
   private volatile boolean leaving;
@@ -108,18 +110,28 @@ public final class Node implements AutoCloseable {
   }
 
   /** Opens the data directory and starts to catch up, in the background. */
-  public void startReplica() {
-    supervisor.startSupervision();
+  public synchronized void startReplica() {
+    supervisor.startSupervision(topologySync == null ? () -> true : topologySync::isConfirmed);
   }
 
-  /** Starts to ask other nodes for replacements that this one has missed. */
+  /**
+   * Starts to ask other nodes for changes that this one has missed. Precedes {@link #startReplica}.
+   */
   synchronized void startTopologySync() {
     if (tls != null) {
-      closeSteps.push(
+      topologySync =
           new TopologySync(
-                  membership, tls, supervisor::takeSilentPeerMask, forwarder::takeUnreachableFlag)
-              ::close);
+              membership,
+              tls,
+              supervisor::takeSilentPeerMask,
+              () -> forwarder.takeUnreachableFlag() || hasMissedMove());
+      closeSteps.push(topologySync::close);
     }
+  }
+
+  private boolean hasMissedMove() {
+    ReplicaInstance instance = supervisor.getInstance();
+    return instance != null && forwarder.getRouting().hasMissedMove(instance.getSlotAccess());
   }
 
   /**

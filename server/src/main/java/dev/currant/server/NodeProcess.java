@@ -35,8 +35,8 @@ public final class NodeProcess {
       Duration drainDelay = Duration.ofNanos(config.getSettings().getNanos(Setting.DRAIN_DELAY_MS));
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> stopNode(node, drainDelay), "currant-shutdown"));
-      node.startReplica();
       node.startTopologySync();
+      node.startReplica();
       // The replica catches up meanwhile. A refused connection sends a client to another node,
       // which is faster than an answer from interpreted code.
       if (config.getSettings().getBoolean(Setting.WARM_UP)) {

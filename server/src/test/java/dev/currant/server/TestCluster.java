@@ -42,6 +42,7 @@ public final class TestCluster implements AutoCloseable {
   private final Map<String, Topology.Node> entriesById = new HashMap<>();
 
   private Topology topology;
+  private boolean syncsTopology;
   private int portIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
 
   public TestCluster(
@@ -104,6 +105,9 @@ public final class TestCluster implements AutoCloseable {
     Node node = new Node(createConfig(nodeId));
     nodes.put(nodeId, node);
     node.startListener();
+    if (syncsTopology) {
+      node.startTopologySync();
+    }
     node.startReplica();
     return node;
   }
@@ -143,6 +147,20 @@ public final class TestCluster implements AutoCloseable {
     topology = topology.putNode(entry);
     entriesById.put(entry.id(), entry);
     return entry.id();
+  }
+
+  /** Makes the nodes that start from now on exchange their topologies, as processes do. */
+  public void enableTopologySync() {
+    syncsTopology = true;
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Sets the topology of later starts; tells no running node. */
+  public void setTopology(Topology topology) {
+    this.topology = topology;
   }
 
   /** Tells one running node of the changes so far. */

@@ -80,8 +80,7 @@ class SlotMoveTest {
     addFault(phase, DESTINATION, new Fault(FaultKind.CRASH, 5 * MILLISECOND, 5 * SECOND, 0));
     runAndCheck();
     assertWritesTakeUnderASecond(1);
-    assertThat(trace.stream().takeWhile(line -> !line.contains("end of Fault")))
-        .anyMatch(line -> line.endsWith("move 1 is OPEN"));
+    assertMoveEndsDuringTheFaults();
   }
 
   @Test
@@ -162,6 +161,39 @@ class SlotMoveTest {
         new Fault(FaultKind.THROTTLED_DISK, 7500 * MILLISECOND, SECOND / 10, 1, 0, 2 * SECOND));
 
     runAndCheck();
+  }
+
+  @Test
+  void flushesThatOutlastTheTakeoverTimeoutDoNotPreventTheMove() {
+    scenario.setRoundTripsMillis(2, 2, 2);
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      addFault(
+          MovePhase.COPYING,
+          SOURCE,
+          new Fault(FaultKind.THROTTLED_DISK, 0, 40 * SECOND, nodeIndex, 0, 150 * MILLISECOND));
+    }
+    runAndCheck();
+
+    assertMoveEndsDuringTheFaults();
+  }
+
+  @Test
+  void destinationVoterLeavesADonorWhoseFlushHangs() {
+    addTraffic(6);
+    scenario.faults.add(
+        new Fault(FaultKind.THROTTLED_DISK, MOVE_NANOS + SECOND, 15 * SECOND, 1, 0, 15 * SECOND));
+    addFault(MovePhase.COPYING, DESTINATION, new Fault(FaultKind.CRASH, 0, 15 * SECOND, 2));
+    runAndCheck();
+
+    assertMoveEndsDuringTheFaults();
+  }
+
+  private void assertMoveEndsDuringTheFaults() {
+    assertThat(
+            trace.stream()
+                .takeWhile(line -> !line.contains("end of Fault"))
+                .filter(line -> line.endsWith("move 1 is OPEN")))
+        .isNotEmpty();
   }
 
   private void addMove(long startNanos) {

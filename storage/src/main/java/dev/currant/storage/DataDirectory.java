@@ -45,7 +45,7 @@ final class DataDirectory implements AutoCloseable {
       throw createRefusal("is not a directory");
     }
     DurableFiles.createDirectory(root);
-    if (!Files.exists(root.resolve(IDENTITY_FILE))) {
+    if (!hasIdentity(root)) {
       requireEmpty();
     }
     lockChannel = FileChannel.open(root.resolve(LOCK_FILE), CREATE, WRITE);
@@ -57,6 +57,10 @@ final class DataDirectory implements AutoCloseable {
       lockChannel.close();
       throw error;
     }
+  }
+
+  static boolean hasIdentity(Path root) {
+    return Files.exists(root.resolve(IDENTITY_FILE));
   }
 
   Path getLogDirectory() {

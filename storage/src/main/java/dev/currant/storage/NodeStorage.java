@@ -26,6 +26,7 @@ import dev.currant.storage.rows.RowScanner;
 import dev.currant.storage.rows.ScanPage;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -189,6 +190,11 @@ public final class NodeStorage implements AutoCloseable {
 
   public RowScanner getScanner() {
     return rowStore.getScanner();
+  }
+
+  /** Returns whether no storage has been opened in {@code dataDirectory} yet. */
+  public static boolean isNewDirectory(Path dataDirectory) {
+    return !DataDirectory.hasIdentity(dataDirectory);
   }
 
   public ChangeReader getChangeReader() {

@@ -1,5 +1,6 @@
 package dev.currant.core.api;
 
+import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
 import dev.currant.core.spi.Entry;
@@ -33,8 +34,11 @@ public interface Replica {
    */
   void setReadReplicaIds(Set<Integer> memberIds);
 
-  /** Sets the move from or to this shard that has been chosen and is not complete, or null. */
-  void setActiveMove(@Nullable SlotMove move);
+  /**
+   * Sets the move from or to this shard that has been chosen and is not complete, or null, and the
+   * completed moves of the same topology.
+   */
+  void setActiveMove(@Nullable SlotMove move, CompletedMoves completedMoves);
 
   /** Changes {@link ReplicaConfig#answeringNodeCount} when shards are added or removed. */
   void setAnsweringNodeCount(int nodeCount);

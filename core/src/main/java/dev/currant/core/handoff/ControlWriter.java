@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlWriter {
   private static final long TAKEOVER_MARGIN_NANOS = 60 * Times.MILLISECOND;
+  private static final int MAX_TAKEOVER_DOUBLINGS = 7;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -27,6 +28,7 @@ final class ControlWriter {
   private boolean ballotConfirmed;
   private long stepDueNanos = Times.DISTANT_FUTURE;
   private long observedBallot;
+  private int preemptionCount;
   private @Nullable MoveState observedState;
 
   private final class Write implements RequestCallback<Long> {
@@ -70,6 +72,9 @@ final class ControlWriter {
     if (step == null
         || !known.equals(observedState)
         || local.slots.getHighestBallot() != observedBallot) {
+      if (ballot != 0 && observedBallot <= ballot && local.slots.getHighestBallot() > ballot) {
+        preemptionCount++;
+      }
       observedState = known;
       observedBallot = local.slots.getHighestBallot();
       stepDueNanos = Times.DISTANT_FUTURE;
@@ -153,7 +158,9 @@ final class ControlWriter {
   }
 
   /**
-   * The holder of the highest ballot counts as the first voter, so that ballots do not alternate.
+   * The holder of the highest ballot counts as the first voter, so that ballots do not alternate. A
+   * voter waits twice as long after each loss of its ballot, since slow flushes can make a step
+   * outlast any fixed timeout.
    */
   private long computeTakeoverNanos(long nowNanos) {
     int holderIndex = observedBallot == 0 ? -1 : Versions.getCoordinatorIndex(observedBallot);
@@ -165,7 +172,8 @@ final class ControlWriter {
             peer ->
                 (peer.index < local.config.replicaIndex() || peer.index == holderIndex)
                     && !peer.isSuspectedVoter(nowNanos));
-    return rank * (TAKEOVER_MARGIN_NANOS + 2 * peers.getLongestRoundTripNanos(nowNanos));
+    long stepNanos = TAKEOVER_MARGIN_NANOS + 2 * peers.getLongestRoundTripNanos(nowNanos);
+    return (rank * stepNanos) << Math.min(preemptionCount, MAX_TAKEOVER_DOUBLINGS);
   }
 
   private void writeValue(ControlValue value, long nowNanos) {

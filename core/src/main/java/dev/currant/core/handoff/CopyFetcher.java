@@ -35,6 +35,9 @@ final class CopyFetcher {
    */
   private static final long SOURCE_START_NANOS = 2 * Times.SECOND;
 
+  /** A source voter whose log does not advance for this long may never have the final rows. */
+  private static final long STALLED_DONOR_NANOS = Times.SECOND;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final RowStore.HistoryUpdater historyUpdater;
@@ -44,6 +47,8 @@ final class CopyFetcher {
   private long keepDonorUntilNanos;
   private long retryNanos = Times.DISTANT_PAST;
   private int failureCount;
+  private long donorVisibleThrough;
+  private long donorProgressNanos = Times.DISTANT_FUTURE;
 
   CopyFetcher(LocalReplica local, PeerSet peers, RowStore.HistoryUpdater historyUpdater) {
     this.local = local;
@@ -126,6 +131,7 @@ final class CopyFetcher {
     final int donorIndex;
     CatchUpSource.@Nullable Fetch handle;
     private volatile int donorFinalAttempt;
+    private boolean isDonorStalled;
 
     ActiveFetch(@Nullable SourceCopy copy, int donorIndex) {
       this.copy = copy;
@@ -149,7 +155,16 @@ final class CopyFetcher {
     @Override
     public void recordChanges(long visibleThrough, int finalAttempt) {
       donorFinalAttempt = finalAttempt;
-      updateCopy(target -> target.recordChanges(visibleThrough, finalAttempt, local.getNowNanos()));
+      updateCopy(
+          target -> {
+            long nowNanos = local.getNowNanos();
+            if (visibleThrough != donorVisibleThrough) {
+              donorVisibleThrough = visibleThrough;
+              donorProgressNanos = nowNanos;
+            }
+            isDonorStalled = nowNanos - donorProgressNanos > STALLED_DONOR_NANOS;
+            target.recordChanges(visibleThrough, finalAttempt, nowNanos);
+          });
     }
 
     @Override
@@ -168,6 +183,8 @@ final class CopyFetcher {
             if (!local.slots.hasAllCopies()
                 && donorFinalAttempt < local.slots.getView().known.attempt()) {
               recordFailure("its copy is incomplete too");
+            } else if (isDonorStalled) {
+              recordFailure("its log does not advance");
             }
           });
     }

@@ -25,6 +25,9 @@ final class DestinationProgress {
   private long quorumFollowingNanos = Times.DISTANT_FUTURE;
   private boolean readable;
 
+  /** The destination's, once a member has reported it. */
+  private int writeQuorum = Integer.MAX_VALUE;
+
   DestinationProgress(ReplicaConfig config, long startNanos) {
     this.config = config;
     this.startNanos = startNanos;
@@ -33,6 +36,7 @@ final class DestinationProgress {
   void recordStatus(MoveMessage.DestinationStatus status, long nowNanos) {
     reportsByMember.put(status.memberId(), new Report(status, nowNanos));
     readable |= status.readable();
+    writeQuorum = status.writeQuorum();
   }
 
   boolean isReadable() {
@@ -43,7 +47,7 @@ final class DestinationProgress {
   boolean isReadyForHandoff(long nowNanos) {
     reportsByMember.values().removeIf(report -> nowNanos - report.arrivalNanos > SILENCE_NANOS);
     int followingCount = countVoters(MoveMessage.DestinationStatus::following);
-    if (followingCount < config.writeQuorum()) {
+    if (followingCount < writeQuorum) {
       return false;
     }
     quorumFollowingNanos = Math.min(quorumFollowingNanos, nowNanos);
@@ -54,7 +58,7 @@ final class DestinationProgress {
   }
 
   boolean hasCompleteQuorum(int attempt) {
-    return countVoters(status -> status.completeAttempt() == attempt) >= config.writeQuorum();
+    return countVoters(status -> status.completeAttempt() == attempt) >= writeQuorum;
   }
 
   boolean areFollowersComplete(int attempt, long nowNanos) {

@@ -57,6 +57,7 @@ final class DestinationRole implements MoveRole {
         new MoveMessage.DestinationStatus(
             move.epoch(),
             local.config.replicaIndex(),
+            local.config.writeQuorum(),
             copy.isFollowing(nowNanos),
             copy.getCompleteAttempt(),
             view.known.getEpoch() == move.epoch() && writer.hasPropagated(view.known, nowNanos),

@@ -1,5 +1,6 @@
 package dev.currant.core.handoff;
 
+import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.MoveMessage;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.MoveState;
@@ -32,6 +33,7 @@ public final class SlotMover {
   private final CopyFetcher fetcher;
   private @Nullable SlotMove activeMove;
   private @Nullable MoveRole role;
+  private @Nullable MissedMoves missedMoves;
   private SlotView lastView;
 
   public SlotMover(
@@ -51,8 +53,14 @@ public final class SlotMover {
   }
 
   /** See {@code Replica.setActiveMove}. */
-  public void setActiveMove(@Nullable SlotMove move) {
+  public void setActiveMove(@Nullable SlotMove move, CompletedMoves completedMoves) {
     activeMove = move;
+    local.slots.setCompletedMoves(completedMoves);
+    missedMoves =
+        new MissedMoves(
+            completedMoves,
+            move == null ? Integer.MAX_VALUE : move.epoch() - 1,
+            new ControlWriter(local, peers, entries));
   }
 
   /** See {@code Replica.receiveMoveMessage}. Thread-safe. */
@@ -69,6 +77,9 @@ public final class SlotMover {
   /** Takes the steps that are due, and returns when to call it again. */
   public long advanceMove(long nowNanos) {
     local.slots.refreshView();
+    if (missedMoves != null && missedMoves.advanceRepair(local.slots.getView().known, nowNanos)) {
+      missedMoves = null;
+    }
     updateRole();
     if (role != null) {
       role.advanceMove(nowNanos);
@@ -92,7 +103,9 @@ public final class SlotMover {
       lastView = view;
       entries.castWithheldVotes();
     }
-    return role == null ? Times.DISTANT_FUTURE : nowNanos + POLL_INTERVAL_NANOS;
+    return role == null && missedMoves == null
+        ? Times.DISTANT_FUTURE
+        : nowNanos + POLL_INTERVAL_NANOS;
   }
 
   public void cancelFetch() {
@@ -133,7 +146,7 @@ public final class SlotMover {
   /** A move that the control rows show as unfinished continues whatever the topology says. */
   private @Nullable SlotMove findCurrentMove() {
     MoveState known = local.slots.getView().known;
-    if (activeMove != null && activeMove.epoch() >= known.getEpoch()) {
+    if (activeMove != null && missedMoves == null && activeMove.epoch() >= known.getEpoch()) {
       return activeMove;
     }
     return known.phase() == MovePhase.RELEASED

@@ -17,6 +17,9 @@ record CopyMark(int epoch, boolean settled, int attempt) {
   static final int INCOMPLETE = 0;
   static final int RELEASED = -1;
 
+  /** The attempt of a move whose rows a forced recovery gave up, so that no disk lacks any. */
+  static final int LOST = Integer.MAX_VALUE;
+
   boolean isCompleteFor(SlotOwnership ownership) {
     return epoch == ownership.epoch() && attempt >= ownership.attempt();
   }
@@ -30,12 +33,16 @@ record CopyMark(int epoch, boolean settled, int attempt) {
       return this;
     }
     int keptAttempt = isCompleteFor(ownership) ? attempt : INCOMPLETE;
+    if (ownership.attempt() == LOST) {
+      keptAttempt = LOST;
+    }
     return new CopyMark(ownership.epoch(), true, ownership.owned() ? keptAttempt : RELEASED);
   }
 
   /** Returns whether the rows that the disk had under {@code earlier} must be deleted. */
   boolean discardsRowsOf(CopyMark earlier) {
-    return epoch != earlier.epoch || (settled && !earlier.settled && attempt == INCOMPLETE);
+    return epoch != earlier.epoch
+        || (settled && !earlier.settled && (attempt == INCOMPLETE || attempt == LOST));
   }
 
   /** Returns whether rows are still arriving, or are not yet this shard's. */

@@ -5,6 +5,8 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,8 @@ public final class LocalSlots implements SlotAccess {
   public final MoveTransport transport;
   private final PurgeBound purgeBound;
   private volatile SlotView view;
-  private volatile @Nullable MoveState finalState;
+  private final Map<Integer, Integer> finalAttemptsByEpoch = new ConcurrentHashMap<>();
+  private CompletedMoves completedMoves = CompletedMoves.NONE;
   private volatile int openedEpoch;
   private long highestBallot;
   private long knownVersion;
@@ -33,12 +36,18 @@ public final class LocalSlots implements SlotAccess {
     this.initialState = MoveState.createInitial(environment.initialSlots());
     this.leaseBreaker = leaseBreaker;
     this.transport = environment.transport();
-    this.view = new SlotView(initialState, initialState, copies.getManifest());
+    this.view = new SlotView(initialState, initialState, copies.getManifest(), completedMoves);
     getControlRows().forEach(this::observePayload);
   }
 
   public SlotView getView() {
     return view;
+  }
+
+  /** Stops serving the slots whose control rows are behind {@code moves}. */
+  public void setCompletedMoves(CompletedMoves moves) {
+    completedMoves = moves;
+    publishView(view.known);
   }
 
   /** Returns the committed control rows. */
@@ -142,6 +151,15 @@ public final class LocalSlots implements SlotAccess {
         .selectSlots(owner -> owner.owned() && owner.purges().bound() > bound);
   }
 
+  /** Returns whether a move whose handoff is after {@code clock} brought an owned slot. */
+  public boolean hasHandoffAfter(long clock) {
+    return view.committed.fenceClock() > clock
+        && !view.committed
+            .ownership()
+            .selectSlots(owner -> owner.owned() && owner.handoffClock() > clock)
+            .isEmpty();
+  }
+
   /** Adopts the copies that other threads have completed. */
   public void refreshView() {
     if (!copies.getManifest().equals(view.manifest)) {
@@ -159,7 +177,7 @@ public final class LocalSlots implements SlotAccess {
   }
 
   public void recordFinalRows(MoveState state) {
-    finalState = state;
+    finalAttemptsByEpoch.put(state.getEpoch(), state.attempt());
   }
 
   public void recordOpening(int epoch) {
@@ -177,7 +195,12 @@ public final class LocalSlots implements SlotAccess {
         known.isAfter(view.known)
             && view.known.phase() == MovePhase.READABLE
             && purgeBound.getKnownBound() > 0;
-    view = new SlotView(known, manifest.state == null ? initialState : manifest.state, manifest);
+    view =
+        new SlotView(
+            known,
+            manifest.state == null ? initialState : manifest.state,
+            manifest,
+            completedMoves);
     if (!releasedSlots.isEmpty() || raisesPurgeBound) {
       leaseBreaker.run();
     }
@@ -258,7 +281,19 @@ public final class LocalSlots implements SlotAccess {
 
   @Override
   public int getFinalAttempt(int epoch) {
-    MoveState state = finalState;
-    return state != null && state.getEpoch() == epoch ? state.attempt() : NOT_FINAL;
+    return finalAttemptsByEpoch.getOrDefault(epoch, NOT_FINAL);
+  }
+
+  @Override
+  public boolean hasLoggedFinalRows(int slot) {
+    SlotOwnership ownership = view.known.ownership().getValue(slot);
+    return !ownership.owned()
+        && ownership.epoch() > 0
+        && getFinalAttempt(ownership.epoch()) == ownership.attempt();
+  }
+
+  @Override
+  public long getInheritedPurgeBound(int slot) {
+    return view.getPurgeBound(slot, 0);
   }
 }

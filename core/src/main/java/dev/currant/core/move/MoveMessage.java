@@ -20,6 +20,7 @@ public sealed interface MoveMessage {
   /**
    * From a destination member.
    *
+   * @param writeQuorum the destination's, which may differ from the source's
    * @param following whether it lacks only the latest changes
    * @param completeAttempt the last attempt whose final rows are on its disk, or 0
    * @param readable whether {@link MovePhase#READABLE} was acknowledged
@@ -28,6 +29,7 @@ public sealed interface MoveMessage {
   record DestinationStatus(
       int epoch,
       int memberId,
+      int writeQuorum,
       boolean following,
       int completeAttempt,
       boolean readable,
@@ -49,6 +51,7 @@ public sealed interface MoveMessage {
       case DestinationStatus status -> {
         output.writeInt(status.epoch());
         output.writeInt(status.memberId());
+        output.writeInt(status.writeQuorum());
         output.writeBoolean(status.following());
         output.writeInt(status.completeAttempt());
         output.writeBoolean(status.readable());
@@ -61,6 +64,7 @@ public sealed interface MoveMessage {
     return input.get() != 0
         ? new SourceStatus(MoveState.decodeFrom(input), input.getLong(), input.getLong())
         : new DestinationStatus(
+            input.getInt(),
             input.getInt(),
             input.getInt(),
             input.get() != 0,

@@ -63,4 +63,13 @@ public interface SlotAccess {
 
   /** Returns the attempt whose final rows are all in the durable log, or {@link #NOT_FINAL}. */
   int getFinalAttempt(int epoch);
+
+  /**
+   * Returns whether this incarnation logged every write of a released {@code slot} before the
+   * release. Rows that arrive after it are not logged.
+   */
+  boolean hasLoggedFinalRows(int slot);
+
+  /** Returns the highest purge bound among the earlier owners of {@code slot}, or 0. */
+  long getInheritedPurgeBound(int slot);
 }

@@ -30,6 +30,10 @@ final class SlotRangeMap<T> {
     return new SlotRangeMap<>(new int[] {0}, List.of(value));
   }
 
+  static <T> SlotRangeMap<T> createFromSlots(IntFunction<T> valueSource) {
+    return buildMap(valueSource, slot -> slot + 1);
+  }
+
   T getValue(int slot) {
     return values.get(findRangeIndex(slot));
   }

@@ -18,7 +18,8 @@ public final class SlotView {
 
   private final BitSet readableSlots;
 
-  SlotView(MoveState known, MoveState committed, SlotManifest manifest) {
+  SlotView(
+      MoveState known, MoveState committed, SlotManifest manifest, CompletedMoves completedMoves) {
     this.known = known;
     this.committed = committed;
     this.manifest = manifest;
@@ -26,6 +27,7 @@ public final class SlotView {
     incompleteSlots = manifest.selectIncompleteSlots(readOwnership);
     readableSlots = readOwnership.selectSlots(SlotOwnership::owned);
     readableSlots.andNot(incompleteSlots);
+    readableSlots.andNot(completedMoves.selectMissedSlots(readOwnership));
     // A write follows the committed opening in every stream, so that no receiver finds it obsolete.
     unwritableSlots =
         committed
@@ -33,6 +35,7 @@ public final class SlotView {
             .combineWith(
                 known.ownership(), (first, last) -> first.owned() && first.epoch() == last.epoch())
             .selectSlots(owned -> !owned);
+    unwritableSlots.or(completedMoves.selectMissedSlots(known.ownership()));
     if (known.phase().isBetween(MovePhase.SEALED, MovePhase.RELEASED)) {
       unwritableSlots.or(known.move().slots());
     }

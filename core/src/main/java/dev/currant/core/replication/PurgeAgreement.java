@@ -126,6 +126,10 @@ public final class PurgeAgreement {
     if (purgeBound.getLastBackfillStamp() > candidate) {
       return "backfill";
     }
+    // Neither the commit times of the source's deletes nor its last backfill come with the slots.
+    if (local.slots.hasHandoffAfter(candidate)) {
+      return "move";
+    }
     if (local.getState() != ReplicaState.SERVING
         || peers.countPeers(peer -> !peer.isReachableVoter(nowNanos)) > 0) {
       return "voter";

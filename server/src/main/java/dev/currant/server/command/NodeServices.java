@@ -77,6 +77,8 @@ public record NodeServices(
       return "the node is shutting down";
     } else if (instance == null || !instance.isServing()) {
       return supervisor.describeOutage();
+    } else if (forwarder.getRouting().hasMissedMove(instance.getSlotAccess())) {
+      return "fetching the slot map";
     } else if (warmingUp.getAsBoolean()) {
       return "warming up";
     } else if (instance

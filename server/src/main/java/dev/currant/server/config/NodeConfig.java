@@ -99,11 +99,9 @@ public final class NodeConfig {
         computeHash(identity, node.shard()));
   }
 
-  /** Returns the {@link ReplicaConfig#shardFingerprint} of any shard. */
-  public long computeShardFingerprint(int shardIndex) {
-    return computeHash(
-        List.of(topology.clusterId(), topology.regions(), shardIndex, getWriteQuorum()),
-        shardIndex);
+  /** Identifies any shard in TCP frames. It omits W, in which the shards of a move may differ. */
+  public long computeTransferFingerprint(int shardIndex) {
+    return computeHash(List.of(topology.clusterId(), topology.regions(), shardIndex), shardIndex);
   }
 
   public InetSocketAddress getClientListenAddress() {
@@ -141,7 +139,9 @@ public final class NodeConfig {
         replicaCount,
         getWriteQuorum(),
         topology.countAnsweringNodes(),
-        computeShardFingerprint(node.shard()),
+        computeHash(
+            List.of(topology.clusterId(), topology.regions(), node.shard(), getWriteQuorum()),
+            node.shard()),
         AckHold.valueOf(settings.getText(Setting.ACK_HOLD).toUpperCase(Locale.ROOT)),
         ReadFanOut.valueOf(settings.getText(Setting.READ_FAN_OUT).toUpperCase(Locale.ROOT)),
         settings.getNanos(Setting.CLOCK_ERROR_MS),

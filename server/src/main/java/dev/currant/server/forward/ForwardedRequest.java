@@ -39,7 +39,7 @@ public final class ForwardedRequest {
 
   int awaitedLinks;
 
-  /** The nodes that refused a {@code CHANGES} because their log starts after its cursor. */
+  /** The voters that refused a {@code CHANGES} because their log starts after its cursor. */
   int expiredCursorCount;
 
   long sentNanos;

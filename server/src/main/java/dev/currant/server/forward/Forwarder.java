@@ -33,7 +33,7 @@ public final class Forwarder {
     this.eventLoops = eventLoops;
     this.tls = tls;
     addRouters(config);
-    routing = new SlotRouting(config, null);
+    routing = new SlotRouting(config);
   }
 
   public synchronized void updateTargets(NodeConfig config) {
@@ -41,7 +41,7 @@ public final class Forwarder {
       routers.get(shardIndex).updateTargets(selectTargets(config, shardIndex));
     }
     addRouters(config);
-    routing = new SlotRouting(config, routing);
+    routing = new SlotRouting(config);
   }
 
   public SlotRouting getRouting() {

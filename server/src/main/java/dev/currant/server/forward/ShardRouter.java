@@ -109,7 +109,9 @@ final class ShardRouter implements Link.Listener {
     Reply refusal = request.findRefusal(reply);
     if (refusal != null
         && refusal.getText().equals(ErrorDetails.CURSOR_BEFORE_LOG)
-        && ++request.expiredCursorCount == links.size()) {
+        && !link.target.isReadReplica()
+        && ++request.expiredCursorCount
+            == links.stream().filter(other -> !other.target.isReadReplica()).count()) {
       completeRequest(request, Reply.createError(ErrorCode.ERR, ErrorDetails.CURSOR_EXPIRED));
     } else if (refusal != null) {
       request.lastRefusal = "; %s replied: %s".formatted(link.nodeId, refusal.getText());

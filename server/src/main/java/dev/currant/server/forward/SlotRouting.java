@@ -1,13 +1,12 @@
 package dev.currant.server.forward;
 
+import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
-import dev.currant.protocol.Slots;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.SlotMap;
 import dev.currant.server.config.Topology;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * topology does. Immutable.
  */
 public final class SlotRouting {
-  /** A scan that visits each shard by itself misses no moved key unless it takes longer. */
-  private static final long FORMER_SLOT_NANOS = TimeUnit.HOURS.toNanos(1);
-
   private final int shardIndex;
   private final List<Topology.Node> regionVoters;
   private final SlotMap map;
@@ -26,9 +22,8 @@ public final class SlotRouting {
   private final SlotMap mapAfterOwnMove;
   private final Topology topology;
   private final Topology topologyAfterOwnMove;
-  private final long[] formerSlotEndNanos = new long[Slots.SLOT_COUNT];
 
-  SlotRouting(NodeConfig config, @Nullable SlotRouting previous) {
+  SlotRouting(NodeConfig config) {
     shardIndex = config.getNode().shard();
     regionVoters = config.getTopology().getRegionNodes(config.getNode().region());
     map = new SlotMap(config.getTopology());
@@ -37,14 +32,6 @@ public final class SlotRouting {
     topology = config.getTopology();
     topologyAfterOwnMove = ownMove == null ? topology : topology.completeMove(ownMove);
     mapAfterOwnMove = ownMove == null ? map : new SlotMap(topologyAfterOwnMove);
-    long nowNanos = System.nanoTime();
-    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-      if (previous != null && previous.map.getOwner(slot) == shardIndex) {
-        formerSlotEndNanos[slot] = nowNanos + FORMER_SLOT_NANOS;
-      } else {
-        formerSlotEndNanos[slot] = previous == null ? nowNanos : previous.formerSlotEndNanos[slot];
-      }
-    }
   }
 
   /** {@code access} is the local replica's, if there is one. */
@@ -68,8 +55,12 @@ public final class SlotRouting {
     return ownMove != null;
   }
 
-  public boolean wasOwnedRecently(int slot, long nowNanos) {
-    return formerSlotEndNanos[slot] - nowNanos > 0;
+  /** Returns whether the replica has gained or lost slots in a move that the topology lacks. */
+  public boolean hasMissedMove(SlotAccess access) {
+    int missedStepCount = access.getMoveEpoch() - topology.resharding().appliedStep();
+    return missedStepCount > 1
+        || (missedStepCount == 1
+            && access.getMovePhase().isBetween(MovePhase.RELEASED, MovePhase.OPEN));
   }
 
   public String getRegionVoterId(int shard) {

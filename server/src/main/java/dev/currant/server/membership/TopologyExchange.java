@@ -41,6 +41,12 @@ public final class TopologyExchange {
     return readLine(socket.getInputStream()).equals("+OK");
   }
 
+  /** Returns whether the node answers from its own copy. */
+  static boolean isServing(Socket socket, String clusterId) throws IOException {
+    sendCommand(socket, "HEALTH", clusterId);
+    return readLine(socket.getInputStream()).startsWith("+");
+  }
+
   /** Sends {@code topology} on a socket that has a read timeout, and returns the node's. */
   public static Topology exchangeTopology(
       Socket socket, @Nullable String password, Topology topology) throws IOException {

@@ -4,6 +4,7 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
 import dev.currant.server.security.PeerTls;
+import dev.currant.storage.NodeStorage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class TopologySync implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopologySync.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_SILENT_CHECK_COUNT = 8;
   private static final int IDLE_CHECK_COUNT = 60;
   private static final int OTHER_SHARD_BIT = 1 << 31;
@@ -34,10 +36,12 @@ public final class TopologySync implements AutoCloseable {
   private final PeerTls tls;
   private final IntSupplier silentPeerMasks;
   private final Thread thread;
+  private volatile boolean confirmed;
 
   /**
    * {@code silentPeerMasks} gives one bit per peer that sent nothing since its last call, and
-   * {@code unreachableFlags} whether a whole shard was unreachable, which may have been removed.
+   * {@code unreachableFlags} whether a whole shard was unreachable, which may have been removed, or
+   * the replica knows of a move that the topology lacks.
    */
   public TopologySync(
       Membership membership,
@@ -48,7 +52,16 @@ public final class TopologySync implements AutoCloseable {
     this.tls = tls;
     this.silentPeerMasks =
         () -> silentPeerMasks.getAsInt() | (unreachableFlags.getAsBoolean() ? OTHER_SHARD_BIT : 0);
+    this.confirmed = !needsConfirmation(membership.getConfig());
     this.thread = Thread.ofPlatform().name("currant-topology").daemon().start(this::runExchanges);
+  }
+
+  /**
+   * Returns whether the node may open its data directory. A new one has no record of a removal of
+   * its shard, whose other nodes may be just as empty. Thread-safe.
+   */
+  public boolean isConfirmed() {
+    return confirmed;
   }
 
   @Override
@@ -56,15 +69,54 @@ public final class TopologySync implements AutoCloseable {
     thread.interrupt();
   }
 
+  /** Shard 0 is never removed. */
+  private static boolean needsConfirmation(NodeConfig config) {
+    return config.getNode().shard() != 0
+        && NodeStorage.isNewDirectory(config.getStorageOptions().dataDirectory());
+  }
+
+  /**
+   * A majority of shard 0 has stored every step of a reshard. A serving majority of the own shard
+   * has been confirmed already.
+   */
+  private void confirmTopology() throws InterruptedException {
+    int shardIndex = membership.getConfig().getNode().shard();
+    while (!exchangeWithServingMajority(shardIndex) && !exchangeWithServingMajority(0)) {
+      selectTargets(false).forEach(this::exchangeTopology);
+      Thread.sleep(CONFIRMATION_INTERVAL);
+    }
+    confirmed = !membership.getRetirement().isDone();
+  }
+
+  private boolean exchangeWithServingMajority(int shardIndex) {
+    List<Topology.Node> voters = membership.getConfig().getTopology().getReplicas(shardIndex);
+    int majority = voters.size() / 2 + 1;
+    return voters.stream()
+            .filter(voter -> !voter.equals(membership.getConfig().getNode()))
+            .filter(this::exchangeTopology)
+            .limit(majority)
+            .count()
+        == majority;
+  }
+
   private void runExchanges() {
     int lastMask = 0;
     int checkCount = 0;
     int silentCheckLimit = 1;
     try {
+      if (!confirmed) {
+        confirmTopology();
+      }
       selectTargets(true).forEach(this::exchangeTopology);
       while (true) {
+        long sleepStartNanos = System.nanoTime();
         Thread.sleep(CHECK_INTERVAL);
         int mask = silentPeerMasks.getAsInt();
+        // A change that was published during a pause or a cut has not reached this node.
+        if (System.nanoTime() - sleepStartNanos > 2 * CHECK_INTERVAL.toNanos()
+            || (lastMask & ~mask & ~OTHER_SHARD_BIT) != 0) {
+          selectTargets(true).forEach(this::exchangeTopology);
+        }
         silentCheckLimit = mask == lastMask ? silentCheckLimit : 1;
         lastMask = mask;
         if (++checkCount >= (mask == 0 ? IDLE_CHECK_COUNT : silentCheckLimit)) {
@@ -89,18 +141,22 @@ public final class TopologySync implements AutoCloseable {
     return Stream.concat(peers, others.stream().limit(1)).distinct().toList();
   }
 
-  private void exchangeTopology(Topology.Node target) {
+  /** Returns whether the exchange succeeded, and {@code target} was serving before it. */
+  private boolean exchangeTopology(Topology.Node target) {
     NodeConfig config = membership.getConfig();
     Address address = target.getAddress(config.getNode().region());
     try (Socket socket = tls.createForwardingSocket(target.id())) {
       socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
+      boolean isServing = TopologyExchange.isServing(socket, config.getTopology().clusterId());
       if (!TopologyExchange.hasSameChanges(socket, config.getTopology())) {
         membership.mergeTopology(
             TopologyExchange.exchangeTopology(socket, null, config.getTopology()));
       }
+      return isServing;
     } catch (IOException | RuntimeException exception) {
       LOG.debug("the topology exchange with {} failed", target.id(), exception);
+      return false;
     }
   }
 }

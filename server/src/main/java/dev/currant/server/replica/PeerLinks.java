@@ -85,17 +85,20 @@ final class PeerLinks {
         config.getReplicaConfig().replicaIndex(),
         config.getReplicaConfig().replicaCount(),
         peerAddresses,
-        config.getReplicaConfig().shardFingerprint(),
+        config.computeTransferFingerprint(config.getNode().shard()),
         bulkSockets);
   }
 
-  /** Returns the network of another shard's voters, for a slot move. Thread-safe. */
+  /**
+   * Returns the network of another shard's voters, for a slot move. It is empty if that shard was
+   * removed or is not known yet. Thread-safe.
+   */
   PeerNetwork createShardNetwork(int shardIndex) {
     NodeConfig current = latestConfig;
-    List<Topology.Node> voters =
-        shardIndex < current.getTopology().shards().size()
-            ? current.getTopology().getReplicas(shardIndex)
-            : List.of();
+    if (shardIndex >= current.getTopology().shards().size()) {
+      return new PeerNetwork(-1, List.of(), 0, PeerSockets.PLAIN);
+    }
+    List<Topology.Node> voters = current.getTopology().getReplicas(shardIndex);
     List<InetSocketAddress> addresses =
         voters.stream()
             .map(voter -> voter.getPeerAddress(current.getNode().region()))
@@ -104,7 +107,7 @@ final class PeerLinks {
     return new PeerNetwork(
         -1,
         addresses,
-        current.computeShardFingerprint(shardIndex),
+        current.computeTransferFingerprint(shardIndex),
         tls == null
             ? PeerSockets.PLAIN
             : tls.createBulkSockets(voters.stream().map(Topology.Node::id).toList()));

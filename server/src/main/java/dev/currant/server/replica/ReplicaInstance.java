@@ -2,11 +2,13 @@ package dev.currant.server.replica;
 
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.SlotMap;
 import dev.currant.storage.NodeStorage;
 import dev.currant.storage.peer.ReplicaAccess;
 import java.util.List;
@@ -43,13 +45,16 @@ public record ReplicaInstance(
     return overloadSignal.getAsBoolean();
   }
 
-  /** Tells the replica its shard's active move, and the size of the cluster. */
+  /** Tells the replica its shard's moves, and the size of the cluster. */
   void applyTopology(NodeConfig config) {
     SlotMove activeMove = config.getTopology().findActiveMove(config.getNode().shard());
+    SlotMap map = new SlotMap(config.getTopology());
+    CompletedMoves completedMoves =
+        new CompletedMoves(slot -> map.getOwner(slot) == config.getNode().shard(), map::getEpoch);
     executor.execute(
         () -> {
           replica.setAnsweringNodeCount(config.getTopology().countAnsweringNodes());
-          replica.setActiveMove(activeMove);
+          replica.setActiveMove(activeMove, completedMoves);
         });
   }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private volatile @Nullable ReplicaInstance instance;
   private volatile String outageReason = "opening the data directory";
   private volatile int restartCount;
+  private BooleanSupplier topologyConfirmation = () -> false;
 
   /** Binds the peer datagram port. */
   public ReplicaSupervisor(
@@ -70,7 +72,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
   }
 
-  public void startSupervision() {
+  /** The data directory is first opened once {@code topologyConfirmation} is true. */
+  public void startSupervision(BooleanSupplier topologyConfirmation) {
+    this.topologyConfirmation = topologyConfirmation;
     thread.start();
   }
 
@@ -138,6 +142,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
   }
 
   private void superviseReplicas() {
+    while (!topologyConfirmation.getAsBoolean()) {
+      outageReason =
+          "the data directory is new; waiting for a serving majority of this shard or of shard 0 to confirm the topology";
+      if (awaitClose(CHECK_INTERVAL_MILLIS)) {
+        return;
+      }
+    }
     long backoffMillis = MIN_BACKOFF_MILLIS;
     while (true) {
       long startNanos = System.nanoTime();
@@ -189,6 +200,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             cause -> failure.compareAndSet(null, cause))) {
       try {
         ReplicaInstance started = factory.startReplica(storage, loop);
+        started.applyTopology(links.getLatestConfig());
         outageReason = CATCHING_UP;
         instance = started;
         watchReplica(started, failure);

@@ -66,6 +66,7 @@ public final class ChangesRequest extends ShardPageRequest {
     // A shard that was added again under the same index has never had the slot.
     return isFormerOwner
         ? replica.slots().getEpoch(slot) > cursor.getCurrentRange().epoch()
+            && replica.slots().hasLoggedFinalRows(slot)
         : dispatcher.ownsSlot(slot) && super.canReadLocally(replica);
   }
 
@@ -94,15 +95,18 @@ public final class ChangesRequest extends ShardPageRequest {
     } else if (range.epoch() == span.epoch() || range.position().equals(ChangePosition.NOW)) {
       readSpan(replica, span, () -> readPage(replica), page -> completeLogPage(page, span.epoch()));
     } else if (!moved.isScanning() && map.hasPreviousOwner(slot, range.epoch())) {
-      isExpiredLocally = true;
       readFormerLog(moved, span, map.getPreviousOwner(slot), rowLimit);
     } else {
-      readSpan(
-          replica,
-          span,
-          () -> moved.scanRows(rowLimit),
-          page -> page.ifPresentOrElse(this::completeMovedPage, this::handleExpiry));
+      scanMovedRows(moved, span);
     }
+  }
+
+  private void scanMovedRows(MovedChanges moved, SlotSpan span) {
+    readSpan(
+        moved.replica(),
+        span,
+        () -> moved.scanRows(rowLimit),
+        page -> page.ifPresentOrElse(this::completeMovedPage, this::handleExpiry));
   }
 
   private void readFormerLog(MovedChanges moved, SlotSpan span, int formerShard, int keyLimit) {
@@ -121,6 +125,13 @@ public final class ChangesRequest extends ShardPageRequest {
                   page.ifPresentOrElse(
                       this::completeMovedPage,
                       () -> readFormerLog(moved, span, formerShard, logged.rows().size() / 2)));
+        },
+        (code, detail) -> {
+          if (code == ErrorCode.UNAVAILABLE || detail.equals(ErrorDetails.CURSOR_EXPIRED)) {
+            scanMovedRows(moved, span);
+          } else {
+            completeError(code, detail);
+          }
         });
   }
 
@@ -153,7 +164,11 @@ public final class ChangesRequest extends ShardPageRequest {
 
   private void handleExpiry() {
     isExpiredLocally = true;
-    handleFailure(ErrorCode.UNAVAILABLE, ErrorDetails.CURSOR_BEFORE_LOG);
+    if (dispatcher.isOnlyVoter()) {
+      completeError(ErrorCode.ERR, ErrorDetails.CURSOR_EXPIRED);
+    } else {
+      handleFailure(ErrorCode.UNAVAILABLE, ErrorDetails.CURSOR_BEFORE_LOG);
+    }
   }
 
   @Override

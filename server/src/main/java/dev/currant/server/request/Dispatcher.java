@@ -41,6 +41,7 @@ public final class Dispatcher {
   private final int shardIndex;
   private final int memberId;
   private final boolean isReadReplica;
+  private final boolean isOnlyVoter;
   private final HandbackFence handbackFence;
 
   private final boolean hasReplacedNode;
@@ -63,6 +64,7 @@ public final class Dispatcher {
       HandbackFence handbackFence) {
     this.handbackFence = handbackFence;
     this.isReadReplica = config.getNode().isReadReplica();
+    this.isOnlyVoter = !isReadReplica && config.getReplicaConfig().replicaCount() == 1;
     this.thread = thread;
     this.supervisor = supervisor;
     this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder, this::getSlotMap);
@@ -121,8 +123,12 @@ public final class Dispatcher {
     return forwarder.getRouting().selectMap(view == null ? null : view.slots());
   }
 
-  boolean wasOwnedRecently(int slot, long nowNanos) {
-    return forwarder.getRouting().wasOwnedRecently(slot, nowNanos);
+  boolean isOnlyVoter() {
+    return isOnlyVoter;
+  }
+
+  boolean hasMissedMove(LocalReplicaView replica) {
+    return forwarder.getRouting().hasMissedMove(replica.slots());
   }
 
   boolean isInHandoff(int slot) {

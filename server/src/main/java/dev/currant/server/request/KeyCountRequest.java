@@ -58,7 +58,9 @@ public final class KeyCountRequest extends BarrierReply {
               public void onSuccess(Long sessionClock) {
                 keyCount = 0;
                 countedSlots = listOwnedSlots();
-                if (countedSlots.stream().allMatch(replica.slots()::canRead)) {
+                if (dispatcher.hasMissedMove(replica)) {
+                  completeError(ErrorCode.UNAVAILABLE, "this node is fetching the slot map");
+                } else if (countedSlots.stream().allMatch(replica.slots()::canRead)) {
                   countKeysFrom(replica, 0);
                 } else {
                   completeError(

@@ -42,7 +42,8 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
       if (sizeBytes >= RowScanner.MAX_PAGE_BYTES) {
         return Optional.empty();
       }
-      rows.add(replica.instance().storage().getChangeReader().peekRow(change.getKey()));
+      rows.add(
+          applyPurgeBound(replica.instance().storage().getChangeReader().peekRow(change.getKey())));
       sizeBytes += rows.getLast().getSizeBytes();
     }
     ChangePosition position = logged.position();
@@ -74,7 +75,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
                 end,
                 rowLimit,
                 RowScanner.MAX_PAGE_BYTES,
-                row -> rows.add(row.toEntry()));
+                row -> rows.add(applyPurgeBound(row.toEntry())));
     long purgedClock =
         IntStream.range(range.firstSlot(), range.endSlot())
             .mapToLong(replica.slots()::getInheritedReaderClock)
@@ -88,6 +89,17 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
         new Page(
             rows,
             next == end ? createRangeAtHandoff() : range.withPosition(range.epoch(), scanned)));
+  }
+
+  /** Gives a key without a value the version that a read reports. */
+  private Entry applyPurgeBound(Entry row) {
+    long bound =
+        Math.max(
+            replica.slots().getInheritedPurgeBound(row.getSlot()),
+            replica.instance().replica().getPurgeBound());
+    return row.getValue() == null && row.getVersion() < bound
+        ? new Entry(row.getKey(), null, bound)
+        : row;
   }
 
   private Range createRangeAtHandoff() {

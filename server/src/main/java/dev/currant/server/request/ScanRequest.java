@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
@@ -9,6 +10,7 @@ import dev.currant.storage.rows.ScanPage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One page of a scan of the whole cluster. A cursor is {@code slot << 32 | key hash} and is valid
@@ -16,6 +18,9 @@ import java.util.List;
  */
 public final class ScanRequest extends ShardPageRequest {
   public static final long END_CURSOR = (long) Slots.SLOT_COUNT << Integer.SIZE;
+
+  /** A scan that visits each shard by itself misses no moved key unless it takes longer. */
+  private static final long FORMER_SLOT_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** What to scan. The pattern is a {@link GlobPattern}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
@@ -40,7 +45,12 @@ public final class ScanRequest extends ShardPageRequest {
       RequestSettings settings,
       Query query) {
     long startCursor = skipExcludedSlots(query.cursor(), query, dispatcher);
-    super(queue, dispatcher, blockingTasks, settings, (int) (startCursor >>> Integer.SIZE));
+    super(
+        queue,
+        dispatcher,
+        blockingTasks,
+        settings,
+        (int) ((startCursor % END_CURSOR) >>> Integer.SIZE));
     this.query = query;
     this.cursor = startCursor;
   }
@@ -51,17 +61,27 @@ public final class ScanRequest extends ShardPageRequest {
     return query.pattern().length + (long) ESTIMATED_KEY_BYTES * query.rowLimit() + valueBytes;
   }
 
+  /** Only a current replica knows its shard's slots, so a scan of those always passes the gate. */
   @Override
-  protected void startRequest() {
-    if (cursor == END_CURSOR) {
-      completePage(new Page(0, List.of()));
-    } else {
-      super.startRequest();
-    }
+  boolean canReadLocally(LocalReplicaView replica) {
+    return query.ownShardOnly() || super.canReadLocally(replica);
+  }
+
+  @Override
+  boolean mayForward() {
+    return cursor != END_CURSOR && super.mayForward();
   }
 
   @Override
   void readLocalPage(LocalReplicaView replica) {
+    if (skipExcludedSlots(query.cursor(), query, dispatcher) < cursor) {
+      completeError(ErrorCode.UNAVAILABLE, "slots moved to this shard during the request");
+      return;
+    }
+    if (cursor == END_CURSOR) {
+      completePage(new Page(0, List.of()));
+      return;
+    }
     SlotSpan span = SlotSpan.findReadableSpan(replica.slots(), slot, Slots.SLOT_COUNT);
     readSpan(replica, span, () -> readPage(replica, span.endSlot()), this::completePage);
   }
@@ -104,14 +124,27 @@ public final class ScanRequest extends ShardPageRequest {
 
   private static long skipExcludedSlots(long startCursor, Query query, Dispatcher dispatcher) {
     int nextSlot = (int) (startCursor >>> Integer.SIZE);
-    long nowNanos = System.nanoTime();
     while (query.ownShardOnly()
         && nextSlot < Slots.SLOT_COUNT
-        && !dispatcher.ownsSlot(nextSlot)
-        && !dispatcher.wasOwnedRecently(nextSlot, nowNanos)) {
+        && !isInShardScan(nextSlot, dispatcher)) {
       nextSlot++;
     }
     return Math.max(startCursor, (long) nextSlot << Integer.SIZE);
+  }
+
+  /** Without the control rows of a serving replica, any moved slot may have been this shard's. */
+  private static boolean isInShardScan(int slot, Dispatcher dispatcher) {
+    if (dispatcher.ownsSlot(slot)) {
+      return true;
+    }
+    LocalReplicaView replica = dispatcher.getServingView();
+    if (replica == null) {
+      return dispatcher.getSlotMap().getEpoch(slot) > 0;
+    }
+    return replica.slots().canRead(slot)
+        || replica.slots().canWrite(slot)
+        || replica.slots().getHandoffClock(slot)
+            > replica.instance().getClock() - FORMER_SLOT_NANOS;
   }
 
   private void completePage(Page page) {

@@ -7,6 +7,7 @@ import dev.currant.server.forward.ForwardedRequest;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -118,7 +119,8 @@ abstract class ShardPageRequest extends BarrierReply {
       return;
     }
     addForwardedArguments(dispatcher.getRemoteCalls());
-    sendCommand(dispatcher.getShardIndex(slot), this::completeForwardedPage);
+    sendCommand(
+        dispatcher.getShardIndex(slot), this::completeForwardedPage, this::completeForwardedError);
   }
 
   boolean mayForward() {
@@ -126,7 +128,8 @@ abstract class ShardPageRequest extends BarrierReply {
   }
 
   /** Sends the added arguments. {@code onSuccess} may throw {@link IllegalArgumentException}. */
-  final void sendCommand(int shardIndex, Consumer<Reply> onSuccess) {
+  final void sendCommand(
+      int shardIndex, Consumer<Reply> onSuccess, BiConsumer<ErrorCode, String> onError) {
     dispatcher
         .getRemoteCalls()
         .sendCommand(
@@ -134,17 +137,18 @@ abstract class ShardPageRequest extends BarrierReply {
             settings,
             ForwardedRequest.Kind.READ,
             deadlineNanos,
-            reply -> receiveReply(reply, onSuccess));
+            reply -> receiveReply(reply, onSuccess, onError));
   }
 
   void completeForwardedError(ErrorCode code, String detail) {
     completeError(code, detail);
   }
 
-  private void receiveReply(Reply reply, Consumer<Reply> onSuccess) {
+  private void receiveReply(
+      Reply reply, Consumer<Reply> onSuccess, BiConsumer<ErrorCode, String> onError) {
     ErrorCode errorCode = reply.getErrorCode();
     if (errorCode != null) {
-      completeForwardedError(errorCode, reply.getText());
+      onError.accept(errorCode, reply.getText());
       return;
     }
     try {

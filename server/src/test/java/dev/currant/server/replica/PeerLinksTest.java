@@ -2,10 +2,19 @@ package dev.currant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.server.TestCluster;
+import dev.currant.server.io.Transport;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class PeerLinksTest {
   @Test
@@ -18,6 +27,20 @@ final class PeerLinksTest {
     assertThat(PeerLinks.selectAddress(previous, failed)).isEqualTo(previous);
     assertThat(PeerLinks.selectAddress(previous, moved)).isEqualTo(moved);
     assertThat(PeerLinks.selectAddress(previous, replacement)).isEqualTo(replacement);
+  }
+
+  /** A voter that missed the end of a move continues it until it has caught up. */
+  @Test
+  void removedShardHasAnEmptyNetwork(@TempDir Path directory) throws IOException {
+    EventLoop eventLoop = Transport.createEventLoop("test");
+    try (TestCluster cluster = new TestCluster(directory, List.of("a"), 1, Map.of())) {
+      PeerLinks links = new PeerLinks(cluster.createConfig("a0"), eventLoop, null, null);
+
+      assertThat(links.createShardNetwork(1).addresses()).isEmpty();
+      links.socket.close();
+    } finally {
+      eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   private static InetSocketAddress createResolvedAddress(String host, int lastByte)

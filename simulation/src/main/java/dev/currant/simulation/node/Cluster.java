@@ -1,8 +1,10 @@
 package dev.currant.simulation.node;
 
+import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
+import dev.currant.protocol.Slots;
 import dev.currant.simulation.network.Network;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -36,6 +38,8 @@ public final class Cluster {
   private final Set<Step> reachedSteps = new HashSet<>();
   private final Map<Node, Step> stepsByNode = new HashMap<>();
   private final BitSet secondShardSlots = new BitSet();
+  private final int[] epochsBySlot = new int[Slots.SLOT_COUNT];
+  private List<CompletedMoves> completedMoves = listCompletedMoves();
   private BiConsumer<Integer, MovePhase> stepListener = (_, _) -> {};
   private @Nullable SlotMove activeMove;
   private int completedMoveCount;
@@ -93,7 +97,11 @@ public final class Cluster {
     if (shards.size() > 1) {
       long delayNanos =
           Durations.drawLogUniform(context.random(), Durations.MILLISECOND, MAX_GOSSIP_NANOS);
-      Runnable update = () -> process.getReplica().setActiveMove(activeMove);
+      Runnable update =
+          () ->
+              process
+                  .getReplica()
+                  .setActiveMove(activeMove, completedMoves.get(process.getShardIndex()));
       context.events().scheduleAfter(delayNanos, () -> process.getReplicaThread().execute(update));
     }
   }
@@ -112,10 +120,21 @@ public final class Cluster {
     }
     if (activeMove != null && activeMove.equals(access.findCompletedMove())) {
       secondShardSlots.xor(activeMove.slots());
+      for (int slot : activeMove.slots().stream().toArray()) {
+        epochsBySlot[slot] = activeMove.epoch();
+      }
+      completedMoves = listCompletedMoves();
       completedMoveCount++;
       setActiveMove(null);
       scheduleNextMove();
     }
+  }
+
+  /** Returns one element per shard. */
+  private List<CompletedMoves> listCompletedMoves() {
+    return List.of(
+        new CompletedMoves(slot -> !secondShardSlots.get(slot), slot -> epochsBySlot[slot]),
+        new CompletedMoves(secondShardSlots::get, slot -> epochsBySlot[slot]));
   }
 
   private void scheduleNextMove() {

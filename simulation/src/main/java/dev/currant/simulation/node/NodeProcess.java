@@ -202,6 +202,10 @@ public final class NodeProcess {
     return storage;
   }
 
+  int getShardIndex() {
+    return shard.getIndex();
+  }
+
   ProcessScheduler getScheduler() {
     return scheduler;
   }

@@ -1,0 +1,343 @@
+package dev.currant.server;
+
+import static dev.currant.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import dev.currant.core.move.SlotMove;
+import dev.currant.protocol.ErrorDetails;
+import dev.currant.server.config.ReshardStep;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
+import dev.currant.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes, cursors and scans that have not seen every step of a slot move. */
+final class MissedMoveTest {
+  private static final List<String> THREE_REGIONS = List.of("a", "b", "c");
+
+  /** In slot 12,182, which shard 1 has at first. */
+  private static final String KEY = "foo";
+
+  @TempDir private Path directory;
+  @AutoClose private TestCluster cluster;
+  private final Map<String, String> settings = new HashMap<>();
+
+  @Test
+  void removedShardDoesNotServeFromEmptyDirectories() throws Exception {
+    startCluster(List.of("a"));
+    Topology initial = cluster.getTopology();
+    moveSlots(1, 0, "a0", "a1");
+    applyStep(1, List.of(), "a0");
+    Topology shrunk = cluster.getTopology();
+    cluster.stopNode("a0");
+    wipeNode("a1");
+
+    cluster.enableTopologySync();
+    cluster.setTopology(initial);
+    Node removed = cluster.startNode("a1");
+    waitUntil("a1 decides", () -> getText("a1", "PING").matches("PONG|.*confirm the topology"));
+    assertThat(getText("a1", "CGET", KEY, "QUORUM")).startsWith("-UNAVAILABLE");
+    assertThat(getText("a1", "CSET", KEY, "value")).startsWith("-UNAVAILABLE");
+    cluster.setTopology(shrunk);
+    cluster.startNode("a0");
+
+    waitUntil("a1 retires", removed.getRefusal()::isDone);
+    assertThat(removed.getRefusal().get()).hasMessageContaining("was removed with shard 1");
+  }
+
+  @Test
+  void wipedNodeJoinsItsServingPeersWithoutShardZero() throws Exception {
+    startCluster(THREE_REGIONS);
+    List.of("a0", "b0", "c0").forEach(cluster::stopNode);
+    wipeNode("a1");
+    cluster.enableTopologySync();
+    cluster.startNode("a1");
+
+    cluster.waitUntilWritable("a1");
+  }
+
+  @Test
+  void changesDoNotComeFromTheLogOfAVoterThatMissedTheMove() throws Exception {
+    startCluster(THREE_REGIONS);
+    String cursor = readChanges("c0", "NOW", new HashMap<>());
+    cluster.stopNode("c1");
+    Object version = runRequest("a1", "CSET", KEY, "value").getFirst();
+    moveSlots(1, 0, "a0", "b0", "c0", "a1", "b1");
+    startServingNode("c1");
+    // Connects c0 to c1, which it then prefers.
+    runRequest("c0", "CGET", KEY);
+
+    for (int pass = 0; pass < 20; pass++) {
+      Map<Object, Object> versionsByKey = new HashMap<>();
+      readChanges("c0", cursor, versionsByKey);
+      assertThat(versionsByKey).containsEntry(KEY, version);
+    }
+  }
+
+  @Test
+  void changesAfterAMoveWithoutFaultsOmitUnchangedKeys() throws Exception {
+    startCluster(List.of("a"));
+    runRequest("a1", "CSET", "{foo}unchanged", "value");
+    String cursor = readChanges("a0", "NOW", new HashMap<>());
+    runRequest("a1", "CSET", KEY, "value");
+    moveSlots(1, 0, "a0", "a1");
+
+    Map<Object, Object> versionsByKey = new HashMap<>();
+    readChanges("a0", cursor, versionsByKey);
+    assertThat(versionsByKey).containsOnlyKeys(KEY);
+  }
+
+  /** Voter c1 logs the delete after the cursor, in its catch-up. */
+  @Test
+  void changesReportThePurgeBoundOfTheFormerOwner() throws Exception {
+    settings.put("tombstone_retention_s", "8");
+    startCluster(THREE_REGIONS);
+    cluster.stopNode("b0");
+    cluster.stopNode("c1");
+    String version = (String) runRequest("a1", "CDEL", KEY).getFirst();
+    waitUntil(
+        "the purge is due", () -> Double.parseDouble(getField("a1", "purge_overdue_seconds")) > 2);
+    String cursor = readChanges("c0", "NOW", new HashMap<>());
+    startServingNode("c1");
+    waitUntil("the purge", () -> !runRequest("c1", "CGET", KEY).get(1).equals(version));
+    String sourceCursor = (String) runRequest("c0", "CHANGES", cursor).getFirst();
+    assumeFalse(
+        getText("c1", "CHANGES", sourceCursor).contains(ErrorDetails.CURSOR_EXPIRED),
+        "the restart took longer than the retention");
+    moveSlots(1, 0, "a0", "c0", "a1", "b1", "c1");
+
+    Map<Object, Object> versionsByKey = new HashMap<>();
+    readChanges("c0", cursor, versionsByKey);
+    assertThat(versionsByKey).doesNotContainEntry(KEY, "0".repeat(16));
+  }
+
+  @Test
+  void destinationDefersItsPurgeAfterAHandoff() throws Exception {
+    startCluster(List.of("a"));
+    assertThat(getField("a0", "purge_waiting_for")).isEqualTo("nothing");
+    moveSlots(1, 0, "a0", "a1");
+
+    assertThat(getField("a0", "purge_waiting_for")).isEqualTo("move");
+    assertThat(getField("a1", "purge_waiting_for")).isEqualTo("nothing");
+  }
+
+  @Test
+  void onlyVoterReportsAnExpiredCursor() throws Exception {
+    assertCursorExpires(List.of("a"));
+  }
+
+  @Test
+  void votersReportAnExpiredCursorWithoutTheirReadReplica() throws Exception {
+    assertCursorExpires(List.of("a", "b"));
+  }
+
+  private void assertCursorExpires(List<String> regions) throws Exception {
+    settings.put("tombstone_retention_s", "1");
+    cluster = new TestCluster(directory, regions, 1, settings);
+    cluster.addReadReplica("a0");
+    cluster.startAllNodes();
+    String cursor = readChanges("a0", "NOW", new HashMap<>());
+    String version = (String) runRequest("a0", "CDEL", KEY).getFirst();
+    waitUntil("the purge", () -> !runRequest("a0", "CGET", KEY).get(1).equals(version));
+
+    waitUntil(
+        "the expiry",
+        () -> getText("a0", "CHANGES", cursor).equals("-ERR " + ErrorDetails.CURSOR_EXPIRED));
+  }
+
+  @Test
+  void nodeWithAnOldSlotMapNeitherOmitsKeysNorReportsReady() throws Exception {
+    startCluster(THREE_REGIONS);
+    runRequest("a1", "CSET", KEY, "value");
+    Topology initial = cluster.getTopology();
+    cluster.stopNode("c0");
+    moveSlots(1, 0, "a0", "b0", "a1", "b1", "c1");
+    cluster.setTopology(initial);
+    cluster.startNode("c0");
+    waitUntil("c0 has the row", () -> getText("c0", "CGET", KEY, "LOCAL").startsWith("[value"));
+
+    assertThat(scanShard("c0")).containsExactly(KEY);
+    assertThat(getText("c0", "DBSIZE")).startsWith("-");
+    assertThat(getText("c0", "PING")).isEqualTo("-LOADING fetching the slot map");
+  }
+
+  @Test
+  void shardScanCoversFormerSlotsAfterARestart() throws Exception {
+    startCluster(List.of("a"));
+    runRequest("a1", "CSET", KEY, "value");
+    assertThat(scanShard("a0")).isEmpty();
+    moveSlots(1, 0, "a0", "a1");
+    cluster.stopNode("a1");
+    startServingNode("a1");
+
+    assertThat(scanShard("a1")).containsExactly(KEY);
+  }
+
+  @Test
+  void forcedReplacementOpensTheSlotsOfAMissedMove() throws Exception {
+    startCluster(THREE_REGIONS);
+    cluster.stopNode("a0");
+    moveSlots(1, 0, "b0", "c0", "a1", "b1", "c1");
+    replacePeersOfA0();
+
+    waitUntil("a0 writes", () -> getText("a0", "CSET", KEY, "value", "LOCAL").startsWith("["));
+    moveSlots(0, 1, "a0", "b0.v2", "c0.v2", "a1", "b1", "c1");
+    assertThat(runRequest("a1", "CGET", KEY, "QUORUM").getFirst()).isEqualTo("value");
+  }
+
+  @Test
+  void forcedReplacementReleasesTheSlotsOfAMissedMove() throws Exception {
+    startCluster(THREE_REGIONS);
+    moveSlots(1, 0, "a0", "b0", "c0", "a1", "b1", "c1");
+    runRequest("a0", "CSET", KEY, "old");
+    cluster.stopNode("a0");
+    moveSlots(0, 1, "b0", "c0", "a1", "b1", "c1");
+    runRequest("a1", "CSET", KEY, "new");
+    replacePeersOfA0();
+
+    assertThat(runRequest("a0", "CGET", KEY, "QUORUM").getFirst()).isEqualTo("new");
+  }
+
+  @Test
+  void slotsMoveBetweenShardsWithDifferentWriteQuorums() throws Exception {
+    cluster = new TestCluster(directory, THREE_REGIONS, 2, settings);
+    for (Topology.Node node : cluster.getTopology().nodes()) {
+      settings.put("write_quorum", Integer.toString(2 + node.shard()));
+      cluster.startNode(node.id());
+    }
+    runRequest("a1", "CSET", KEY, "value");
+    cluster.waitUntilWritable("a0");
+    cluster.waitUntilWritable("b0");
+    cluster.stopNode("c0");
+    moveSlots(1, 0, "a0", "b0", "a1", "b1", "c1");
+
+    assertThat(runRequest("a0", "CGET", KEY, "LOCAL").getFirst()).isEqualTo("value");
+  }
+
+  private void startCluster(List<String> regions) throws Exception {
+    cluster = new TestCluster(directory, regions, 2, settings);
+    cluster.startAllNodes();
+  }
+
+  private void startServingNode(String nodeId) throws Exception {
+    cluster.startNode(nodeId);
+    waitUntil(nodeId + " serves", () -> getText(nodeId, "PING").equals("PONG"));
+  }
+
+  private void wipeNode(String nodeId) throws IOException {
+    cluster.stopNode(nodeId);
+    DurableFiles.deleteDirectory(directory.resolve(nodeId));
+  }
+
+  private void replacePeersOfA0() throws Exception {
+    for (String nodeId : List.of("b0", "c0")) {
+      cluster.stopNode(nodeId);
+      cluster.replaceNode(nodeId, nodeId + ".v2");
+    }
+    cluster.startNode("b0.v2");
+    cluster.startNode("c0.v2");
+    startServingNode("a0");
+  }
+
+  /** Moves the upper half of the slots, and tells {@code nodeIds} of its start and end. */
+  private void moveSlots(int source, int destination, String... nodeIds) throws Exception {
+    BitSet slots = Topology.SlotRange.buildSlotSet(Topology.createEvenShards(2).get(1).slots());
+    SlotMove move = new SlotMove(getNextStep(), source, destination, slots);
+    applyStep(2, List.of(move), nodeIds);
+    waitUntil(
+        "the move ends",
+        () -> {
+          exchangeTopology(nodeIds);
+          return cluster.getTopology().listActiveMoves().isEmpty();
+        });
+    exchangeTopology(nodeIds);
+  }
+
+  private int getNextStep() {
+    return cluster.getTopology().resharding().appliedStep() + 1;
+  }
+
+  private void applyStep(int shardCount, List<SlotMove> moves, String... nodeIds)
+      throws IOException {
+    cluster.setTopology(
+        cluster
+            .getTopology()
+            .applyStep(new ReshardStep(getNextStep(), 0, shardCount, List.of(), moves)));
+    exchangeTopology(nodeIds);
+  }
+
+  private void exchangeTopology(String... nodeIds) throws IOException {
+    for (String nodeId : nodeIds) {
+      String reply =
+          getText(nodeId, "MERGETOPOLOGY", TopologyFile.formatTopology(cluster.getTopology()));
+      cluster.setTopology(TopologyFile.parseTopology(reply, nodeId));
+    }
+  }
+
+  /** Adds the rows of one pass to {@code versionsByKey}, and returns the next cursor. */
+  private String readChanges(String nodeId, String cursor, Map<Object, Object> versionsByKey)
+      throws Exception {
+    List<Object> page = runRequest(nodeId, "CHANGES", cursor);
+    TestClient.castList(page.get(2)).stream()
+        .map(TestClient::castList)
+        .forEach(row -> versionsByKey.put(row.get(0), row.get(2)));
+    String nextCursor = (String) page.getFirst();
+    return page.get(1).equals(1L) ? nextCursor : readChanges(nodeId, nextCursor, versionsByKey);
+  }
+
+  private List<Object> scanShard(String nodeId) throws Exception {
+    try (TestClient client = cluster.connectTo(nodeId)) {
+      client.runCommand("CLIENT", "SETNAME", "scanner@shard");
+      List<Object> keys = new ArrayList<>();
+      String cursor = "0";
+      do {
+        List<Object> page = runRequest(client, List.of("SCAN", cursor));
+        cursor = (String) page.getFirst();
+        keys.addAll(TestClient.castList(page.get(1)));
+      } while (!cursor.equals("0"));
+      return keys;
+    }
+  }
+
+  private List<Object> runRequest(String nodeId, String... arguments) throws Exception {
+    try (TestClient client = cluster.connectTo(nodeId)) {
+      List<String> command = new ArrayList<>(List.of(arguments));
+      command.addAll(List.of("DEADLINE", "20000"));
+      return runRequest(client, command);
+    }
+  }
+
+  /** Repeats the request while it gets {@code UNAVAILABLE}, which means that nothing was done. */
+  private static List<Object> runRequest(TestClient client, List<String> command) throws Exception {
+    Object[] reply = new Object[1];
+    waitUntil(
+        command + " is accepted",
+        () -> {
+          reply[0] = client.runCommand(command.toArray(String[]::new));
+          return !reply[0].toString().startsWith("-UNAVAILABLE");
+        });
+    return TestClient.castList(reply[0]);
+  }
+
+  private String getText(String nodeId, String... arguments) throws IOException {
+    try (TestClient client = cluster.connectTo(nodeId)) {
+      return String.valueOf(client.runCommand(arguments));
+    }
+  }
+
+  private String getField(String nodeId, String name) throws IOException {
+    try (TestClient client = cluster.connectTo(nodeId)) {
+      return client.getInfo().get(name);
+    }
+  }
+}
