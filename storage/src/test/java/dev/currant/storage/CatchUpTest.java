@@ -14,6 +14,7 @@ import dev.currant.storage.peer.PeerNetwork;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -273,6 +274,22 @@ class CatchUpTest {
 
     assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0))).hasMessageContaining("damaged");
     assertThat(awaitResult(donor.failure)).hasMessageContaining("damaged record");
+  }
+
+  /** Every read of a directory fails, as that of a bad block does. */
+  @Test
+  void unreadableSegmentFailsTheDonorAndIsQuarantined() throws IOException {
+    startDonorAndReceiver();
+    donor.saveKeys(0, 10, 100);
+    Path segment = DurableFiles.listFiles(donor.dataDirectory.resolve("log"), ".log").getFirst();
+    Files.delete(segment);
+    Files.createDirectory(segment);
+
+    assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0))).hasMessageContaining("damaged");
+
+    assertThat(awaitResult(donor.failure)).hasMessageContaining("damaged record");
+    shard.startNode(0);
+    assertThat(donor.dataDirectory.resolve("log-1.damaged")).exists();
   }
 
   @Test

@@ -52,6 +52,8 @@ public final class CompletenessMarker implements AutoCloseable {
           "Cannot keep a marker in marker_directory {}, so each restart needs more peers: {}",
           directory,
           error.toString());
+      // An outdated marker would later prove a copy of the data directory from before this start.
+      var _ = path.toFile().delete();
       mapped = arena.allocate(FILE_BYTES, Long.BYTES);
     }
     memory = mapped;

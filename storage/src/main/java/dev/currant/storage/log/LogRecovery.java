@@ -80,7 +80,11 @@ public final class LogRecovery {
     DurableFiles.createDirectory(directory);
     long checkpointClock = database.readNumber(Metadata.CHECKPOINT_CLOCK);
     LogScan scan = LogScan.scanLog(directory, checkpointClock, LogRetention.BASE_RETENTION_BYTES);
-    String damage = findDamage(scan, checkpointClock);
+    boolean lacksRows = isDatabaseBehindLog(scan, checkpointClock);
+    String damage =
+        lacksRows
+            ? "the database may lack rows that the log does not hold"
+            : findDamage(scan, checkpointClock);
     boolean diskComplete = damage == null && isProvenComplete(scan);
     marker.recordClock(diskComplete ? scan.getLastClock() : 0);
 
@@ -88,7 +92,7 @@ public final class LogRecovery {
     List<Entry> pendingEntries = replayLog(scan, checkpointClock, trustedBatch);
     long visibleThrough =
         Math.max(
-            isDatabaseBehindLog(scan, checkpointClock) ? 0 : trustedBatch.visibleThrough(),
+            lacksRows ? 0 : trustedBatch.visibleThrough(),
             database.readNumber(Metadata.CHECKPOINT_VISIBLE_THROUGH));
     long clock =
         Math.max(
@@ -106,9 +110,13 @@ public final class LogRecovery {
       // A killed process can leave its last record written but not flushed.
       DurableFiles.syncPath(scan.getSegments().getLast().path());
     }
-    if (damage != null || checkpointClock == 0) {
+    boolean needsCheckpoint = damage != null || checkpointClock == 0;
+    if (needsCheckpoint) {
       database.raiseNumber(
           Metadata.CHECKPOINT_CLOCK, Math.max(INITIAL_CHECKPOINT_CLOCK, scan.getLastClock()));
+    }
+    rowStore.getLogBinding().bindLog(directory);
+    if (needsCheckpoint) {
       database.flushMemtables();
     }
     return new RecoveredLog(
@@ -122,8 +130,9 @@ public final class LogRecovery {
   }
 
   private static @Nullable String findDamage(LogScan scan, long checkpointClock) {
-    if (isDatabaseBehindLog(scan, checkpointClock)) {
-      return "the database lacks rows that the log no longer holds";
+    if (scan.getLastBatch().clock() != 0
+        && scan.getLastBatch().oldestPendingClock() <= scan.getDeletedThrough()) {
+      return "the log lacks the segment of its oldest pending entry";
     }
     if (scan.getDamage() == null
         && checkpointClock > Math.max(INITIAL_CHECKPOINT_CLOCK, scan.getLastClock())) {
@@ -132,10 +141,11 @@ public final class LogRecovery {
     return scan.getDamage();
   }
 
-  private static boolean isDatabaseBehindLog(LogScan scan, long checkpointClock) {
-    return checkpointClock == 0
-        ? scan.getLastClock() > 0
-        : checkpointClock < scan.getDeletedThrough();
+  private boolean isDatabaseBehindLog(LogScan scan, long checkpointClock) {
+    return scan.getLastClock() > 0
+        && (checkpointClock == 0
+            || checkpointClock < scan.getDeletedThrough()
+            || !rowStore.getLogBinding().matchesLog(directory));
   }
 
   /** The marker lags by one batch if the process died between the flush and the marker's update. */
@@ -208,6 +218,7 @@ public final class LogRecovery {
     database.flushMemtables();
     DurableFiles.deleteDirectory(replacementDirectory);
     DurableFiles.createDirectory(replacementDirectory);
+    rowStore.getLogBinding().copyToken(replacementDirectory);
     try (SegmentWriter writer =
         new SegmentWriter(replacementDirectory, 0, batch.clock() - 1, null)) {
       writer.writeBatch(batch);

@@ -105,7 +105,8 @@ public final class LogReplay {
   private boolean visitSegment(
       Segment segment, long firstClock, long offsetHint, long lastClock, RecordVisitor visitor)
       throws IOException {
-    try (SegmentReader reader = new SegmentReader(segment.path())) {
+    // An unreadable block reads as zeros, and so is reported as a damaged record.
+    try (SegmentReader reader = new SegmentReader(segment.path(), _ -> {})) {
       reader.trySeekRecord(segment.salt(), offsetHint, firstClock);
       for (long clock = segment.previousClock(); clock < lastClock; ) {
         long offset = reader.getOffset();

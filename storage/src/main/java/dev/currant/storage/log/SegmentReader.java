@@ -2,6 +2,7 @@ package dev.currant.storage.log;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -100,6 +101,8 @@ final class SegmentReader implements AutoCloseable {
       int readCount = block.capacity();
       try {
         readCount = channel.read(block, position);
+      } catch (ClosedChannelException interruption) {
+        throw interruption;
       } catch (IOException blockError) {
         readFailureListener.accept(blockError);
       }

@@ -26,6 +26,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   private static final long POPULATE_INTERVAL_NANOS = 100_000_000;
 
   private final RowDatabase database;
+  private final LogBinding logBinding;
   private final RowCache cache;
   private final long cacheBytes;
   private final UnwrittenRows unwrittenRows;
@@ -52,6 +53,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
       throws IOException {
     this.database = database;
     this.cacheBytes = cacheBytes;
+    logBinding = new LogBinding(database);
     cache = new RowCache(cacheBytes, hugePages, database.readNumber(Metadata.MAX_VERSION));
     unwrittenRows = new UnwrittenRows(database);
     diskWriter = unwrittenRows::addRow;
@@ -59,7 +61,8 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     loader = new RowLoader(cache, unwrittenRows, database);
     scanner = new RowScanner(database, unwrittenRows);
     warmer = new CacheWarmer(cache, cacheBytes, loader, scanner, threads);
-    slotCopies = new ManifestStore(database, cache, unwrittenRows, threads).openCopies();
+    slotCopies =
+        new ManifestStore(database, logBinding, cache, unwrittenRows, threads).openCopies();
     purger = new TombstonePurger(database, cache, scanner, slotCopies, importLock, threads);
     this.diskDiscarder = diskDiscarder;
     unwrittenRows.startWriters(threads);
@@ -193,6 +196,10 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
     return scanner;
   }
 
+  public LogBinding getLogBinding() {
+    return logBinding;
+  }
+
   public RowDatabase getDatabase() {
     return database;
   }
@@ -221,6 +228,7 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
       } finally {
         cache.endImport(slots);
       }
+      logBinding.flushUnloggedRows();
     }
   }
 

@@ -15,13 +15,19 @@ final class ManifestStore implements SlotCopies.Store {
   private record PositionRange(long start, long end) {}
 
   private final RowDatabase database;
+  private final LogBinding logBinding;
   private final RowCache cache;
   private final UnwrittenRows unwrittenRows;
   private final StorageThreads threads;
 
   ManifestStore(
-      RowDatabase database, RowCache cache, UnwrittenRows unwrittenRows, StorageThreads threads) {
+      RowDatabase database,
+      LogBinding logBinding,
+      RowCache cache,
+      UnwrittenRows unwrittenRows,
+      StorageThreads threads) {
     this.database = database;
+    this.logBinding = logBinding;
     this.cache = cache;
     this.unwrittenRows = unwrittenRows;
     this.threads = threads;
@@ -47,7 +53,7 @@ final class ManifestStore implements SlotCopies.Store {
           }
           batch.put(Metadata.SLOT_MANIFEST.getStoredKey(), manifest.encodeManifest());
         });
-    database.flushMemtables();
+    logBinding.flushUnloggedRows();
     if (!ranges.isEmpty()) {
       cache.beginImport(0);
       cache.endImport(deletedSlots);

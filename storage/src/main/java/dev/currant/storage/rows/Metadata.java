@@ -26,7 +26,9 @@ public enum Metadata {
   /** The slots with tombstones that {@link TombstoneIndex} lacks; all if this is absent. */
   UNINDEXED_SLOTS,
   /** The tombstones removed since the last full compaction. */
-  UNCOMPACTED_PURGE_COUNT;
+  UNCOMPACTED_PURGE_COUNT,
+  /** See {@link LogBinding}. */
+  LOG_TOKENS;
 
   byte[] getStoredKey() {
     byte[] nameBytes = name().getBytes(StandardCharsets.US_ASCII);

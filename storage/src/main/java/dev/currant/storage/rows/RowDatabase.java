@@ -344,14 +344,18 @@ public final class RowDatabase implements AutoCloseable {
       requireOpen();
       operation.runOperation();
     } catch (RocksDBException error) {
-      IOException converted = convertError(directory, error);
-      if (!closing) {
-        failureListener.accept(converted);
-      }
-      throw converted;
+      throw reportFailure(convertError(directory, error));
     } finally {
       closeLock.readLock().unlock();
     }
+  }
+
+  /** Passes {@code failure} to the failure listener, and returns it. */
+  IOException reportFailure(IOException failure) {
+    if (!closing) {
+      failureListener.accept(failure);
+    }
+    return failure;
   }
 
   private long readProperty(String name) throws IOException {
