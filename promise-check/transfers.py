@@ -13,6 +13,8 @@ from replies import build_value, parse_value_id
 
 IMPORTED_ROW_COUNT = 6000
 IMPORT_ROWS_PER_S = 1000
+# A resumed import writes nothing until the requests of the interrupted run have expired.
+RESUME_DELAY_S = 20
 BASE64_PREFIX = "base64:"
 
 
@@ -26,22 +28,27 @@ class Transfers:
         self._backup_period_ns: tuple[int, int] | None = None
 
     async def import_with_interruptions(self) -> None:
-        """Kills the first run of the import, and its node during the second."""
+        """Kills the first run of the import, and its node while the second waits and sends."""
         value_ids = {f"imported:{row}": f"import.{row}" for row in range(IMPORTED_ROW_COUNT)}
         file = self._cluster.directory / "import.jsonl"
         rows = ({"key": k, "value": build_value(k, v, 0).decode()} for k, v in value_ids.items())
         file.write_text("".join(json.dumps(row) + "\n" for row in rows))
         arguments = [file, f"--rate={IMPORT_ROWS_PER_S}", f"--checkpoint-dir={file.parent}"]
 
-        async def restart_node() -> None:
-            await asyncio.sleep(3)
+        async def restart_node(delay_s: float) -> None:
+            await asyncio.sleep(delay_s)
             await self._cluster.kill_nodes("a0")
             await self._cluster.restart_nodes("a0")
+
+        async def restart_node_twice() -> None:
+            sending_start_s = time.monotonic() + RESUME_DELAY_S
+            await restart_node(3)
+            await restart_node(sending_start_s + 3 - time.monotonic())
 
         start_ns = time.monotonic_ns()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(run_tool(self._cluster, "import", *arguments), timeout=3)
-        await asyncio.gather(run_tool(self._cluster, "import", *arguments), restart_node())
+        await asyncio.gather(run_tool(self._cluster, "import", *arguments), restart_node_twice())
         request = Request("SET", start_ns, time.monotonic_ns())
         self._history.writes += [Write(request, k, v, None) for k, v in value_ids.items()]
 

@@ -63,14 +63,13 @@ final class RestoreCommand implements Callable<Integer> {
 
   private long restoreRows(CurrantClient client, ProgressDisplay display)
       throws IOException, InterruptedException {
-    boolean resumes = load.isResumable(client, file, INTERPRETATION);
-    if (!resumes && !Backups.isClusterEmpty(client)) {
+    CheckpointFile checkpoint = load.openCheckpoint(client, file, INTERPRETATION);
+    if (!checkpoint.isResumable() && !Backups.isClusterEmpty(client)) {
       throw new IllegalStateException(
           "the cluster already holds keys; restore needs an empty one, and wrote nothing");
     }
-    CheckpointFile checkpoint = load.openCheckpoint(client, file, INTERPRETATION, display);
     try (InputStream input = display.openFile("restoring", file)) {
-      load.loadRows(client, WriteMode.REPLACE, checkpoint, new BackupReader(input));
+      load.loadRows(client, WriteMode.REPLACE, checkpoint, new BackupReader(input), display);
     }
     long rowCount = Backups.compareCluster(client, file, display);
     checkpoint.deleteCheckpoint();

@@ -78,9 +78,9 @@ abstract class TextFileCommand implements Callable<Integer> {
       CheckpointFile checkpoint =
           Files.isRegularFile(input)
               ? load.openCheckpoint(
-                  client, input, mode + " " + interpretation + " from " + startOffset, display)
+                  client, input, mode + " " + interpretation + " from " + startOffset)
               : null;
-      Importer.Summary summary = load.loadRows(client, mode, checkpoint, reader);
+      Importer.Summary summary = load.loadRows(client, mode, checkpoint, reader, display);
       RepeatedKeyFinder.Report repeatedKeys = reader.findRepeatedKeys();
       if (checkpoint != null) {
         checkpoint.deleteCheckpoint();
@@ -113,6 +113,11 @@ abstract class TextFileCommand implements Callable<Integer> {
       output.printf(
           "%d of them were not sent again, because their keys hold a later write%n",
           summary.supersededRowCount());
+    }
+    if (summary.skippedRowCount() > 0) {
+      output.printf(
+          "%d of them were left out by --purged-keys=skip; --compare-only lists their keys as missing%n",
+          summary.skippedRowCount());
     }
   }
 

@@ -12,6 +12,12 @@ import dev.currant.client.WriteResult;
 import dev.currant.cluster.LocalNode;
 import dev.currant.cluster.process.Polling;
 import dev.currant.protocol.Limits;
+import dev.currant.transfer.CheckpointFile;
+import dev.currant.transfer.Importer;
+import dev.currant.transfer.PurgedKeyPolicy;
+import dev.currant.transfer.WriteMode;
+import dev.currant.transfer.format.BackupReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,6 +177,34 @@ class TransferEndToEndTest {
               .contains("imported " + ROW_COUNT + " rows");
           assertThat(scanRows(client)).isEqualTo(expected);
         }
+      }
+    }
+  }
+
+  @Test
+  void restartedRestoreRefusesAClusterThatHoldsKeys() throws Exception {
+    Path backup = directory.resolve("cluster.backup");
+    try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+      cluster.startCluster("--regions", "1").assertSuccess();
+      try (CurrantClient client = cluster.connectClient("a")) {
+        client.set("item", "old", OPTIONS);
+        runTransfer(cluster, "a", "backup", backup).assertSuccess();
+        // A restore that ends before its comparison leaves the checkpoint.
+        CheckpointFile checkpoint =
+            new CheckpointFile(directory, client.getClusterId(), backup, "backup");
+        new Importer(client, WriteMode.REPLACE, PurgedKeyPolicy.FAIL, checkpoint, 0)
+            .importRows(new BackupReader(new ByteArrayInputStream(Files.readAllBytes(backup))));
+        client.set("item", "live", OPTIONS);
+
+        CommandResult.runCommand(
+                "restore",
+                backup,
+                "--restart",
+                "--address=" + cluster.getAddress("a"),
+                "--checkpoint-dir=" + directory)
+            .assertFailure("already holds keys");
+        assertThat(runTransfer(cluster, "a", "restore", backup).errorOutput()).contains("resuming");
+        assertThat(scanRows(client)).isEqualTo(Map.of("item", "live"));
       }
     }
   }

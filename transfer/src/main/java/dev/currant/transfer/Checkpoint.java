@@ -1,12 +1,19 @@
 package dev.currant.transfer;
 
+import java.util.NavigableMap;
+
 /**
- * How far an import has come. Row counts leave out bad rows.
+ * How far an import has come in its current segment. Row counts leave out bad rows.
  *
  * @param inputIdentity changes with the file's content and with the options that interpret it
+ * @param segmentStartIndex the segment's first row
  * @param confirmedRowCount the rows before this index are committed
  * @param reservedRowCount no row from this index on has been sent
- * @param versionBound an upper bound on the versions of the confirmed rows and of all older data
+ * @param versionBounds by the first slot of each range, its clock before the segment's first send
  */
 record Checkpoint(
-    String inputIdentity, long confirmedRowCount, long reservedRowCount, long versionBound) {}
+    String inputIdentity,
+    long segmentStartIndex,
+    long confirmedRowCount,
+    long reservedRowCount,
+    NavigableMap<Integer, Long> versionBounds) {}

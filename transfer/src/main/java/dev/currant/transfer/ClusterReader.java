@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -37,17 +38,27 @@ final class ClusterReader {
     this.client = client;
   }
 
-  long fetchVersionBound() throws IOException, InterruptedException {
-    return retryCall(() -> client.fetchVersionBound(OPTIONS));
+  NavigableMap<Integer, Long> fetchVersionBounds() throws IOException, InterruptedException {
+    return retryCall(() -> client.fetchVersionBounds(OPTIONS));
   }
 
   /** Returns the current state of each row's key. */
   List<ReadResult> readKeys(List<Row> rows) throws IOException, InterruptedException {
+    return readBatch(rows, OPTIONS);
+  }
+
+  /** As {@link #readKeys(List)}, but also finds committed writes that were never acknowledged. */
+  List<ReadResult> readKeysByQuorum(List<Row> rows) throws IOException, InterruptedException {
+    return readBatch(rows, OPTIONS.withQuorum(true));
+  }
+
+  private List<ReadResult> readBatch(List<Row> rows, RequestOptions options)
+      throws IOException, InterruptedException {
     byte[][] keys = rows.stream().map(Row::key).toArray(byte[][]::new);
     try {
       return retryCall(
           () -> {
-            BatchResult batch = client.getBatch(keys, OPTIONS);
+            BatchResult batch = client.getBatch(keys, options);
             return IntStream.range(0, keys.length).mapToObj(batch::getResult).toList();
           });
     } catch (CurrantException.InvalidRequestException exception) {
@@ -55,8 +66,9 @@ final class ClusterReader {
         throw exception;
       }
       // The values exceed the size limit of one reply.
-      List<ReadResult> results = new ArrayList<>(readKeys(rows.subList(0, rows.size() / 2)));
-      results.addAll(readKeys(rows.subList(rows.size() / 2, rows.size())));
+      List<ReadResult> results =
+          new ArrayList<>(readBatch(rows.subList(0, rows.size() / 2), options));
+      results.addAll(readBatch(rows.subList(rows.size() / 2, rows.size()), options));
       return results;
     }
   }

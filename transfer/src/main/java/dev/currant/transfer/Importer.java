@@ -2,20 +2,18 @@ package dev.currant.transfer;
 
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantClient;
+import dev.currant.protocol.KeyHash;
 import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run of an import, restore or bulk deletion: resumes from the checkpoint, and keeps it
- * current.
+ * current. The package's documentation describes segments.
  */
 public final class Importer {
   /** The rows that may be sent between two checkpoints. A rerun reads their keys before writing. */
@@ -24,22 +22,36 @@ public final class Importer {
   /** Part of a checkpoint's meaning: its row counts leave out rows replaced within a batch. */
   static final int BATCH_ROW_COUNT = 32_768;
 
+  /** Part of a checkpoint's meaning: no row past this many of its segment has been sent. */
+  private static final int MAX_SEGMENT_ROW_COUNT = 1 << 20;
+
+  /** Keeps a segment's bounds far younger than the tombstones that are purged. */
+  private static final long MAX_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /**
    * The outcome of a complete run.
    *
-   * @param rowCount the file's valid rows, including the two other counts
+   * @param rowCount the file's valid rows, including the other counts
    * @param resumedRowCount the rows that an earlier run had confirmed
    * @param supersededRowCount the rows not sent again because their keys hold a later write
+   * @param skippedRowCount the rows that {@link PurgedKeyPolicy#SKIP} left out
    */
-  public record Summary(long rowCount, long resumedRowCount, long supersededRowCount) {}
+  public record Summary(
+      long rowCount, long resumedRowCount, long supersededRowCount, long skippedRowCount) {}
 
   private final RowSender sender;
   private final @Nullable CheckpointFile checkpointFile;
   private final long rowIntervalNanos;
   private final int batchRowCount;
+
+  /** Equal hashes of different keys only end a segment early, at the same row in every run. */
+  private final Set<Long> segmentKeyHashes = new HashSet<>();
+
+  private long segmentStartIndex;
+  private long segmentEndNanos = System.nanoTime();
   private long rowCount;
   private long reservedRowCount;
   private long checkpointNanos;
@@ -54,11 +66,11 @@ public final class Importer {
   public Importer(
       CurrantClient client,
       WriteMode mode,
+      PurgedKeyPolicy purgedKeyPolicy,
       @Nullable CheckpointFile checkpointFile,
-      long maxRowsPerSecond)
-      throws IOException, InterruptedException {
+      long maxRowsPerSecond) {
     this(
-        new RowSender(client, mode, BulkWriter.WRITE_DEADLINE),
+        new RowSender(client, mode, purgedKeyPolicy, BulkWriter.WRITE_DEADLINE),
         checkpointFile,
         maxRowsPerSecond,
         BATCH_ROW_COUNT);
@@ -79,66 +91,89 @@ public final class Importer {
   /** Saves all rows. The caller deletes the checkpoint once it needs no rerun. */
   public Summary importRows(RowReader source) throws IOException, InterruptedException {
     Checkpoint checkpoint = checkpointFile == null ? null : checkpointFile.readCheckpoint();
+    if (checkpointFile != null && checkpointFile.hasUnconfirmedRows()) {
+      sender.recordUnconfirmedAttempt();
+    }
     ReadAheadReader parser = new ReadAheadReader(source, "currant-parser");
     LastRowFilter filter = new LastRowFilter(parser, batchRowCount);
     try (parser;
         ReadAheadReader reader = new ReadAheadReader(filter, "currant-filter")) {
-      if (checkpoint != null) {
-        resumeImport(reader, checkpoint);
+      Row row = checkpoint == null ? reader.readRow() : resumeImport(reader, checkpoint);
+      for (; row != null; row = reader.readRow()) {
+        sendRow(row);
       }
-      for (Row row = reader.readRow(); row != null; row = reader.readRow()) {
-        long nowNanos = awaitSendTime();
-        if (rowCount >= reservedRowCount
-            || nowNanos - checkpointNanos > CHECKPOINT_INTERVAL_NANOS) {
-          writeCheckpoint();
-        }
-        sender.sendRow(row);
-        rowCount++;
-      }
+      sender.flushRows();
     } catch (IllegalArgumentException exception) {
       sender.flushRows();
+      writeCheckpoint(rowCount, rowCount);
       throw new IllegalArgumentException(
           exception.getMessage() + "; the valid rows before it are saved", exception);
+    } catch (IOException exception) {
+      if (sender.isSegmentRefused()) {
+        writeCheckpoint(segmentStartIndex, segmentStartIndex);
+      }
+      throw exception;
     }
-    sender.flushRows();
-    writeCheckpoint();
+    writeCheckpoint(rowCount, rowCount);
     return new Summary(
         rowCount + filter.getReplacedRowCount(),
         checkpoint == null ? 0 : checkpoint.confirmedRowCount(),
-        sender.getSupersededRowCount());
+        sender.getSupersededRowCount(),
+        sender.getSkippedRowCount());
   }
 
-  /** The checkpoint stays as it is until all reserved rows are settled, so this can be repeated. */
-  private void resumeImport(RowReader reader, Checkpoint checkpoint)
+  /**
+   * Passes the rows that the interrupted run may have sent to the sender, and returns the next row.
+   * The checkpoint stays as it is until they are all settled, so this can be repeated.
+   */
+  private @Nullable Row resumeImport(RowReader reader, Checkpoint checkpoint)
       throws IOException, InterruptedException {
-    while (rowCount < checkpoint.confirmedRowCount() && reader.readRow() != null) {
-      rowCount++;
-    }
-    RowReader reservedRows =
-        () -> {
-          Row row = rowCount < checkpoint.reservedRowCount() ? reader.readRow() : null;
-          rowCount += row == null ? 0 : 1;
-          return row;
-        };
-    Set<ByteBuffer> importedKeys = new HashSet<>();
-    while (true) {
-      List<Row> rows = new ArrayList<>();
-      reservedRows.readRows(RowSender.READ_BATCH_ROW_COUNT, rows);
-      if (rows.isEmpty()) {
-        break;
+    segmentStartIndex = checkpoint.segmentStartIndex();
+    sender.resumeSegment(checkpoint.versionBounds());
+    Row row = reader.readRow();
+    while (row != null
+        && rowCount < checkpoint.reservedRowCount()
+        && (rowCount < segmentStartIndex || tryAddToSegment(row))) {
+      if (rowCount >= checkpoint.confirmedRowCount()) {
+        awaitSendTime();
+        sender.resendRow(row);
       }
-      sender.resendRows(rows, checkpoint.versionBound(), importedKeys);
-      awaitSendTime();
-      nextSendNanos += (rows.size() - 1) * rowIntervalNanos;
+      rowCount++;
+      row = reader.readRow();
     }
-    sender.flushRows();
+    return row;
   }
 
-  private void writeCheckpoint() throws IOException {
-    reservedRowCount = rowCount + RESERVED_ROW_COUNT;
+  private void sendRow(Row row) throws IOException, InterruptedException {
+    long nowNanos = awaitSendTime();
+    boolean startsSegment = nowNanos - segmentEndNanos >= 0 || !tryAddToSegment(row);
+    if (startsSegment) {
+      sender.startSegment();
+      segmentStartIndex = rowCount;
+      segmentEndNanos = System.nanoTime() + MAX_SEGMENT_NANOS;
+      segmentKeyHashes.clear();
+      tryAddToSegment(row);
+    }
+    if (startsSegment
+        || rowCount >= reservedRowCount
+        || nowNanos - checkpointNanos > CHECKPOINT_INTERVAL_NANOS) {
+      writeCheckpoint(rowCount - sender.getUnconfirmedRowCount(), rowCount + RESERVED_ROW_COUNT);
+    }
+    sender.sendRow(row);
+    rowCount++;
+  }
+
+  private boolean tryAddToSegment(Row row) {
+    return segmentKeyHashes.size() < MAX_SEGMENT_ROW_COUNT
+        && segmentKeyHashes.add(KeyHash.hashBytes(0, row.key(), 0, row.key().length));
+  }
+
+  private void writeCheckpoint(long confirmedRowCount, long newReservedRowCount)
+      throws IOException {
+    reservedRowCount = newReservedRowCount;
     if (checkpointFile != null) {
       checkpointFile.writeCheckpoint(
-          rowCount - sender.getUnconfirmedRowCount(), reservedRowCount, sender.getVersionBound());
+          segmentStartIndex, confirmedRowCount, reservedRowCount, sender.getVersionBounds());
     }
     checkpointNanos = System.nanoTime();
   }

@@ -58,7 +58,7 @@ public final class ProgressDisplay implements InputListener {
         : 0;
   }
 
-  private static boolean isStandardInput(Path file) throws IOException {
+  static boolean isStandardInput(Path file) throws IOException {
     return Objects.equals(DescriptorOutputStream.findDescriptor(file), 0);
   }
 

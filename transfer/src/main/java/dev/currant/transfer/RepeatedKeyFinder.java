@@ -109,8 +109,8 @@ public final class RepeatedKeyFinder implements RowReader, Closeable {
       Channels.newOutputStream(channel).write(partition.bytes);
     } catch (IOException exception) {
       throw new IOException(
-          "cannot write a temporary list of keys in %s (%s); choose another --checkpoint-dir"
-              .formatted(directory, exception),
+          "cannot write a temporary list of keys in %s (%s); %s"
+              .formatted(directory, exception, CheckpointFile.DIRECTORY_REMEDY),
           exception);
     }
     block.position(Short.BYTES);

@@ -5,112 +5,118 @@ import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
+import dev.currant.transfer.format.Cells;
 import dev.currant.transfer.format.Row;
+import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves rows in order through a {@link BulkWriter}, and settles those whose outcome is unknown by
- * reading their keys. See journal/import.md. Owned by the importing thread.
+ * Saves the rows of one segment after another through a {@link BulkWriter}, and settles those whose
+ * outcome is unknown by reading their keys. A segment's keys must be distinct. Owned by the
+ * importing thread.
  */
 final class RowSender {
   private static final int MAX_SETTLE_ROUND_COUNT = 10;
-  static final int READ_BATCH_ROW_COUNT = 512;
+  static final int READ_BATCH_ROW_COUNT = 2048;
 
   private final ClusterReader reader;
   private final BulkWriter writer;
   private final WriteMode mode;
+  private final PurgedKeyPolicy purgedKeyPolicy;
   private final Duration writeDeadline;
   private final List<Row> unknownRows = new ArrayList<>();
+  private long unknownBytes;
+  private NavigableMap<Integer, Long> versionBounds = new TreeMap<>();
 
-  /** For each key with an unconfirmed attempt, until when a node may accept it. In time order. */
-  private final LinkedHashMap<ByteBuffer, Long> attemptDeadlinesNanos = new LinkedHashMap<>();
+  /** Until then, a node may accept an attempt whose outcome is unknown. */
+  private long attemptExpiryNanos = System.nanoTime();
 
-  private final long initialVersionBound;
   private @Nullable CurrantException refusal;
   private long attemptCount;
-  private long supersededRowCount;
 
-  RowSender(CurrantClient client, WriteMode mode, Duration writeDeadline)
-      throws IOException, InterruptedException {
+  /** The segment's attempts, also those of an interrupted run, that were not refused. */
+  private long possibleWriteCount;
+
+  private long supersededRowCount;
+  private long skippedRowCount;
+
+  RowSender(
+      CurrantClient client,
+      WriteMode mode,
+      PurgedKeyPolicy purgedKeyPolicy,
+      Duration writeDeadline) {
     this.reader = new ClusterReader(client);
-    this.initialVersionBound = reader.fetchVersionBound();
     this.writer = client.createBulkWriter(this::recordFailure);
     this.mode = mode;
+    this.purgedKeyPolicy = purgedKeyPolicy;
     this.writeDeadline = writeDeadline;
   }
 
-  void sendRow(Row row) throws IOException, InterruptedException {
-    awaitEarlierAttempt(row);
-    startAttempt(row);
-    if (unknownRows.isEmpty() && refusal == null) {
-      return;
-    }
-    // The writer held this row back only until the earlier row of its key was reported.
-    boolean overtookAttempt =
-        unknownRows.stream().anyMatch(other -> Arrays.equals(other.key(), row.key()));
+  /** Settles all rows so far, and then fetches bounds that cover them. */
+  void startSegment() throws IOException, InterruptedException {
     flushRows();
-    if (overtookAttempt) {
-      awaitEarlierAttempt(row);
-      startAttempt(row);
+    awaitAttemptExpiry();
+    versionBounds = reader.fetchVersionBounds();
+    possibleWriteCount = 0;
+  }
+
+  /** Continues the segment of an interrupted run. */
+  void resumeSegment(NavigableMap<Integer, Long> segmentBounds) {
+    versionBounds = segmentBounds;
+  }
+
+  /** Sends a row for the first time. */
+  void sendRow(Row row) throws IOException, InterruptedException {
+    startAttempt(row);
+    if (!unknownRows.isEmpty() || refusal != null) {
+      flushRows();
+    }
+  }
+
+  /** Saves a row that an interrupted run may have sent, unless its key was written since. */
+  void resendRow(Row row) throws IOException, InterruptedException {
+    possibleWriteCount++;
+    unknownRows.add(row);
+    unknownBytes += row.getSizeBytes();
+    if (unknownRows.size() >= READ_BATCH_ROW_COUNT || unknownBytes >= RowReader.MAX_BATCH_BYTES) {
       flushRows();
     }
   }
 
   /** Returns once every row is committed or superseded. */
   void flushRows() throws IOException, InterruptedException {
-    long versionBound = getVersionBound();
-    for (int round = 0; ; round++) {
-      writer.flushRows();
-      if (refusal != null) {
-        throw new IOException("the cluster refused a row: " + refusal.getMessage(), refusal);
-      }
-      if (unknownRows.isEmpty()) {
-        return;
-      }
+    flushWriter();
+    for (int round = 0; !unknownRows.isEmpty(); round++) {
       if (round == MAX_SETTLE_ROUND_COUNT) {
         throw new IOException(
             "%d rows are unconfirmed after %d attempts".formatted(unknownRows.size(), round + 1));
       }
-      settleUnknownRows(versionBound);
+      settleUnknownRows();
     }
   }
 
-  /**
-   * Saves rows that an interrupted run may have sent, unless their keys were written since.
-   *
-   * @param versionBound covers every write of that run before these rows
-   * @param importedKeys the keys whose current value is an earlier one of these rows; updated
-   */
-  void resendRows(List<Row> rows, long versionBound, Set<ByteBuffer> importedKeys)
-      throws IOException, InterruptedException {
-    List<ReadResult> results = reader.readKeys(rows);
-    for (int index = 0; index < rows.size(); index++) {
-      Row row = rows.get(index);
-      ReadResult current = results.get(index);
-      ByteBuffer key = ByteBuffer.wrap(row.key());
-      if (importedKeys.contains(key) || requiresWrite(row, current, versionBound)) {
-        sendRow(row);
-        importedKeys.add(key);
-      } else if (isApplied(row, current)) {
-        importedKeys.add(key);
-      }
-      recordUnconfirmedAttempt(row);
-    }
+  /** Notes that an attempt with an unknown outcome may have been sent until now. */
+  void recordUnconfirmedAttempt() {
+    attemptExpiryNanos = System.nanoTime() + writeDeadline.toNanos();
   }
 
-  /** Returns an upper bound on the versions of the confirmed rows and of all data before them. */
-  long getVersionBound() {
-    return Math.max(initialVersionBound, writer.getHighestSavedVersion());
+  NavigableMap<Integer, Long> getVersionBounds() {
+    return versionBounds;
+  }
+
+  /** Returns whether the cluster refused every attempt of the segment. */
+  boolean isSegmentRefused() {
+    return refusal != null && possibleWriteCount == 0;
   }
 
   /** Returns the number of rows from the first unconfirmed one to the last one sent. */
@@ -122,36 +128,69 @@ final class RowSender {
     return supersededRowCount;
   }
 
-  private void settleUnknownRows(long versionBound) throws IOException, InterruptedException {
+  long getSkippedRowCount() {
+    return skippedRowCount;
+  }
+
+  private void flushWriter() throws IOException, InterruptedException {
+    writer.flushRows();
+    if (refusal != null) {
+      throw new IOException("the cluster refused a row: " + refusal.getMessage(), refusal);
+    }
+  }
+
+  private void settleUnknownRows() throws IOException, InterruptedException {
     List<Row> rows = List.copyOf(unknownRows);
     unknownRows.clear();
+    unknownBytes = 0;
+    awaitAttemptExpiry();
     for (int start = 0; start < rows.size(); start += READ_BATCH_ROW_COUNT) {
       List<Row> batch = rows.subList(start, Math.min(rows.size(), start + READ_BATCH_ROW_COUNT));
-      List<ReadResult> results = reader.readKeys(batch);
+      List<ReadResult> results = reader.readKeysByQuorum(batch);
       for (int index = 0; index < batch.size(); index++) {
-        if (requiresWrite(batch.get(index), results.get(index), versionBound)) {
+        if (requiresWrite(batch.get(index), results.get(index))) {
           startAttempt(batch.get(index));
         }
       }
+      // A row that queued behind earlier batches would be written long after its key was read.
+      flushWriter();
     }
   }
 
-  /**
-   * Decides on a row that may have been sent before, and counts it if a later write replaced it.
-   */
-  private boolean requiresWrite(Row row, ReadResult current, long versionBound) {
-    if (isApplied(row, current)) {
-      return false;
+  /** Decides on a row that may have been sent in this segment, and counts it if it is left out. */
+  private boolean requiresWrite(Row row, ReadResult current) {
+    long version = current.getVersion();
+    long bound = versionBounds.floorEntry(Slots.computeSlot(row.key())).getValue();
+    // A backfilled value proves that no ordinary write or delete of its key is committed.
+    if (Versions.getStamp(version) <= bound
+        || (Versions.isBackfill(version) && mode != WriteMode.BACKFILL)) {
+      return true;
     }
-    boolean superseded =
-        Versions.isWritten(current.getVersion()) && current.getVersion() > versionBound;
-    supersededRowCount += superseded ? 1 : 0;
-    return !superseded;
+    if (Versions.isPurgeBound(version)) {
+      return requiresWriteAfterPurge(row);
+    }
+    if (!Arrays.equals(current.getValue(), mode == WriteMode.DELETE ? null : row.value())) {
+      supersededRowCount++;
+    }
+    return false;
   }
 
-  private boolean isApplied(Row row, ReadResult current) {
-    return current.getVersion() != Versions.NEVER_WRITTEN
-        && Arrays.equals(current.getValue(), mode == WriteMode.DELETE ? null : row.value());
+  private boolean requiresWriteAfterPurge(Row row) {
+    if (mode != WriteMode.REPLACE) {
+      // A delete has nothing left to do, and the shard refuses a backfill with its own error.
+      return mode == WriteMode.BACKFILL;
+    }
+    return switch (purgedKeyPolicy) {
+      case WRITE -> true;
+      case SKIP -> {
+        skippedRowCount++;
+        yield false;
+      }
+      case FAIL ->
+          throw new IllegalStateException(
+              "the key %s has no value, and tombstones were purged since its row may have been sent: either the row was never written, or a client deleted the key afterwards. To resume, run the command again with --purged-keys=write, which undoes such deletes, or --purged-keys=skip, which leaves all such rows out"
+                  .formatted(Cells.quoteBytes(row.key())));
+    };
   }
 
   private void startAttempt(Row row) throws InterruptedException {
@@ -161,36 +200,22 @@ final class RowSender {
       case DELETE -> writer.deleteRow(row.key());
     }
     attemptCount++;
+    possibleWriteCount++;
   }
 
   private void recordFailure(
       long unusedRowIndex, byte[] key, byte[] value, CurrantException error) {
     if (error.getCode() == ErrorCode.UNKNOWN) {
       unknownRows.add(new Row(key, value));
-      recordUnconfirmedAttempt(unknownRows.getLast());
+      recordUnconfirmedAttempt();
     } else {
       refusal = error;
+      possibleWriteCount--;
     }
   }
 
-  private void recordUnconfirmedAttempt(Row row) {
-    attemptDeadlinesNanos.putLast(
-        ByteBuffer.wrap(row.key()), System.nanoTime() + writeDeadline.toNanos());
-  }
-
-  /** An unconfirmed attempt that arrives late would overwrite a later row of the same key. */
-  private void awaitEarlierAttempt(Row row) throws InterruptedException {
-    if (attemptDeadlinesNanos.isEmpty()) {
-      return;
-    }
-    Long deadlineNanos = attemptDeadlinesNanos.get(ByteBuffer.wrap(row.key()));
-    if (deadlineNanos != null) {
-      TimeUnit.NANOSECONDS.sleep(deadlineNanos - System.nanoTime());
-    }
-    long nowNanos = System.nanoTime();
-    while (!attemptDeadlinesNanos.isEmpty()
-        && attemptDeadlinesNanos.firstEntry().getValue() - nowNanos <= 0) {
-      attemptDeadlinesNanos.pollFirstEntry();
-    }
+  /** An attempt that arrives after its key was read would write its row a second time. */
+  private void awaitAttemptExpiry() throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(attemptExpiryNanos - System.nanoTime());
   }
 }

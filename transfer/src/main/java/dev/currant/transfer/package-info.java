@@ -1,17 +1,16 @@
 /**
  * Moves rows between files and a running cluster, through the client. See docs/import-export.md.
  *
- * <p>An import that resumes treats rows in three ways:
+ * <p>Rows are sent in <em>segments</em> with distinct keys. A segment starts once all earlier rows
+ * are settled, with one version bound per slot range: its shard's clock at that time. A key whose
+ * stamp is above its bound therefore holds the segment's own row or another client's later write.
  *
- * <ul>
- *   <li>Confirmed before the checkpoint: Skips them, so later writes and deletes of their keys
- *       stay.
- *   <li>Possibly sent: those in flight and the next 100,000: Reads each key, and writes the row
- *       only if the key has not been written since the checkpoint. It reports how many it left out.
- *   <li>The rest: Writes them.
- * </ul>
+ * <p>One rule settles every row that may have been sent, whether it got {@code UNKNOWN} or an
+ * interrupted run had reserved it: wait until no node accepts the earlier attempt, read the key by
+ * quorum, and write the row only if the key's stamp is at most the bound. See
+ * journal/bug-12-import-resends-committed-row.md.
  *
- * <p>A row whose outcome is {@code UNKNOWN}, as when a node dies, is settled by the same read. A
- * later row of such a key waits up to 20 s, until no node would accept the earlier attempt.
+ * <p>An import that resumes skips the rows that its checkpoint confirms, settles the rest of that
+ * segment up to the reserved count, and writes the rows after them.
  */
 package dev.currant.transfer;

@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,7 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ImporterTest {
@@ -35,6 +39,10 @@ class ImporterTest {
   private CurrantClient client;
   private CheckpointFile checkpoint;
   private int batchRowCount = 1;
+  private WriteMode mode = WriteMode.REPLACE;
+  private PurgedKeyPolicy purgedKeyPolicy = PurgedKeyPolicy.FAIL;
+  private long maxRowsPerSecond;
+  private Duration writeDeadline = WRITE_DEADLINE;
 
   @BeforeEach
   void startNode(@TempDir Path directory) throws IOException {
@@ -107,8 +115,8 @@ class ImporterTest {
   @Test
   void rerunSkipsConfirmedRowsAndReplacesTheirValuesWithLaterRows() throws Exception {
     node.setValue("b", "live");
-    checkpoint.writeCheckpoint(2, 3, node.setValue("a", "a1"));
-    assertThat(importRows("a1", "b1", "a2", "c1")).isEqualTo(new Importer.Summary(4, 2, 0));
+    checkpoint.writeCheckpoint(2, 2, 3, new TreeMap<>(Map.of(0, node.setValue("a", "a1"))));
+    assertThat(importRows("a1", "b1", "a2", "c1")).isEqualTo(new Importer.Summary(4, 2, 0, 0));
     assertThat(Stream.of("a", "b", "c").map(node::getValue)).containsExactly("a2", "live", "c1");
   }
 
@@ -132,6 +140,138 @@ class ImporterTest {
     assertThat(checkpoint.readCheckpoint().confirmedRowCount()).isZero();
   }
 
+  @Test
+  void keepsLiveWriteAlthoughLaterRowsGotHigherVersions() throws Exception {
+    connectToTwoShards(1);
+    maxRowsPerSecond = 10;
+    CompletableFuture<Outcome> stalledOutcome = new CompletableFuture<>();
+    node.outcomes =
+        value -> {
+          if (value.equals("a1")) {
+            node.setValue("\0", "live");
+          } else if (value.equals("c1")) {
+            node.outcomes = _ -> Outcome.COMMITTED;
+            stalledOutcome.complete(Outcome.UNKNOWN_LOST);
+          }
+          return value.equals("\0") ? stalledOutcome.join() : Outcome.COMMITTED;
+        };
+    importRows("\0", "a1", "b1", "c1", "d1");
+    assertThat(node.getValue("\0")).isEqualTo("live");
+  }
+
+  @Test
+  void rerunKeepsLiveWriteBehindAStalledRow() throws Exception {
+    connectToTwoShards(1);
+    maxRowsPerSecond = 4;
+    String[] values = {"\0", "a1", "b1", "c1", "d1", "e1", "f1", "g1", "h1"};
+    CompletableFuture<Outcome> stalledOutcome = new CompletableFuture<>();
+    node.outcomes =
+        value -> {
+          if (value.equals("b1")) {
+            node.setValue("a", "live");
+          } else if (value.equals("h1")) {
+            stalledOutcome.complete(Outcome.REFUSED);
+          }
+          return value.equals("\0") ? stalledOutcome.join() : Outcome.COMMITTED;
+        };
+    assertThatThrownBy(() -> importRows(values)).hasMessageContaining("refused a row");
+    node.outcomes = _ -> Outcome.COMMITTED;
+    maxRowsPerSecond = 0;
+    importRows(values);
+    assertThat(Stream.of("\0", "a").map(node::getValue)).containsExactly("\0", "live");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SKIP,", "WRITE,a1"})
+  void rerunStopsIfAPurgeMayHideALaterDelete(PurgedKeyPolicy policy, String expectedValue)
+      throws Exception {
+    interruptAtLastRow("a1", "b1");
+    node.purgeKey("a");
+    assertThatThrownBy(() -> importRows("a1", "b1"))
+        .hasMessageContaining("the key 'a' has no value");
+    assertThat(node.getValue("a")).isNull();
+    purgedKeyPolicy = policy;
+    importRows("a1", "b1");
+    assertThat(node.getValue("a")).isEqualTo(expectedValue);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLACE", "DELETE"})
+  void keepsLiveWriteWhileAnotherShardsClockLeads(WriteMode writeMode) throws Exception {
+    mode = writeMode;
+    connectToTwoShards(Duration.ofHours(1).toNanos());
+    node.outcomes = value -> overwriteRow("a", value);
+    importRows("a1");
+    assertThat(node.getValue("a")).isEqualTo("live");
+  }
+
+  @Test
+  void rerunReplacesAnEqualBackfilledValue() throws Exception {
+    node.backfillValue("b", "b1");
+    interruptAtLastRow("a1", "b1");
+    node.backfillValue("b", "b1");
+    importRows("a1", "b1");
+    node.backfillValue("b", "backfilled");
+    assertThat(node.getValue("b")).isEqualTo("b1");
+  }
+
+  @Test
+  void resumedBackfillReplacesEarlierBackfillsAndKeepsLaterOnes() throws Exception {
+    mode = WriteMode.BACKFILL;
+    node.backfillValue("b", "earlier");
+    interruptAtLastRow("a1", "b1");
+    node.backfillValue("a", "corrected");
+    importRows("a1", "b1");
+    assertThat(Stream.of("a", "b").map(node::getValue)).containsExactly("corrected", "b1");
+  }
+
+  @Test
+  void rerunKeepsLiveWriteThatEqualsAnEarlierRowOfItsKey() throws Exception {
+    interruptAtLastRow("a1", "a2", "b1");
+    node.setValue("a", "a1");
+    importRows("a1", "a2", "b1");
+    assertThat(Stream.of("a", "b").map(node::getValue)).containsExactly("a1", "b1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rerunWritesNothingBeforeTheInterruptedAttemptsExpire(boolean restarts) throws Exception {
+    interruptAtLastRow("a1", "b1");
+    if (restarts) {
+      checkpoint.ignoreCheckpoint();
+    }
+    writeDeadline = WRITE_DEADLINE;
+    long expiryNanos = System.nanoTime() + WRITE_DEADLINE.toNanos();
+    node.outcomes = _ -> System.nanoTime() - expiryNanos < 0 ? Outcome.REFUSED : Outcome.COMMITTED;
+    importRows("a1", "b1");
+    assertThat(node.getValue("b")).isEqualTo("b1");
+  }
+
+  /** The key "\0" is in slot 0, and so has a shard of its own. */
+  private void connectToTwoShards(long firstSlotLeadNanos) {
+    writeDeadline = Duration.ZERO;
+    client.close();
+    node.firstSlotLeadNanos = firstSlotLeadNanos;
+    client = CurrantClient.connect(node.getAddress());
+  }
+
+  /** Commits a row without confirming it, and then a live write of its key. */
+  private Outcome overwriteRow(String key, String value) {
+    node.setValue(key, value);
+    node.setValue(key, "live");
+    node.outcomes = _ -> Outcome.COMMITTED;
+    return Outcome.UNKNOWN_LOST;
+  }
+
+  /** Runs an import that commits all rows but the last, and leaves its checkpoint. */
+  private void interruptAtLastRow(String... values) {
+    writeDeadline = Duration.ZERO;
+    String lastValue = values[values.length - 1];
+    node.outcomes = value -> value.equals(lastValue) ? Outcome.REFUSED : Outcome.COMMITTED;
+    assertThatThrownBy(() -> importRows(values)).hasMessageContaining("refused a row");
+    node.outcomes = _ -> Outcome.COMMITTED;
+  }
+
   /** Imports one row per value, whose key is its first character. */
   private Importer.Summary importRows(String... values) throws Exception {
     Iterator<Row> rows =
@@ -139,7 +279,10 @@ class ImporterTest {
             .map(value -> new Row(value.substring(0, 1).getBytes(UTF_8), value.getBytes(UTF_8)))
             .iterator();
     return new Importer(
-            new RowSender(client, WriteMode.REPLACE, WRITE_DEADLINE), checkpoint, 0, batchRowCount)
+            new RowSender(client, mode, purgedKeyPolicy, writeDeadline),
+            checkpoint,
+            maxRowsPerSecond,
+            batchRowCount)
         .importRows(() -> rows.hasNext() ? rows.next() : null);
   }
 }

@@ -47,6 +47,9 @@ final class MockNode implements AutoCloseable {
   /** The version of a key without a row. */
   volatile long purgeBound;
 
+  /** If positive, slot 0 is a second shard whose clock leads by this. Set it before connecting. */
+  volatile long firstSlotLeadNanos;
+
   /** Chooses the outcome of a write from its value. */
   volatile Function<String, Outcome> outcomes = _ -> Outcome.COMMITTED;
 
@@ -54,7 +57,7 @@ final class MockNode implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
   private final Map<String, Stored> rows = new ConcurrentHashMap<>();
-  private final AtomicLong clock = new AtomicLong();
+  private final AtomicLong clock = new AtomicLong(Versions.FIRST_LIVE_VERSION);
   private final boolean discardsRows;
 
   MockNode(boolean discardsRows) throws IOException {
@@ -75,6 +78,21 @@ final class MockNode implements AutoCloseable {
     long version = clock.addAndGet(8);
     rows.put(key, new Stored(value, version));
     return version;
+  }
+
+  long backfillValue(String key, String value) {
+    long version = Versions.computeBackfillVersion(clock.addAndGet(8));
+    rows.merge(
+        key,
+        new Stored(value, version),
+        (current, row) -> current.version() > version ? current : row);
+    return version;
+  }
+
+  /** Deletes the key, and purges its tombstone. */
+  void purgeKey(String key) {
+    rows.remove(key);
+    purgeBound = Versions.computePurgeBound(clock.addAndGet(16));
   }
 
   String getValue(String key) {
@@ -110,7 +128,7 @@ final class MockNode implements AutoCloseable {
         }
         buffer.position(buffer.position() + count).flip();
         StringBuilder replies = new StringBuilder();
-        String token = formatBulk(createToken());
+        String token = formatBulk(createToken(0));
         while (parseCommand(buffer, command)) {
           boolean tagged = command.getFirst().equals("TAG");
           replies.append(tagged ? "*2\r\n" + formatBulk(command.get(1)) : "");
@@ -135,10 +153,25 @@ final class MockNode implements AutoCloseable {
                       index ->
                           discardsRows
                               ? "+0000000000000008\r\n"
-                              : executeWrite(command.get(2 * index), command.get(2 * index + 1)))
+                              : executeWrite(
+                                  command.get(2 * index),
+                                  command.get(2 * index + 1),
+                                  command.contains("BACKFILL")))
                   .collect(Collectors.joining())
               + token;
-      case "CSCAN" -> "*3\r\n$1\r\n0\r\n*0\r\n" + token;
+      case "CMDEL" ->
+          "*2\r\n*"
+              + command.get(1)
+              + "\r\n"
+              + command.stream()
+                  .skip(2)
+                  .limit(Long.parseLong(command.get(1)))
+                  .map(key -> executeWrite(key, null, false))
+                  .collect(Collectors.joining())
+              + token;
+      case "CSCAN" ->
+          "*3\r\n$1\r\n0\r\n*0\r\n"
+              + formatBulk(createToken(command.get(1).equals("0") ? firstSlotLeadNanos : 0));
       case "CMGET" ->
           "*2\r\n*"
               + command.get(1)
@@ -150,27 +183,38 @@ final class MockNode implements AutoCloseable {
                   .collect(Collectors.joining())
               + token;
       case "TOPOLOGY" ->
-          "*5\r\n+%s\r\n:1\r\n+a\r\n*1\r\n+a\r\n*1\r\n*2\r\n*1\r\n*2\r\n:0\r\n:16383\r\n*1\r\n*4\r\n+a0\r\n+a\r\n+127.0.0.1\r\n:%d\r\n"
-              .formatted(CLUSTER_ID, listener.getLocalPort());
+          "*5\r\n+%s\r\n:1\r\n+a\r\n*1\r\n+a\r\n".formatted(CLUSTER_ID)
+              + (firstSlotLeadNanos == 0
+                  ? "*1\r\n" + formatShard(0, 16383, "a0")
+                  : "*2\r\n" + formatShard(0, 0, "a0") + formatShard(1, 16383, "a1"));
       default -> "+PONG\r\n";
     };
   }
 
-  private String executeWrite(String key, String value) {
+  private String formatShard(int firstSlot, int lastSlot, String nodeId) {
+    return "*2\r\n*1\r\n*2\r\n:%d\r\n:%d\r\n*1\r\n*4\r\n+%s\r\n+a\r\n+127.0.0.1\r\n:%d\r\n"
+        .formatted(firstSlot, lastSlot, nodeId, listener.getLocalPort());
+  }
+
+  private String executeWrite(String key, String value, boolean isBackfill) {
     Outcome outcome = outcomes.apply(value);
     if (outcome == Outcome.COMMITTED) {
-      return formatBulk(Versions.formatVersion(setValue(key, value)));
+      return formatBulk(Versions.formatVersion(applyWrite(key, value, isBackfill)));
     }
     if (outcome == Outcome.UNKNOWN_APPLIED) {
-      setValue(key, value);
+      applyWrite(key, value, isBackfill);
     } else if (outcome == Outcome.UNKNOWN_LATE) {
       lateWrites.add(
           CompletableFuture.runAsync(
-              () -> setValue(key, value),
+              () -> applyWrite(key, value, isBackfill),
               CompletableFuture.delayedExecutor(
                   LATE_WRITE_DELAY.toMillis(), TimeUnit.MILLISECONDS)));
     }
     return outcome == Outcome.REFUSED ? "-ERR injected\r\n" : "-UNKNOWN injected\r\n";
+  }
+
+  private long applyWrite(String key, String value, boolean isBackfill) {
+    return isBackfill ? backfillValue(key, value) : setValue(key, value);
   }
 
   private String formatItem(String key) {
@@ -181,9 +225,9 @@ final class MockNode implements AutoCloseable {
         + "+1\r\n+watermark\r\n";
   }
 
-  private String createToken() {
+  private String createToken(long leadNanos) {
     SessionToken token = new SessionToken(CLUSTER_ID, 1);
-    token.mergeClock(0, clock.get());
+    token.mergeClock(0, clock.get() + leadNanos);
     return new String(token.encodeText(), US_ASCII);
   }
 

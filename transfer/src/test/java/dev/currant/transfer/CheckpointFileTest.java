@@ -1,0 +1,63 @@
+package dev.currant.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.currant.transfer.format.Row;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckpointFileTest {
+  @TempDir private Path directory;
+
+  @Test
+  void identifiesTheInputByItsContent() throws IOException {
+    openCheckpoint("a,10", 1000).writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+    assertThat(openCheckpoint("a,20", 1000).isResumable()).isFalse();
+    assertThat(openCheckpoint("a,10", 2000).isResumable()).isTrue();
+  }
+
+  @Test
+  void refusesTheCheckpointOfAnEarlierRelease() throws IOException {
+    CheckpointFile checkpoint = openCheckpoint("a,10", 1000);
+    Path input = directory.resolve("input").toRealPath();
+    Files.writeString(
+        directory.resolve(UUID.nameUUIDFromBytes(("cluster\n" + input).getBytes(UTF_8)) + ".json"),
+        """
+        {"inputIdentity":"%s, 4 bytes, modified 1970-01-01T00:00:01Z, backup",
+         "confirmedRowCount":1,"reservedRowCount":2,"versionBound":7}
+        """
+            .formatted(input));
+    assertThatThrownBy(checkpoint::isResumable).hasMessageContaining("from an earlier release");
+    checkpoint.ignoreCheckpoint();
+    assertThat(checkpoint.isResumable()).isFalse();
+  }
+
+  @Test
+  void advisesToMoveTheCheckpointIntoAnotherDirectory() throws IOException {
+    Path file = Files.createFile(directory.resolve("file"));
+    CheckpointFile checkpoint = new CheckpointFile(file, "cluster", file, "");
+    assertThatThrownBy(() -> checkpoint.writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L))))
+        .hasMessageContaining("first move");
+    try (RepeatedKeyFinder finder =
+        new RepeatedKeyFinder(() -> new Row(new byte[1000], new byte[0]), file)) {
+      assertThatThrownBy(() -> finder.readRows(100, new ArrayList<>()))
+          .hasMessageContaining("first move");
+    }
+  }
+
+  private CheckpointFile openCheckpoint(String content, long modifiedMillis) throws IOException {
+    Path input = Files.writeString(directory.resolve("input"), content);
+    Files.setLastModifiedTime(input, FileTime.fromMillis(modifiedMillis));
+    return new CheckpointFile(directory, "cluster", input, "backup");
+  }
+}
