@@ -208,9 +208,34 @@ class StockClientsEndToEndTest {
   }
 
   @Test
-  void pythonExampleNeverResendsAWrite() throws IOException, InterruptedException {
-    assertThat(runPython(CHECKS.resolve("count-sent-writes.py"), EXAMPLES.resolve("cget.py"), port))
-        .isEqualTo("1");
+  void clusterExamplesWrite() throws IOException, InterruptedException {
+    assertThat(runPython(EXAMPLES.resolve("cluster.py"), port, farPort)).contains("saved as");
+    assertThat(runNode(EXAMPLES.resolve("cluster.js"), port, farPort)).contains("saved as");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cget.py", "cluster.py", "cget.js", "cluster.js", "jedis", "lettuce"})
+  void documentedSettingsNeverResendAWrite(String client) throws IOException, InterruptedException {
+    Object python = ExternalProgram.requireRedisPy();
+    Path counter = CHECKS.resolve("count-sent-writes.py");
+    ProcessBuilder builder;
+    if (client.endsWith(".py")) {
+      builder = createBuilder(python, counter, port, python, EXAMPLES.resolve(client));
+    } else if (client.endsWith(".js")) {
+      builder = addNodePath(createBuilder(python, counter, port, "node", EXAMPLES.resolve(client)));
+    } else {
+      builder =
+          createBuilder(
+              python,
+              counter,
+              port,
+              ExternalProgram.JAVA,
+              "-cp",
+              System.getProperty("java.class.path"),
+              CHECKS.resolve("SendWrite.java"),
+              client);
+    }
+    assertThat(runProgram(builder)).isEqualTo("1");
   }
 
   private static void checkLettuce(
@@ -233,6 +258,10 @@ class StockClientsEndToEndTest {
 
   private String runNode(Path script, Object firstArgument, Object secondArgument)
       throws IOException, InterruptedException {
+    return runProgram(addNodePath(createBuilder("node", script, firstArgument, secondArgument)));
+  }
+
+  private ProcessBuilder addNodePath(ProcessBuilder node) throws IOException, InterruptedException {
     requireProgram("npm");
     if (!Files.exists(npmDirectory)) {
       Files.copy(
@@ -242,9 +271,8 @@ class StockClientsEndToEndTest {
           createBuilder("npm", "install", "--ignore-scripts", "--no-audit", "--prefer-offline")
               .directory(npmDirectory.toFile()));
     }
-    ProcessBuilder node = createBuilder("node", script, firstArgument, secondArgument);
     node.environment().put("NODE_PATH", npmDirectory.resolve("node_modules").toString());
-    return runProgram(node);
+    return node;
   }
 
   private static String runPython(Path script, Object firstArgument, Object secondArgument)
