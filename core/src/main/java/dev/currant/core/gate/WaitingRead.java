@@ -64,7 +64,7 @@ final class WaitingRead {
     this.deadlineNanos = arrivalNanos + options.timeoutNanos;
     this.toleratedGapNanos = toleratedGapNanos;
     this.sessionClock = options.sessionClock;
-    this.quorumRequired = options.quorum && key != null;
+    this.quorumRequired = options.quorum;
     this.awaitsPurgeBound = awaitsPurgeBound;
     this.callback = callback;
   }
