@@ -162,7 +162,7 @@ public final class Node implements AutoCloseable {
   void closeAfterDelay(Duration delay) {
     leaving = true;
     try {
-      if (resources.connectionCount.get() > 0) {
+      if (listening) {
         Thread.sleep(delay);
         if (tryStartRedirects()) {
           while (redirector.getRemainingNanos(System.nanoTime()) > 0) {

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -136,6 +137,62 @@ final class NodeFaultTest {
       assertThat((String) client.readReply()).startsWith("-UNAVAILABLE").contains("paused");
       assertThat(client.readReply()).isEqualTo("before");
       waitUntil("writes resume", () -> client.runCommand("SET", "key", "after").equals("OK"));
+    }
+  }
+
+  @Test
+  void writesResumeAfterAStallAlthoughEachPipelinePausesItsConnection() throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 2, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a0")) {
+      String key = cluster.findKey("key", 1);
+      String pipeline =
+          "GET %s\r\n".formatted(key).repeat(200) + "SET {%s}other 1\r\n".formatted(key);
+      client.sendText(pipeline.repeat(20));
+      client.readReplies(20 * 201);
+      stallIoThreads(cluster.getNode("a0").getIoThreads())
+          .completeOnTimeout(null, 500, TimeUnit.MILLISECONDS)
+          .join();
+      waitUntil(
+          "writes resume",
+          () -> {
+            client.sendText(pipeline);
+            return client.readReplies(201).getLast().equals("OK");
+          });
+    }
+  }
+
+  /** The stall is too short for the node to refuse every write that waited through it. */
+  @Test
+  void writeWhoseClientTimedOutAndClosedIsDropped() throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 1, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a0")) {
+      CompletableFuture<Void> stallEnd;
+      try (TestClient timedOut = cluster.connectTo("a0")) {
+        waitUntil("a0 writes", () -> timedOut.getText("SET", "key", "before").equals("OK"));
+        stallEnd = stallIoThreads(cluster.getNode("a0").getIoThreads());
+        timedOut.sendCommand("SET", "key", "abandoned");
+        Thread.sleep(50);
+      }
+      stallEnd.complete(null);
+      waitUntil("the connection ends", () -> client.getInfo().get("connected_clients").equals("1"));
+      assertThat(client.getText("GET", "key")).isEqualTo("before");
+    }
+  }
+
+  @Test
+  void drainDelayAppliesWithoutAnOpenConnection() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, List.of("a"), 1, Map.of())) {
+      Node node = cluster.startNode("a0");
+      Thread stopper = Thread.ofPlatform().start(() -> node.closeAfterDelay(Duration.ofHours(1)));
+      try {
+        waitUntil("the delay begins", () -> stopper.getState() != Thread.State.RUNNABLE);
+        cluster.waitUntilWritable("a0");
+      } finally {
+        stopper.interrupt();
+        stopper.join();
+      }
     }
   }
 

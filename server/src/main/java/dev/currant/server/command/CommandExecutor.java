@@ -81,7 +81,7 @@ public final class CommandExecutor {
         id,
         connection,
         token,
-        new KeyOrder(dispatcher),
+        new KeyOrder(dispatcher, connection.getAbandonmentDetector()),
         new ClientActivity(services.metrics().slowLog),
         this);
   }

@@ -79,6 +79,9 @@ final class KeyCommands {
       case STRLEN -> format = ReadFormat.STRLEN;
       case TYPE -> format = ReadFormat.TYPE;
       case DBSIZE -> {
+        dispatcher.prepareRead(settings, session.readOnly);
+        // It is never forwarded, and must count all that the voter has returned.
+        settings.options.quorum |= dispatcher.defersToVoter(settings);
         return new KeyCountRequest(session.connection, dispatcher, blockingTasks, settings);
       }
       case CGET -> {
@@ -102,6 +105,7 @@ final class KeyCommands {
         KeyLimits.getKeyLength(arguments, 1);
         optionParser.parseOptions(session, 2, false);
         session.keyOrder.observeSlot(computeSlot(1));
+        dispatcher.prepareRead(settings, session.readOnly);
         return new ExplainRequest(
             session.connection.getReplies(), dispatcher, settings, arguments.copyBytes(1));
       }
@@ -242,6 +246,7 @@ final class KeyCommands {
       }
     }
     optionParser.chargeQueuedTime(false);
+    dispatcher.prepareRead(settings, session.readOnly);
     return new ChangesRequest(
         session.connection.getReplies(),
         dispatcher,
@@ -284,6 +289,7 @@ final class KeyCommands {
       index += 2;
     }
     optionParser.chargeQueuedTime(false);
+    dispatcher.prepareRead(settings, session.readOnly);
     ScanRequest.Query query =
         new ScanRequest.Query(
             cursor,

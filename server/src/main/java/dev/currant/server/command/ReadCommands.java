@@ -2,7 +2,9 @@ package dev.currant.server.command;
 
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
+import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.LocalReplicaView;
 import dev.currant.server.request.ReadFormat;
@@ -21,12 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class ReadCommands {
   private static final int PREFETCH_KEY_COUNT = 32;
 
+  /**
+   * A longer reply is charged while it is encoded, since all I/O threads may encode one at once.
+   */
+  private static final int MAX_UNCHARGED_REPLY_BYTES = 2 << 20;
+
   private final Arguments arguments;
   private final RespWriter writer;
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final ReadResult result = new ReadResult();
   private final ReplyRow row;
+  private int reservedBytes;
 
   ReadCommands(
       Arguments arguments, RespWriter writer, RequestSettings settings, Dispatcher dispatcher) {
@@ -41,9 +49,24 @@ final class ReadCommands {
   /** Reads the keys in a range of arguments; returns null if the writer has the whole reply. */
   @Nullable ReadRequest readKeys(
       ClientSession session, ReadFormat format, int firstIndex, int endIndex) {
+    try {
+      return encodeItems(session, format, firstIndex, endIndex);
+    } finally {
+      if (reservedBytes > 0) {
+        session.connection.getReplies().releaseReservedBytes(reservedBytes);
+        reservedBytes = 0;
+      }
+    }
+  }
+
+  private @Nullable ReadRequest encodeItems(
+      ClientSession session, ReadFormat format, int firstIndex, int endIndex) {
     dispatcher.prepareRead(settings, session.readOnly);
+    ReplyQueue replies = session.connection.getReplies();
     LocalReplicaView replica =
-        dispatcher.defersToVoter(settings) ? null : dispatcher.getServingView();
+        dispatcher.defersToVoter(settings) || (!settings.tagged && replies.hasBarrier())
+            ? null
+            : dispatcher.getServingView();
     RequestOptions options = dispatcher.prepareOptions(settings);
     int start = writer.getSize();
     int itemTotal = 0;
@@ -66,13 +89,11 @@ final class ReadCommands {
           && replica.reader().tryRead(buffer, offset, length, slot, options, result)) {
         readLocally = true;
         itemTotal += format.measureItem(row.valueLength);
-        writeItem(format, start);
+        writeItem(format, start, replies);
       } else {
         row.discardItem();
         if (request == null) {
-          request =
-              new ReadRequest(
-                  session.connection.getReplies(), dispatcher, session.keyOrder, settings, format);
+          request = new ReadRequest(replies, dispatcher, session.keyOrder, settings, format);
         }
         request.addKey(arguments.copyBytes(index), slot, writer.getSize() - start);
       }
@@ -100,7 +121,7 @@ final class ReadCommands {
     }
   }
 
-  private void writeItem(ReadFormat format, int replyStart) {
+  private void writeItem(ReadFormat format, int replyStart, ReplyQueue replies) {
     row.completeItem();
     if (format.hasMetadata()) {
       ReadFormat.writeMetadata(
@@ -108,6 +129,13 @@ final class ReadCommands {
     }
     if (writer.getSize() - replyStart > ReadRequest.MAX_REPLY_BYTES) {
       throw new CommandException(ReadRequest.REPLY_LIMIT_ERROR);
+    }
+    int excessBytes = writer.getSize() - replyStart - MAX_UNCHARGED_REPLY_BYTES - reservedBytes;
+    if (excessBytes > 0) {
+      if (!replies.tryReserveBytes(excessBytes)) {
+        throw new CommandException(ErrorCode.BUSY, "client_memory_mb has no room for the reply");
+      }
+      reservedBytes += excessBytes;
     }
   }
 }

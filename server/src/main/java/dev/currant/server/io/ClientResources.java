@@ -13,6 +13,7 @@ public final class ClientResources {
   private static final Logger LOG = LoggerFactory.getLogger(ClientResources.class);
   private static final long WARNING_INTERVAL_NANOS = 1_000_000_000;
   private static final int MAX_LARGE_SEND_QUEUE_COUNT = 128;
+  private static final long MAX_FORWARDED_VALUE_BYTES = 8 << 20;
 
   /** One permit for each connection whose socket may hold several MiB of unsent bytes. */
   final Semaphore largeSendQueues = new Semaphore(MAX_LARGE_SEND_QUEUE_COUNT);
@@ -22,6 +23,9 @@ public final class ClientResources {
 
   /** Requests in progress. A separate budget, so that unread replies cannot starve requests. */
   public final MemoryBudget requestBudget;
+
+  /** Large values that are on their way from other nodes. */
+  final MemoryBudget forwardedValueBudget = new MemoryBudget(MAX_FORWARDED_VALUE_BYTES);
 
   public final int maxConnectionCount;
   public final AtomicInteger connectionCount = new AtomicInteger();

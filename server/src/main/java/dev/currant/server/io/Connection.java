@@ -5,6 +5,7 @@ import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RequestParser;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -21,6 +22,9 @@ public final class Connection {
   /** A client that reads no reply for this long may be blocked in sending its pipeline. */
   private static final long READ_AHEAD_DELAY_NANOS = 100_000_000;
 
+  /** The default maximum of a send buffer on Linux. */
+  private static final long CLIENT_SEND_BUFFER_BYTES = 4 << 20;
+
   private final Channel channel;
   private final IoThread thread;
   private final RespWriter writer;
@@ -31,6 +35,7 @@ public final class Connection {
   private final ReplyQueue replies;
   private final WorkQuantum quantum;
   private final StalledInput stalledInput;
+  private final AbandonmentDetector abandonmentDetector;
   private final CommandHandler handler;
   private final Authentication authentication = new Authentication();
 
@@ -58,12 +63,14 @@ public final class Connection {
         new ReplyQueue(
             writer,
             thread.resources.requestBudget,
+            thread.forwardedValueWindow,
             flushes::scheduleFlush,
             flushes::scheduleDeferredFlush,
             (reply, replyBytes) -> getHandler().observeReply(reply, replyBytes));
     this.quantum = new WorkQuantum(writer, replies);
     lastReadNanos = System.nanoTime();
     this.stalledInput = new StalledInput(thread.getStallDetector(), lastReadNanos);
+    this.abandonmentDetector = new AbandonmentDetector(channel);
     this.handler = factory.apply(this);
   }
 
@@ -79,6 +86,10 @@ public final class Connection {
   public void setResp3(boolean resp3) {
     this.resp3 = resp3;
     writer.setResp3(resp3);
+  }
+
+  public AbandonmentDetector getAbandonmentDetector() {
+    return abandonmentDetector;
   }
 
   public StalledInput getStalledInput() {
@@ -140,9 +151,23 @@ public final class Connection {
   /** Called once the input of one socket read has been handled. */
   void observeSocketRead(int byteCount) {
     if (byteCount < IoThread.READ_BYTES) {
-      stalledInput.markDrained(paused, lastReadNanos);
-    } else {
-      thread.pollPacer.skipNextSleep();
+      markSocketEmptied(lastReadNanos);
+      return;
+    }
+    thread.pollPacer.skipNextSleep();
+    // A fast client keeps the socket from ever being empty.
+    if (stalledInput.hasInputFromStall()
+        && channel.isActive()
+        && stalledInput.countBytesSinceStall(byteCount, lastReadNanos)
+            > channel.config().getOption(ChannelOption.SO_RCVBUF) + CLIENT_SEND_BUFFER_BYTES) {
+      markSocketEmptied(lastReadNanos);
+    }
+  }
+
+  private void markSocketEmptied(long nowNanos) {
+    stalledInput.markSocketEmptied(nowNanos);
+    if (!paused) {
+      stalledInput.markBacklogExecuted();
     }
   }
 
@@ -158,15 +183,15 @@ public final class Connection {
     if (authentication.hasTimedOut(nowNanos)) {
       closeImmediately();
     }
-    if (nowNanos - lastReadNanos > StallDetector.TICK_NANOS) {
-      stalledInput.markDrained(paused, nowNanos);
+    if (!paused && nowNanos - lastReadNanos > StallDetector.TICK_NANOS) {
+      markSocketEmptied(nowNanos);
     }
     diskSlow = (paused || diskSlow) && handler.isDiskSlow();
     if (paused) {
       // Other connections may have released the shared budgets.
       flushes.scheduleFlush();
     }
-    if (!output.isEmpty() || backlog.isLarge()) {
+    if (!output.isEmpty() || (paused ? backlog.isLarge() : backlog.exceedsAllowance())) {
       handleSlowClient(nowNanos - lastProgressNanos);
     }
   }
@@ -212,16 +237,26 @@ public final class Connection {
     if (backlog.isEmpty()) {
       int position = executeCommands(thread.inputBuffer, 0, length, lastReadNanos);
       backlog.appendBytes(thread.inputBuffer, position, length - position);
-      return;
+    } else {
+      backlog.appendBytes(thread.inputBuffer, 0, length);
+      if (paused && thread.resources.bufferBudget.isUnderPressure()) {
+        channel.config().setAutoRead(false);
+      }
+      executeBacklog(lastReadNanos);
     }
-    backlog.appendBytes(thread.inputBuffer, 0, length);
-    if (paused && thread.resources.bufferBudget.isUnderPressure()) {
-      channel.config().setAutoRead(false);
-    }
-    if (backlog.isLarge() && !paused && !thread.resources.bufferBudget.hasRoom(0)) {
+    if (isBacklogOverBudget() && !paused) {
       parser.rejectIncompleteCommand();
+      executeBacklog(lastReadNanos);
     }
-    executeBacklog(lastReadNanos);
+    if (isBacklogOverBudget()) {
+      // Commands that wait, or an inline one, which the parser cannot skip.
+      evictConnection();
+      discardInput();
+    }
+  }
+
+  private boolean isBacklogOverBudget() {
+    return backlog.exceedsAllowance() && !thread.resources.bufferBudget.hasRoom(0);
   }
 
   void sendImmediateReplies() {
@@ -323,6 +358,10 @@ public final class Connection {
       // A socket that was not being read is not known to be empty.
       lastReadNanos = System.nanoTime();
       channel.config().setAutoRead(!nowPaused);
+      if (!nowPaused) {
+        stalledInput.markBacklogExecuted();
+        lastProgressNanos = lastReadNanos;
+      }
     }
   }
 

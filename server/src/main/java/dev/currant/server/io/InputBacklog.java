@@ -5,6 +5,7 @@ import dev.currant.server.resp.RequestParser;
 /** The received bytes of a connection that are not yet executed. Holds no memory while empty. */
 final class InputBacklog {
   private static final byte[] NO_BYTES = {};
+  private static final int ALLOWANCE_BYTES = 2 << 10;
 
   private final MemoryBudget budget;
   private byte[] buffer = NO_BYTES;
@@ -31,6 +32,11 @@ final class InputBacklog {
     return start == end;
   }
 
+  /** A smaller backlog is bounded by {@code max_connections} alone. */
+  boolean exceedsAllowance() {
+    return buffer.length > ALLOWANCE_BYTES;
+  }
+
   /** Returns true if the backlog has grown past what ordinary commands need. */
   boolean isLarge() {
     return buffer.length > 4 * IoThread.READ_BYTES;
@@ -51,7 +57,7 @@ final class InputBacklog {
     start = position;
     if (isEmpty()) {
       replaceBuffer(NO_BYTES);
-    } else if (isLarge() && end - start < buffer.length / 4) {
+    } else if (exceedsAllowance() && end - start < buffer.length / 4) {
       replaceBuffer(new byte[end - start]);
     }
   }

@@ -20,6 +20,7 @@ public final class IoThread {
   final ClientResources resources;
   final DirectIo directIo;
   final PollPacer pollPacer;
+  final ForwardedValueWindow forwardedValueWindow;
   final RefusalLimiter refusalLimiter = new RefusalLimiter(System.nanoTime());
   final Set<Connection> connections = new HashSet<>();
 
@@ -42,6 +43,7 @@ public final class IoThread {
         Transport.createEventLoop(
             threadName, handler -> new DirectIoHandler(handler, directIo, pollPacer));
     this.resources = resources;
+    this.forwardedValueWindow = new ForwardedValueWindow(resources.forwardedValueBudget);
     this.stallDetector = new StallDetector(System.nanoTime(), resources.stallCount::increment);
     var _ =
         eventLoop.scheduleWithFixedDelay(
@@ -55,6 +57,11 @@ public final class IoThread {
 
   public List<CommandHandler> listHandlers() {
     return connections.stream().map(Connection::getHandler).toList();
+  }
+
+  /** Thread-safe. */
+  public ClientResources getResources() {
+    return resources;
   }
 
   public ParsedCommands getBatch() {

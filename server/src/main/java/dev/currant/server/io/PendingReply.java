@@ -14,6 +14,7 @@ public abstract class PendingReply {
 
   long chargedBytes;
   long reservedValueBytes;
+  long reservedForwardedBytes;
   long queuedNanos;
   boolean tagged;
   boolean resp3;
@@ -58,6 +59,11 @@ public abstract class PendingReply {
   /** Starts the work, which must end in {@link #completeReply}. Not called if it is refused. */
   protected abstract void startRequest();
 
+  /** Like {@link #startRequest}, in a later task than the one that parsed the command. */
+  protected void startDeferredRequest() {
+    startRequest();
+  }
+
   /** Returns whether the request may wait at the read gate. */
   protected boolean isRead() {
     return false;
@@ -65,7 +71,7 @@ public abstract class PendingReply {
 
   protected abstract void writeReply(RespWriter writer);
 
-  /** Returns true to start only after all earlier untagged commands have completed. */
+  /** Returns true to run after all earlier untagged commands, and before all later ones. */
   protected boolean isBarrier() {
     return false;
   }
@@ -82,6 +88,11 @@ public abstract class PendingReply {
 
   /** Returns the total length of the values that {@link #fetchValues} would fetch. */
   protected long getOmittedValueBytes() {
+    return 0;
+  }
+
+  /** Returns the part of {@link #getOmittedValueBytes} that other nodes would send. */
+  protected long getForwardedValueBytes() {
     return 0;
   }
 

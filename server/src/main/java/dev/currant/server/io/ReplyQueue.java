@@ -36,32 +36,38 @@ public final class ReplyQueue {
 
   private static final long READ_STALL_NANOS = 100_000_000;
 
+  /** Collections never shrink, so those that held more replies are replaced once they are empty. */
+  private static final int MAX_RETAINED_CAPACITY = 128;
+
   private final RespWriter writer;
   private final MemoryBudget budget;
   private final Runnable flushRequester;
   private final Runnable deferredFlushRequester;
   private final ObjIntConsumer<PendingReply> replyListener;
-  private final ArrayDeque<PendingReply> untaggedReplies = new ArrayDeque<>(1);
-  private final ArrayDeque<PendingReply> completedTaggedReplies = new ArrayDeque<>(1);
+  private ArrayDeque<PendingReply> untaggedReplies = new ArrayDeque<>(1);
+  private ArrayDeque<PendingReply> completedTaggedReplies = new ArrayDeque<>(1);
   private final ReplyCadence cadence = new ReplyCadence();
   private final PipelineWindow window = new PipelineWindow();
   private final ValueWindow valueWindow;
-  private final SequencedSet<PendingReply> taggedReads = new LinkedHashSet<>();
+  private SequencedSet<PendingReply> taggedReads = new LinkedHashSet<>();
   private long totalReadCount;
   private long taggedReadBytes;
   private long untaggedBytes;
   private long taggedBytes;
+  private int barrierCount;
+  private int peakReplyCount;
 
   ReplyQueue(
       RespWriter writer,
       MemoryBudget budget,
+      ForwardedValueWindow forwardedWindow,
       Runnable flushRequester,
       Runnable deferredFlushRequester,
       ObjIntConsumer<PendingReply> replyListener) {
     this.replyListener = replyListener;
     this.writer = writer;
     this.budget = budget;
-    this.valueWindow = new ValueWindow(budget);
+    this.valueWindow = new ValueWindow(budget, forwardedWindow, flushRequester);
     this.flushRequester = flushRequester;
     this.deferredFlushRequester = deferredFlushRequester;
   }
@@ -101,10 +107,11 @@ public final class ReplyQueue {
       return;
     }
     reply.prefix = writer.removeBytes(start);
-    reply.started = tagged || !reply.isBarrier() || untaggedReplies.isEmpty();
+    reply.started = tagged || (reply.isBarrier() ? untaggedReplies.isEmpty() : !hasBarrier());
     reply.queuedNanos = System.nanoTime();
     if (!tagged) {
       untaggedReplies.add(reply);
+      barrierCount += reply.isBarrier() ? 1 : 0;
     } else if (reply.isRead()) {
       taggedReads.add(reply);
       taggedReadBytes += getCountedBytes(reply);
@@ -112,6 +119,24 @@ public final class ReplyQueue {
     if (reply.started) {
       reply.startRequest();
     }
+  }
+
+  /** Returns whether an untagged command must wait before it reads or writes a row. */
+  public boolean hasBarrier() {
+    return barrierCount > 0;
+  }
+
+  /** Reserves memory for a reply while it is encoded; returns false if there is no room. */
+  public boolean tryReserveBytes(long byteCount) {
+    boolean hasRoom = budget.hasRoom(byteCount);
+    if (hasRoom) {
+      budget.chargeBytes(byteCount);
+    }
+    return hasRoom;
+  }
+
+  public void releaseReservedBytes(long byteCount) {
+    budget.chargeBytes(-byteCount);
   }
 
   long getChargedBytes() {
@@ -142,18 +167,24 @@ public final class ReplyQueue {
         && System.nanoTime() - taggedReads.getFirst().queuedNanos > READ_STALL_NANOS) {
       return true;
     }
-    return untaggedBytes > MAX_UNTAGGED_BYTES_UNDER_PRESSURE
-        && (untaggedBytes > window.getSizeBytes() || budget.isUnderPressure());
+    if (untaggedBytes > MAX_UNTAGGED_BYTES_UNDER_PRESSURE) {
+      return untaggedBytes > window.getSizeBytes() || budget.isUnderPressure();
+    }
+    // The reply of a command that has run cannot be refused, and would have to be queued.
+    return untaggedBytes > 0 && !budget.hasRoom(0);
   }
 
   /** Writes one reply that may leave; returns false if there is none. */
   boolean writeNextReply() {
+    peakReplyCount =
+        Math.max(
+            peakReplyCount,
+            untaggedReplies.size() + completedTaggedReplies.size() + taggedReads.size());
     PendingReply reply = completedTaggedReplies.poll();
     if (reply == null) {
       reply = untaggedReplies.peek();
-      if (reply != null && !reply.complete && !reply.started) {
-        reply.started = true;
-        reply.startRequest();
+      if (reply != null) {
+        startIfDeferred(reply);
       }
       if (reply == null || !reply.complete) {
         return false;
@@ -174,7 +205,31 @@ public final class ReplyQueue {
     chargeBytes(reply, -reply.chargedBytes);
     taggedReads.remove(reply);
     valueWindow.releaseReply(reply);
+    if (!reply.tagged && reply.isBarrier()) {
+      barrierCount--;
+      untaggedReplies.stream()
+          .takeWhile(next -> !next.isBarrier())
+          .forEach(ReplyQueue::startIfDeferred);
+    }
+    if (peakReplyCount > MAX_RETAINED_CAPACITY && isEmpty()) {
+      trimCapacity();
+    }
     return true;
+  }
+
+  private static void startIfDeferred(PendingReply reply) {
+    if (!reply.complete && !reply.started) {
+      reply.started = true;
+      reply.startDeferredRequest();
+    }
+  }
+
+  private void trimCapacity() {
+    peakReplyCount = 0;
+    untaggedReplies = new ArrayDeque<>(untaggedReplies);
+    completedTaggedReplies = new ArrayDeque<>(completedTaggedReplies);
+    taggedReads = new LinkedHashSet<>(taggedReads);
+    valueWindow.trimCapacity();
   }
 
   void awaitValueWindow(PendingReply reply) {
@@ -197,6 +252,7 @@ public final class ReplyQueue {
 
   void completeReply(PendingReply reply) {
     reply.complete = true;
+    valueWindow.endFetch(reply);
     if (reply.tagged) {
       completedTaggedReplies.add(reply);
       if (!reply.isRead() && cadence.shouldDeferReply(reply.queuedNanos, System.nanoTime())) {

@@ -99,6 +99,7 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
+      connection.getAbandonmentDetector().checkSocket();
       connection.closeWhenIdle();
     }
   }

@@ -10,11 +10,18 @@ public final class StalledInput {
   /** The thread's stall count when a command's send time last showed that older input had ended. */
   private long passedStallCount;
 
+  /** The thread's stall count when the socket was last empty, whatever was left to execute. */
+  private long emptiedStallCount;
+
+  private long countedStallCount;
+  private long bytesSinceStall;
+
   StalledInput(StallDetector detector, long acceptNanos) {
     this.detector = detector;
     // A connection that is accepted right after a stall may have been opened during it.
     long stallCount = detector.countStalls(acceptNanos);
     drainedStallCount = detector.isSettling() ? stallCount - 1 : stallCount;
+    emptiedStallCount = drainedStallCount;
   }
 
   /** Returns a stall count that is below the thread's if the current input predates a stall. */
@@ -40,11 +47,24 @@ public final class StalledInput {
     }
   }
 
-  /** Notes that no input waits, unless the socket is {@code paused} and so is not being read. */
-  void markDrained(boolean paused, long nowNanos) {
+  /** Counts a socket read, and returns the bytes of those counted since the last stall. */
+  long countBytesSinceStall(int byteCount, long nowNanos) {
     long stallCount = detector.countStalls(nowNanos);
-    if (!paused && !detector.isSettling()) {
-      drainedStallCount = stallCount;
+    bytesSinceStall = stallCount == countedStallCount ? bytesSinceStall + byteCount : 0;
+    countedStallCount = stallCount;
+    return bytesSinceStall;
+  }
+
+  /** Notes that all input from a stall has left the socket. */
+  void markSocketEmptied(long nowNanos) {
+    long stallCount = detector.countStalls(nowNanos);
+    if (!detector.isSettling()) {
+      emptiedStallCount = stallCount;
     }
+  }
+
+  /** Notes that every complete command that has left the socket was executed. */
+  void markBacklogExecuted() {
+    drainedStallCount = emptiedStallCount;
   }
 }

@@ -12,16 +12,21 @@ final class ValueWindow {
   private static final long MAX_RESERVED_BYTES = 4 << 20;
 
   private final MemoryBudget budget;
-  private final SequencedSet<PendingReply> waitingReplies = new LinkedHashSet<>();
+  private final ForwardedValueWindow forwardedWindow;
+  private final Runnable flushRequester;
+  private SequencedSet<PendingReply> waitingReplies = new LinkedHashSet<>();
 
   /** The values of admitted replies that are not yet written. */
   private long reservedBytes;
 
-  ValueWindow(MemoryBudget budget) {
+  ValueWindow(MemoryBudget budget, ForwardedValueWindow forwardedWindow, Runnable flushRequester) {
     this.budget = budget;
+    this.forwardedWindow = forwardedWindow;
+    this.flushRequester = flushRequester;
   }
 
   void addReply(PendingReply reply) {
+    endFetch(reply);
     releaseReply(reply);
     waitingReplies.add(reply);
   }
@@ -31,15 +36,15 @@ final class ValueWindow {
   }
 
   /**
-   * Returns a reply that may fetch its values, or null. {@code firstUntagged} always may, because
-   * the replies behind it cannot release theirs before it is written.
+   * Returns a reply that may fetch its values, or null. {@code firstUntagged} needs no room in this
+   * window, because the replies behind it cannot release theirs before it is written.
    */
   @Nullable PendingReply admitNextReply(@Nullable PendingReply firstUntagged) {
     if (waitingReplies.isEmpty()) {
       return null;
     }
     PendingReply reply = firstUntagged;
-    if (reply == null || !waitingReplies.remove(reply)) {
+    if (reply == null || !waitingReplies.contains(reply)) {
       boolean hasRoom =
           budget.isUnderPressure()
               ? reservedBytes == 0 && waitingReplies.getFirst().tagged
@@ -47,11 +52,26 @@ final class ValueWindow {
       if (!hasRoom) {
         return null;
       }
-      reply = waitingReplies.removeFirst();
+      reply = waitingReplies.getFirst();
     }
+    long forwardedBytes = reply.getForwardedValueBytes();
+    if (!forwardedWindow.tryReserveBytes(forwardedBytes, flushRequester)) {
+      return null;
+    }
+    waitingReplies.remove(reply);
+    reply.reservedForwardedBytes = forwardedBytes;
     reply.reservedValueBytes = reply.getOmittedValueBytes();
     reservedBytes += reply.reservedValueBytes;
     return reply;
+  }
+
+  void endFetch(PendingReply reply) {
+    forwardedWindow.releaseBytes(reply.reservedForwardedBytes);
+    reply.reservedForwardedBytes = 0;
+  }
+
+  void trimCapacity() {
+    waitingReplies = new LinkedHashSet<>(waitingReplies);
   }
 
   void releaseReply(PendingReply reply) {

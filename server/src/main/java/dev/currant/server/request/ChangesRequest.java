@@ -187,6 +187,7 @@ public final class ChangesRequest extends ShardPageRequest {
   void completeForwardedError(ErrorCode code, String detail) {
     if (detail.equals(ErrorDetails.CURSOR_EXPIRED)
         && dispatcher.ownsSlot(slot)
+        && !dispatcher.defersToVoter(settings)
         && !isExpiredLocally) {
       completeError(
           ErrorCode.UNAVAILABLE,

@@ -311,6 +311,14 @@ public final class Dispatcher {
       operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
       return true;
     }
+    if (operation.write
+        && operation.request.settings.options.beforeClock == WriteFence.NO_BEFORE_CLOCK
+        && operation.request.abandonmentDetector.isAbandoned(nowNanos)) {
+      operation.completeOperation(
+          Outcome.createFailure(
+              ErrorCode.UNAVAILABLE, "the client closed the connection while the write waited"));
+      return true;
+    }
     if (operation.deadlineNanos - nowNanos <= 0) {
       ErrorCode code = operation.write ? ErrorCode.UNAVAILABLE : ErrorCode.DEADLINE;
       operation.completeOperation(Outcome.createFailure(code, "the deadline passed in a queue"));

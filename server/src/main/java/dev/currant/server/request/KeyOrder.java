@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.server.io.AbandonmentDetector;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,11 +10,17 @@ import java.util.Map;
  * are independent and overlap. Owned by the connection's I/O thread.
  */
 public final class KeyOrder {
+  /** A map never shrinks, so one that held more lanes is replaced once it is empty. */
+  private static final int MAX_RETAINED_CAPACITY = 128;
+
+  final AbandonmentDetector abandonmentDetector;
   private final Dispatcher dispatcher;
-  private final Map<ByteBuffer, KeyLane> lanes = new HashMap<>();
+  private int peakLaneCount;
+  private Map<ByteBuffer, KeyLane> lanes = new HashMap<>();
   private boolean hasForeignSlot;
 
-  public KeyOrder(Dispatcher dispatcher) {
+  public KeyOrder(Dispatcher dispatcher, AbandonmentDetector abandonmentDetector) {
+    this.abandonmentDetector = abandonmentDetector;
     this.dispatcher = dispatcher;
   }
 
@@ -35,7 +42,16 @@ public final class KeyOrder {
     observeSlot(operation.slot);
     lanes
         .computeIfAbsent(
-            ByteBuffer.wrap(operation.key), key -> new KeyLane(dispatcher, () -> lanes.remove(key)))
+            ByteBuffer.wrap(operation.key), key -> new KeyLane(dispatcher, () -> removeLane(key)))
         .addOperation(operation);
+  }
+
+  private void removeLane(ByteBuffer key) {
+    peakLaneCount = Math.max(peakLaneCount, lanes.size());
+    lanes.remove(key);
+    if (lanes.isEmpty() && peakLaneCount > MAX_RETAINED_CAPACITY) {
+      lanes = new HashMap<>();
+      peakLaneCount = 0;
+    }
   }
 }

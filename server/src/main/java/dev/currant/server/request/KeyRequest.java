@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.server.io.AbandonmentDetector;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.metrics.RequestSample;
@@ -14,6 +15,7 @@ abstract class KeyRequest extends PendingReply {
   private static final int OVERHEAD_BYTES = 256;
 
   final RequestSettings settings;
+  final AbandonmentDetector abandonmentDetector;
   final List<Operation> operations = new ArrayList<>(1);
 
   private final Dispatcher dispatcher;
@@ -24,6 +26,7 @@ abstract class KeyRequest extends PendingReply {
     super(queue);
     this.dispatcher = dispatcher;
     this.settings = settings.copySettings();
+    this.abandonmentDetector = order.abandonmentDetector;
     this.connectionOrder = settings.tagged ? null : order;
   }
 
@@ -104,6 +107,12 @@ abstract class KeyRequest extends PendingReply {
     startOperations();
   }
 
+  @Override
+  protected final void startDeferredRequest() {
+    dispatcher.beginPipeline();
+    startRequest();
+  }
+
   /** Makes the reply also wait for operations that are not in {@link #operations}. */
   final void addUnfinishedOperations(int operationCount) {
     unfinishedCount += operationCount;
@@ -111,7 +120,9 @@ abstract class KeyRequest extends PendingReply {
 
   void startOperations() {
     KeyOrder order =
-        connectionOrder == null && needsOrder() ? new KeyOrder(dispatcher) : connectionOrder;
+        connectionOrder == null && needsOrder()
+            ? new KeyOrder(dispatcher, abandonmentDetector)
+            : connectionOrder;
     if (operations.size() > 1) {
       dispatcher.getRemoteCalls().beginPages(this);
     }

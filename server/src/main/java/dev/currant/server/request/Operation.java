@@ -46,6 +46,9 @@ final class Operation {
   /** Set by a read that omitted its value: completes the operation again, with the value. */
   @Nullable Runnable valueFetcher;
 
+  /** Whether an attempt was sent to another node. */
+  boolean forwarded;
+
   /** The memory that the request was charged in advance for the omitted value. */
   int preallocatedBytes;
 

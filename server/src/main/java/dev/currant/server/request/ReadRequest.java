@@ -25,6 +25,7 @@ public final class ReadRequest extends KeyRequest {
   private final ReadFormat format;
   private final List<Operation> readsWithoutValues = new ArrayList<>();
   private long omittedValueBytes;
+  private long forwardedValueBytes;
   private int unansweredCount;
   private byte[] encodedItems = {};
   private int itemTotal;
@@ -78,6 +79,7 @@ public final class ReadRequest extends KeyRequest {
     if (deferred) {
       operation.preallocatedBytes = outcome.valueLength;
       omittedValueBytes += outcome.valueLength;
+      forwardedValueBytes += operation.forwarded ? outcome.valueLength : 0;
       readsWithoutValues.add(operation);
     }
     // A request that still waited at the gate would keep others out of the window.
@@ -93,10 +95,16 @@ public final class ReadRequest extends KeyRequest {
   }
 
   @Override
+  protected long getForwardedValueBytes() {
+    return forwardedValueBytes;
+  }
+
+  @Override
   protected void fetchValues(boolean discarded) {
     List<Operation> reads = List.copyOf(readsWithoutValues);
     readsWithoutValues.clear();
     omittedValueBytes = 0;
+    forwardedValueBytes = 0;
     unansweredCount = reads.size();
     boolean abandoned =
         discarded

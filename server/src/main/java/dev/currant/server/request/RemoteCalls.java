@@ -39,6 +39,12 @@ final class RemoteCalls {
    */
   private static final int MAX_EAGER_VALUE_BYTES = 4096;
 
+  /**
+   * With fewer unanswered commands on this thread, a connection's only read takes any value at
+   * once.
+   */
+  private static final int MAX_UNLIMITED_READ_COUNT = 2;
+
   private record PageItem(Operation operation, Consumer<Outcome> callback) {}
 
   private final Executor ioExecutor;
@@ -48,6 +54,7 @@ final class RemoteCalls {
   private final Map<Integer, ArrayDeque<PageItem>> itemsByShard = new HashMap<>();
   private @Nullable KeyRequest pagedRequest;
   private int argumentCount;
+  private int unansweredCount;
 
   RemoteCalls(Executor ioExecutor, Forwarder forwarder, Supplier<SlotMap> slotMaps) {
     this.slotMaps = slotMaps;
@@ -75,6 +82,7 @@ final class RemoteCalls {
   }
 
   void forwardOperation(int shardIndex, Operation operation, Consumer<Outcome> callback) {
+    operation.forwarded = true;
     if (operation.write || !operation.request.equals(pagedRequest)) {
       sendOperation(shardIndex, operation, callback);
       return;
@@ -165,11 +173,13 @@ final class RemoteCalls {
     }
   }
 
-  private static int computeMaxValueBytes(Operation read) {
+  private int computeMaxValueBytes(Operation read) {
     if (!read.request.needsValues()) {
       return 0;
     }
-    return read.request.operations.size() == 1 && read.request.isOnlyRequest()
+    return read.request.operations.size() == 1
+            && read.request.isOnlyRequest()
+            && unansweredCount < MAX_UNLIMITED_READ_COUNT
         ? Limits.MAX_VALUE_BYTES
         : Math.max(MAX_EAGER_VALUE_BYTES, 2 * read.preallocatedBytes);
   }
@@ -226,11 +236,17 @@ final class RemoteCalls {
             argumentCount + 1,
             kind,
             deadlineNanos,
-            reply -> ioExecutor.execute(() -> callback.accept(reply)));
+            reply -> ioExecutor.execute(() -> deliverReply(reply, callback)));
     request.monotonic = settings.monotonic;
+    unansweredCount++;
     forwarder.forwardRequest(shardIndex, request);
     writer.clearBytes();
     argumentCount = 0;
+  }
+
+  private void deliverReply(Reply reply, Consumer<Reply> callback) {
+    unansweredCount--;
+    callback.accept(reply);
   }
 
   /** Merges the token that is the last element of {@code reply}. */

@@ -69,12 +69,12 @@ public final class ScanRequest extends ShardPageRequest {
 
   @Override
   boolean mayForward() {
-    return cursor != END_CURSOR && super.mayForward();
+    return cursor != END_CURSOR && !hasSkippedOwnSlot() && super.mayForward();
   }
 
   @Override
   void readLocalPage(LocalReplicaView replica) {
-    if (skipExcludedSlots(query.cursor(), query, dispatcher) < cursor) {
+    if (hasSkippedOwnSlot()) {
       completeError(ErrorCode.UNAVAILABLE, "slots moved to this shard during the request");
       return;
     }
@@ -84,6 +84,10 @@ public final class ScanRequest extends ShardPageRequest {
     }
     SlotSpan span = SlotSpan.findReadableSpan(replica.slots(), slot, Slots.SLOT_COUNT);
     readSpan(replica, span, () -> readPage(replica, span.endSlot()), this::completePage);
+  }
+
+  private boolean hasSkippedOwnSlot() {
+    return skipExcludedSlots(query.cursor(), query, dispatcher) < cursor;
   }
 
   /** Runs on a worker thread. */

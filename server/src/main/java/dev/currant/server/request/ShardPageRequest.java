@@ -61,7 +61,12 @@ abstract class ShardPageRequest extends BarrierReply {
             new RequestCallback<>() {
               @Override
               public void onSuccess(Long sessionClock) {
-                readLocalPage(replica);
+                // Not before the gate: a scan of one shard takes its slots from this copy.
+                if (dispatcher.defersToVoter(settings) && mayForward()) {
+                  refuseSlot();
+                } else {
+                  readLocalPage(replica);
+                }
               }
 
               @Override
@@ -119,6 +124,9 @@ abstract class ShardPageRequest extends BarrierReply {
       return;
     }
     addForwardedArguments(dispatcher.getRemoteCalls());
+    if (settings.options.quorum) {
+      dispatcher.getRemoteCalls().addArgument("QUORUM");
+    }
     sendCommand(
         dispatcher.getShardIndex(slot), this::completeForwardedPage, this::completeForwardedError);
   }

@@ -16,6 +16,7 @@ class ReplyQueueTest {
       new ReplyQueue(
           new RespWriter(),
           new MemoryBudget(64 << 20),
+          new ForwardedValueWindow(new MemoryBudget(8 << 20)),
           () -> flushRequests.add("immediate"),
           () -> flushRequests.add("deferred"),
           (_, _) -> {});

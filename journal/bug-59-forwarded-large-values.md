@@ -1,0 +1,15 @@
+# Bug 59: a connection pool's forwarded reads of large values failed
+
+Found by the model tester for RESP and stock clients.
+
+**Symptom.** 400 connections each sent one forwarded `GET` of 1 MiB. Most failed, and so did another client's small writes.
+
+**Cause.** Large values were limited for each connection, but the link to the other node is shared. A connection's only read asked for the whole value at once, so 400 MiB queued ahead of every other reply.
+
+**Fix.** A read asks for a large value at once only while its thread has fewer than two forwarded commands unanswered. Otherwise it learns the length first, and
+waits for `ForwardedValueWindow`, which admits 8 MiB for the whole node, and one reply for each thread. It waits before the value is charged and before its default deadline restarts.
+A queue in the forwarder would come after both, and would turn the wait into `BUSY` and `DEADLINE`.
+
+**Test.** `ClientMemoryTest.connectionPoolGetsEveryForwardedLargeValue`.
+
+**Cost.** By reasoning: on a busy thread, a forwarded value of over 4 KiB takes two round trips also as a connection's only read. A node fetches about 8 MiB of such values per round trip.
