@@ -16,6 +16,7 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -51,12 +52,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
   @Option(names = "--count", paramLabel = "N", description = "Ends --watch after N frames.")
   private long frameCount = Long.MAX_VALUE;
 
+  private boolean hasUnlistedNodes;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
     List<NodeStatus> statuses = shouldWatch ? watchStatus(output) : printStatus(output);
     boolean areAllServing = statuses.stream().allMatch(node -> node.state() == NodeState.SERVING);
-    return shouldCheck && !areAllServing ? ExitCode.SOFTWARE : ExitCode.OK;
+    return shouldCheck && (hasUnlistedNodes || !areAllServing) ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
   private List<NodeStatus> printStatus(PrintWriter output) throws IOException {
@@ -116,7 +119,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return statuses;
   }
 
-  private static List<NodeStatus> printTopologyStatus(
+  private List<NodeStatus> printTopologyStatus(
       Topology topology, ClientCredentials credentials, PrintWriter output) {
     List<Topology.Node> nodes = topology.listAllNodes();
     List<NodeStatus> statuses = NodeProbe.probeNodes(nodes, credentials);
@@ -127,6 +130,20 @@ final class ClusterStatusCommand implements Callable<Integer> {
       rows.add(new StatusTables.NodeRow(status, node.getAddress(node.region()).toString(), pid));
     }
     StatusTables.printNodes(rows, output);
+    // The lowest count, since a node can lag behind the file after a removal.
+    int clusterNodeCount =
+        statuses.stream()
+            .map(status -> status.info().get("topology_nodes"))
+            .filter(Objects::nonNull)
+            .mapToInt(Integer::parseInt)
+            .min()
+            .orElse(0);
+    hasUnlistedNodes = clusterNodeCount > nodes.size();
+    if (hasUnlistedNodes) {
+      output.printf(
+          "The topology file is outdated: it lists %d of the cluster's %d nodes.%n",
+          nodes.size(), clusterNodeCount);
+    }
     return statuses;
   }
 }

@@ -33,12 +33,17 @@ final class ExternalProgram {
 
   /** Asserts exit code 0, and returns both output streams as one text. */
   static String runProgram(ProcessBuilder builder) throws IOException, InterruptedException {
+    return runProgram(builder, 0);
+  }
+
+  static String runProgram(ProcessBuilder builder, int expectedExitCode)
+      throws IOException, InterruptedException {
     Path outputFile = Files.createTempFile("currant-test-", ".out");
     Process process = builder.redirectOutput(outputFile.toFile()).start();
     try {
       boolean hasExited = process.waitFor(TIMEOUT);
       String output = Files.readString(outputFile);
-      assertThat(hasExited && process.exitValue() == 0)
+      assertThat(hasExited && process.exitValue() == expectedExitCode)
           .as("%s printed:%n%s", builder.command(), output)
           .isTrue();
       return output.strip();

@@ -17,6 +17,7 @@ import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -196,6 +197,17 @@ class ReshardEndToEndTest {
     reshardCluster("--shards=1");
 
     assertThat(directory.resolve("a1-r1/data")).doesNotExist();
+  }
+
+  @Test
+  void statusCheckFailsIfTheTopologyFileLacksNodes() throws Exception {
+    startCluster("--regions=1");
+    Path oldFile = Files.copy(directory.resolve("topology.json"), directory.resolve("old.json"));
+    Object[] check = {"cluster", "status", "--check", "--topology", oldFile};
+    CommandResult.runCommand(check).assertSuccess();
+    reshardCluster("--shards=2");
+
+    assertThat(CommandResult.runCommand(check).exitCode()).isEqualTo(1);
   }
 
   private void startCluster(String... options) throws IOException {

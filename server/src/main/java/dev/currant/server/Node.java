@@ -111,13 +111,13 @@ public final class Node implements AutoCloseable {
 
   /** Opens the data directory and starts to catch up, in the background. */
   public synchronized void startReplica() {
-    supervisor.startSupervision(topologySync == null ? () -> true : topologySync::isConfirmed);
+    supervisor.startSupervision(topologySync == null ? () -> null : topologySync::findWaitReason);
   }
 
   /**
    * Starts to ask other nodes for changes that this one has missed. Precedes {@link #startReplica}.
    */
-  synchronized void startTopologySync() {
+  synchronized void startTopologySync() throws IOException {
     if (tls != null) {
       topologySync =
           new TopologySync(

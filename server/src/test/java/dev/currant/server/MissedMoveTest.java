@@ -11,6 +11,7 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,6 +54,34 @@ final class MissedMoveTest {
 
     waitUntil("a1 retires", removed.getRefusal()::isDone);
     assertThat(removed.getRefusal().get()).hasMessageContaining("was removed with shard 1");
+  }
+
+  /** They cannot know whether others have replaced them. */
+  @Test
+  void votersThatHaveRunBeforeDoNotFormAnEmptyShard() throws Exception {
+    List<String> nodeIds = List.of("a0", "b0");
+    cluster = new TestCluster(directory, List.of("a", "b"), 1, settings);
+    cluster.enableTopologySync();
+    cluster.startAllNodes();
+    for (String nodeId : nodeIds) {
+      waitUntil(
+          "the start is recorded", () -> Files.exists(directory.resolve(nodeId + ".started")));
+    }
+    wipeNode("a0");
+    startServingNode("a0");
+    for (String nodeId : nodeIds) {
+      wipeNode(nodeId);
+    }
+    for (String nodeId : nodeIds) {
+      cluster.startNode(nodeId);
+    }
+
+    waitUntil("b0 decides", () -> getText("b0", "PING").matches("PONG|.*has kept its data.*"));
+    assertThat(getText("b0", "CSET", KEY, "value")).startsWith("-UNAVAILABLE");
+    assertThat(directory.resolve("b0/identity")).doesNotExist();
+    cluster.stopNode("a0");
+    Files.delete(directory.resolve("a0.started"));
+    startServingNode("a0");
   }
 
   @Test
@@ -110,15 +139,23 @@ final class MissedMoveTest {
     String cursor = readChanges("c0", "NOW", new HashMap<>());
     startServingNode("c1");
     waitUntil("the purge", () -> !runRequest("c1", "CGET", KEY).get(1).equals(version));
-    String sourceCursor = (String) runRequest("c0", "CHANGES", cursor).getFirst();
-    assumeFalse(
-        getText("c1", "CHANGES", sourceCursor).contains(ErrorDetails.CURSOR_EXPIRED),
-        "the restart took longer than the retention");
+    waitUntil(
+        "c0 reads the log of c1",
+        () -> {
+          String page =
+              getText("c0", "CHANGES", (String) runRequest("c0", "CHANGES", cursor).getFirst());
+          assumeFalse(
+              page.contains(ErrorDetails.CURSOR_EXPIRED),
+              "the restart took longer than the retention");
+          return page.contains("[" + KEY + ",");
+        });
     moveSlots(1, 0, "a0", "c0", "a1", "b1", "c1");
 
     Map<Object, Object> versionsByKey = new HashMap<>();
-    readChanges("c0", cursor, versionsByKey);
-    assertThat(versionsByKey).doesNotContainEntry(KEY, "0".repeat(16));
+    for (int pass = 0; pass < 5; pass++) {
+      readChanges("c0", cursor, versionsByKey);
+      assertThat(versionsByKey).doesNotContainEntry(KEY, "0".repeat(16));
+    }
   }
 
   @Test

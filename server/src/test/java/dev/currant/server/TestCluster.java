@@ -104,11 +104,11 @@ public final class TestCluster implements AutoCloseable {
     SecretFiles.createSecretFile(Files.createDirectories(directory).resolve("secret"));
     Node node = new Node(createConfig(nodeId));
     nodes.put(nodeId, node);
-    node.startListener();
     if (syncsTopology) {
       node.startTopologySync();
     }
     node.startReplica();
+    node.startListener();
     return node;
   }
 

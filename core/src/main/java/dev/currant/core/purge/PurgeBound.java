@@ -92,10 +92,14 @@ public final class PurgeBound {
       return false;
     }
     sealBroken |= version <= sealedCandidate;
+    observeVersion(version);
+    return true;
+  }
+
+  public void observeVersion(long version) {
     if (Versions.isBackfill(version)) {
       lastBackfillStamp = Math.max(lastBackfillStamp, Versions.getStamp(version));
     }
-    return true;
   }
 
   public long getLastBackfillStamp() {

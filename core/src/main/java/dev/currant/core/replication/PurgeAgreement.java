@@ -45,6 +45,7 @@ public final class PurgeAgreement {
   private long nextRoundNanos = Times.DISTANT_PAST;
   private int confirmedMask;
   private long readerClock;
+  private long servingStartClock = Long.MAX_VALUE;
 
   public PurgeAgreement(
       LocalReplica local, PeerSet peers, EntryTable table, GroupCommit commit, PurgeGossip gossip) {
@@ -62,6 +63,9 @@ public final class PurgeAgreement {
 
   public void pollAgreement(long nowNanos) {
     local.installHistory.closeIntervalIfDue(local.clock.getLastClock());
+    if (local.getState() == ReplicaState.SERVING) {
+      servingStartClock = Math.min(servingStartClock, local.clock.getLastClock());
+    }
     gossip.countVotes();
     purgeTombstonesIfDue();
     if (request != null && (nowNanos >= requestEndNanos || isBlocked())) {
@@ -133,6 +137,13 @@ public final class PurgeAgreement {
     if (local.getState() != ReplicaState.SERVING
         || peers.countPeers(peer -> !peer.isReachableVoter(nowNanos)) > 0) {
       return "voter";
+    }
+    // The first purge ends all backfills, and the proposer knows only of those since its start.
+    if (isProposer
+        && purgeBound.getState().sealedClock() == 0
+        && servingStartClock > candidate
+        && getOverdueNanos() > 0) {
+      return "restart";
     }
     // Otherwise each purge could restart a rebuild that takes longer than their interval.
     for (Peer peer : peers.getReadReplicas()) {

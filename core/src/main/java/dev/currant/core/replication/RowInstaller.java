@@ -36,6 +36,7 @@ final class RowInstaller {
       local.environment.rowStore().installRows(payload, historyUpdater);
       local.leases.recordInstallation(payload);
       local.installHistory.recordInstallation(payload.getVersion());
+      local.purgeBound.observeVersion(payload.getVersion());
     }
   }
 

@@ -85,6 +85,7 @@ public final class InfoReport {
     fields.put("io_threads", config.getIoThreadCount());
     fields.put("cluster_id", config.getTopology().clusterId());
     fields.put("topology_version", config.getTopology().topologyVersion());
+    fields.put("topology_nodes", config.getTopology().listAllNodes().size());
     fields.put("node_id", config.getNode().id());
     fields.put("region", config.getNode().region());
     fields.put("shard", config.getNode().shard());

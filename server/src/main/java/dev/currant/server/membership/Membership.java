@@ -117,18 +117,18 @@ public final class Membership {
     Topology.Node node = config.getNode();
     if (!topology.hasSameShard(config.getTopology(), node.shard())) {
       throw new IOException(
-          "node %s was removed with shard %d, whose slots have moved, and cannot rejoin; delete its data_directory"
+          "node %s was removed with shard %d, whose slots have moved, and cannot rejoin; disable its service, and delete its data_directory"
               .formatted(node.id(), node.shard()));
     }
     Topology.Node current = topology.findEntry(node.getPosition());
     if (current == null || (node.isReadReplica() && !current.equals(node))) {
       throw new IOException(
-          "read replica %s was removed from the topology, and cannot rejoin; delete its data_directory"
+          "read replica %s was removed from the topology, and cannot rejoin; disable its service, and delete its data_directory"
               .formatted(node.id()));
     }
     if (!current.equals(node)) {
       throw new IOException(
-          "node %s was replaced by %s at %s in topology version %d, and cannot rejoin; delete its data_directory once that node serves"
+          "node %s was replaced by %s at %s in topology version %d, and cannot rejoin; disable its service, and delete its data_directory once that node serves"
               .formatted(
                   node.id(),
                   current.id(),

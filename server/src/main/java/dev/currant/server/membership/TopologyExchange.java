@@ -41,10 +41,10 @@ public final class TopologyExchange {
     return readLine(socket.getInputStream()).equals("+OK");
   }
 
-  /** Returns whether the node answers from its own copy. */
-  static boolean isServing(Socket socket, String clusterId) throws IOException {
+  /** Returns the line with which the node replies to {@code HEALTH}. */
+  static String requestHealth(Socket socket, String clusterId) throws IOException {
     sendCommand(socket, "HEALTH", clusterId);
-    return readLine(socket.getInputStream()).startsWith("+");
+    return readLine(socket.getInputStream());
   }
 
   /** Sends {@code topology} on a socket that has a read timeout, and returns the node's. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,11 +33,22 @@ public final class TopologySync implements AutoCloseable {
   private static final int OTHER_SHARD_BIT = 1 << 31;
   private static final int TIMEOUT_MILLIS = 2_000;
 
+  private static final String NEW_DIRECTORY = "the data directory is new";
+
+  private enum TargetState {
+    UNREACHABLE,
+    UNCONFIRMED,
+    RECOVERING,
+    SERVING
+  }
+
   private final Membership membership;
   private final PeerTls tls;
   private final IntSupplier silentPeerMasks;
   private final Thread thread;
-  private volatile boolean confirmed;
+  private final StartRecord startRecord;
+  private final boolean needsPeerWithData;
+  private volatile @Nullable String waitReason;
 
   /**
    * {@code silentPeerMasks} gives one bit per peer that sent nothing since its last call, and
@@ -47,21 +59,28 @@ public final class TopologySync implements AutoCloseable {
       Membership membership,
       PeerTls tls,
       IntSupplier silentPeerMasks,
-      BooleanSupplier unreachableFlags) {
+      BooleanSupplier unreachableFlags)
+      throws IOException {
     this.membership = membership;
     this.tls = tls;
     this.silentPeerMasks =
         () -> silentPeerMasks.getAsInt() | (unreachableFlags.getAsBoolean() ? OTHER_SHARD_BIT : 0);
-    this.confirmed = !needsConfirmation(membership.getConfig());
+    NodeConfig config = membership.getConfig();
+    this.startRecord = new StartRecord(config);
+    this.needsPeerWithData =
+        isDirectoryNew() && config.getTopology().regions().size() > 1 && startRecord.isPresent();
+    if (needsPeerWithData || (isDirectoryNew() && config.getNode().shard() != 0)) {
+      waitReason = NEW_DIRECTORY;
+    }
     this.thread = Thread.ofPlatform().name("currant-topology").daemon().start(this::runExchanges);
   }
 
   /**
-   * Returns whether the node may open its data directory. A new one has no record of a removal of
-   * its shard, whose other nodes may be just as empty. Thread-safe.
+   * Says why the node may not open its data directory yet, or returns null. A new one has no record
+   * of a removal or replacement of its shard, whose other nodes may be just as empty. Thread-safe.
    */
-  public boolean isConfirmed() {
-    return confirmed;
+  public @Nullable String findWaitReason() {
+    return waitReason;
   }
 
   @Override
@@ -69,10 +88,8 @@ public final class TopologySync implements AutoCloseable {
     thread.interrupt();
   }
 
-  /** Shard 0 is never removed. */
-  private static boolean needsConfirmation(NodeConfig config) {
-    return config.getNode().shard() != 0
-        && NodeStorage.isNewDirectory(config.getStorageOptions().dataDirectory());
+  private boolean isDirectoryNew() {
+    return NodeStorage.isNewDirectory(membership.getConfig().getStorageOptions().dataDirectory());
   }
 
   /**
@@ -81,34 +98,67 @@ public final class TopologySync implements AutoCloseable {
    */
   private void confirmTopology() throws InterruptedException {
     int shardIndex = membership.getConfig().getNode().shard();
-    while (!exchangeWithServingMajority(shardIndex) && !exchangeWithServingMajority(0)) {
+    if (needsPeerWithData) {
+      exchangeUntil(
+          () ->
+              exchangeWithVoters(shardIndex)
+                  .anyMatch(
+                      state -> state == TargetState.RECOVERING || state == TargetState.SERVING),
+          "a voter that has kept its data, since this node has run before; to start the shard empty, delete %s and restart"
+              .formatted(startRecord.file));
+    }
+    // Shard 0 is never removed.
+    if (shardIndex != 0) {
+      exchangeUntil(
+          () -> exchangeWithServingMajority(shardIndex) || exchangeWithServingMajority(0),
+          "a serving majority of this shard or of shard 0 to confirm the topology");
+    }
+    if (!membership.getRetirement().isDone()) {
+      waitReason = null;
+    }
+  }
+
+  private void exchangeUntil(BooleanSupplier exchange, String description)
+      throws InterruptedException {
+    waitReason = NEW_DIRECTORY + "; waiting for " + description;
+    while (!exchange.getAsBoolean()) {
       selectTargets(false).forEach(this::exchangeTopology);
       Thread.sleep(CONFIRMATION_INTERVAL);
     }
-    confirmed = !membership.getRetirement().isDone();
   }
 
   private boolean exchangeWithServingMajority(int shardIndex) {
-    List<Topology.Node> voters = membership.getConfig().getTopology().getReplicas(shardIndex);
-    int majority = voters.size() / 2 + 1;
-    return voters.stream()
-            .filter(voter -> !voter.equals(membership.getConfig().getNode()))
-            .filter(this::exchangeTopology)
+    int majority = membership.getConfig().getTopology().regions().size() / 2 + 1;
+    return exchangeWithVoters(shardIndex)
+            .filter(TargetState.SERVING::equals)
             .limit(majority)
             .count()
         == majority;
+  }
+
+  /** Each exchange happens when the stream is consumed. */
+  private Stream<TargetState> exchangeWithVoters(int shardIndex) {
+    NodeConfig config = membership.getConfig();
+    return config.getTopology().getReplicas(shardIndex).stream()
+        .filter(voter -> !voter.equals(config.getNode()))
+        .map(this::exchangeTopology);
   }
 
   private void runExchanges() {
     int lastMask = 0;
     int checkCount = 0;
     int silentCheckLimit = 1;
+    boolean isStartRecorded = false;
     try {
-      if (!confirmed) {
+      if (waitReason != null) {
         confirmTopology();
       }
       selectTargets(true).forEach(this::exchangeTopology);
       while (true) {
+        if (!isStartRecorded && !isDirectoryNew()) {
+          startRecord.writeRecord();
+          isStartRecorded = true;
+        }
         long sleepStartNanos = System.nanoTime();
         Thread.sleep(CHECK_INTERVAL);
         int mask = silentPeerMasks.getAsInt();
@@ -141,22 +191,27 @@ public final class TopologySync implements AutoCloseable {
     return Stream.concat(peers, others.stream().limit(1)).distinct().toList();
   }
 
-  /** Returns whether the exchange succeeded, and {@code target} was serving before it. */
-  private boolean exchangeTopology(Topology.Node target) {
+  /** Returns the state of {@code target} before the exchange. */
+  private TargetState exchangeTopology(Topology.Node target) {
     NodeConfig config = membership.getConfig();
     Address address = target.getAddress(config.getNode().region());
     try (Socket socket = tls.createForwardingSocket(target.id())) {
       socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      boolean isServing = TopologyExchange.isServing(socket, config.getTopology().clusterId());
+      String health = TopologyExchange.requestHealth(socket, config.getTopology().clusterId());
       if (!TopologyExchange.hasSameChanges(socket, config.getTopology())) {
         membership.mergeTopology(
             TopologyExchange.exchangeTopology(socket, null, config.getTopology()));
       }
-      return isServing;
+      if (health.startsWith("+")) {
+        return TargetState.SERVING;
+      }
+      return health.startsWith("-LOADING") && !health.contains(NEW_DIRECTORY)
+          ? TargetState.RECOVERING
+          : TargetState.UNCONFIRMED;
     } catch (IOException | RuntimeException exception) {
       LOG.debug("the topology exchange with {} failed", target.id(), exception);
-      return false;
+      return TargetState.UNREACHABLE;
     }
   }
 }

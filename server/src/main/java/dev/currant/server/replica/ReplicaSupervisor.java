@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +55,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private volatile @Nullable ReplicaInstance instance;
   private volatile String outageReason = "opening the data directory";
   private volatile int restartCount;
-  private BooleanSupplier topologyConfirmation = () -> false;
+  private volatile Supplier<@Nullable String> waitReasons = () -> null;
 
   /** Binds the peer datagram port. */
   public ReplicaSupervisor(
@@ -72,9 +73,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
   }
 
-  /** The data directory is first opened once {@code topologyConfirmation} is true. */
-  public void startSupervision(BooleanSupplier topologyConfirmation) {
-    this.topologyConfirmation = topologyConfirmation;
+  /** The data directory is first opened once {@code waitReasons} returns null. */
+  public void startSupervision(Supplier<@Nullable String> waitReasons) {
+    this.waitReasons = waitReasons;
     thread.start();
   }
 
@@ -93,7 +94,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   /** Says why the node does not serve from its own copy. */
   public String describeOutage() {
-    return outageReason;
+    return Objects.requireNonNullElse(waitReasons.get(), outageReason);
   }
 
   /** The supervisor's thread applies the change at its next check. */
@@ -142,9 +143,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   }
 
   private void superviseReplicas() {
-    while (!topologyConfirmation.getAsBoolean()) {
-      outageReason =
-          "the data directory is new; waiting for a serving majority of this shard or of shard 0 to confirm the topology";
+    while (waitReasons.get() != null) {
       if (awaitClose(CHECK_INTERVAL_MILLIS)) {
         return;
       }

@@ -69,6 +69,25 @@ class PurgeFaultTest {
   }
 
   @Test
+  void restartOfAllVotersDoesNotEndABackfill() {
+    startShard(3, 4000, 4);
+    RequestOptions options = new RequestOptions();
+    options.backfill = true;
+    long version = shard.writeKey(OTHER_KEY, null);
+    for (int second = 0; second < 5; second++) {
+      shard.runFor(1000);
+      shard.awaitSuccess(shard.startWrite(1, KEY, VALUE, options));
+    }
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      shard.killNode(nodeIndex, 0);
+    }
+    shard.runFor(3000);
+
+    shard.awaitSuccess(shard.startWrite(1, KEY, VALUE, options));
+    awaitPurge(version);
+  }
+
+  @Test
   void suspendedReaderReportsNoBoundAboveARowThatItMissed() {
     startShard(3, 10, 4);
     shard.runFor(1000);

@@ -1,0 +1,40 @@
+package dev.currant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** The expected failures of the README's known issues. Remove a case when its bug is fixed. */
+final class KnownIssuesEndToEndTest {
+  private static final int BASE_PORT = 30_000;
+
+  /** A script exits with 0 if the promise holds, and with 2 if its set-up fails. */
+  private static final int BROKEN_PROMISE_EXIT_CODE = 1;
+
+  @ParameterizedTest(name = "bug {0}")
+  @CsvFileSource(files = "../reproductions/expected-failures.csv", numLinesToSkip = 1)
+  void scriptShowsTheBug(int bugNumber, String commandLine, @TempDir Path directory)
+      throws Exception {
+    ExternalProgram.requireProgram("python3");
+    ExternalProgram.requireProgram("cc");
+    List<String> words = List.of(commandLine.split(" ", -1));
+    ProcessBuilder builder =
+        ExternalProgram.createBuilder(
+                "python3",
+                "-B",
+                "reproductions/" + words.getFirst(),
+                BASE_PORT,
+                directory.resolve("bug-" + bugNumber))
+            .directory(Path.of("..").toFile());
+    builder.command(Stream.concat(builder.command().stream(), words.stream().skip(1)).toList());
+
+    // Python also exits with 1 after an uncaught exception.
+    assertThat(ExternalProgram.runProgram(builder, BROKEN_PROMISE_EXIT_CODE))
+        .doesNotContain("Traceback", "SyntaxError");
+  }
+}

@@ -1,0 +1,34 @@
+"""Bug 112: replaced voters whose data disks were erased form a second cluster with the same cluster_id.
+
+All three voters are replaced in turn. The old nodes lose their data directories and start records, keep their
+settings and secrets, and start again. --control keeps the start records.
+"""
+import os
+import shutil
+
+from operator_deployment import Deployment, print_log, run_script, wait_until
+
+
+def run_trial(base_port, directory, is_control):
+    with Deployment(base_port, directory, settings=["warm_up=false", "drain_delay_ms=0"]) as deployment:
+        deployment.start_nodes()
+        replaced_ids = deployment.list_node_ids()
+        deployment.write_rows("east-0", {"key": "before"})
+        for node_id in replaced_ids:
+            deployment.stop_nodes([node_id])
+            deployment.start_nodes([deployment.add_node("replace-node", node_id)])
+        for node_id in replaced_ids:
+            shutil.rmtree(deployment.get_data_directory(node_id))
+            if not is_control:
+                os.remove(deployment.get_data_directory(node_id) + ".started")
+            deployment.start_node(node_id)
+        wait_until(lambda: deployment.processes["east-0"].poll() or deployment.send_command("east-0", "PING") == "PONG", 40, 1)
+        read_reply = deployment.send_command("east-0", "CGET", "key", "QUORUM", "DEADLINE", 5000)
+        write_reply = deployment.send_command("east-0", "CSET", "key", "after", "DEADLINE", 5000)
+        final_reply = deployment.send_command(deployment.list_node_ids()[0], "CGET", "key", "QUORUM", "DEADLINE", 5000)
+        print_log(f"replaced node: read_reply={read_reply}, write_reply={write_reply}; its successor: {final_reply}")
+        is_stale = isinstance(read_reply, list) and read_reply[0] != "before"
+        return is_stale or isinstance(write_reply, list) and final_reply[0] == "before"
+
+
+run_script(run_trial)
