@@ -175,6 +175,8 @@ final class PacketReceiver {
       // a stop long after the writes that queued up in it.
       if (wasReachable && lostNanos > peer.getRoundTripNanos()) {
         parts.writes.recordPause(lostNanos, nowNanos);
+        parts.replicator.stampVerifier.requireClockProof();
+        parts.hold.recordClockStop(nowNanos);
       }
     }
   }

@@ -126,6 +126,7 @@ final class PacketSender {
             heartbeats.getLocalMode(),
             parts.bulkPacer.hasLocalReads(nowNanos),
             parts.commit.isBulkLimitExceeded() || local.environment.rowStore().needsBulkPause(),
+            parts.hold.getLowestShardOffsetNanos(nowNanos),
             Math.max(
                 HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
                 local.config.holdMarginNanos() + local.leases.getLeaseNanos(nowNanos)),

@@ -52,19 +52,28 @@ public final class HistoryChecker {
    *     than by quorum.
    */
   public HistoryChecker(IntPredicate saleKeys, boolean assumesTiming) {
-    this(saleKeys, assumesTiming, null);
+    this(saleKeys, assumesTiming, assumesTiming);
+  }
+
+  /** As above, for a history whose version order may hold although its reads can be stale. */
+  public HistoryChecker(IntPredicate saleKeys, boolean assumesTiming, boolean checksVersionOrder) {
+    this(saleKeys, assumesTiming, checksVersionOrder, null);
   }
 
   /** Creates a checker for one part of a history, whose report goes to {@link MergedHistory}. */
   public HistoryChecker(IntPredicate saleKeys, HistoryPart part) {
-    this(saleKeys, true, part);
+    this(saleKeys, true, true, part);
   }
 
-  private HistoryChecker(IntPredicate saleKeys, boolean assumesTiming, @Nullable HistoryPart part) {
+  private HistoryChecker(
+      IntPredicate saleKeys,
+      boolean assumesTiming,
+      boolean checksVersionOrder,
+      @Nullable HistoryPart part) {
     this.saleKeys = saleKeys;
     this.assumesTiming = assumesTiming;
     this.part = part;
-    durability = new DurabilityCheck(assumesTiming, part);
+    durability = new DurabilityCheck(checksVersionOrder, part);
     writtenValues = new WrittenValuesCheck(durability, part != null);
   }
 

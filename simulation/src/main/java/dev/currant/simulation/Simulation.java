@@ -181,7 +181,9 @@ public final class Simulation {
   }
 
   private void checkHistory() {
-    HistoryChecker checker = new HistoryChecker(_ -> false, scenario.isWithinTimingAssumption());
+    HistoryChecker checker =
+        new HistoryChecker(
+            _ -> false, scenario.isWithinTimingAssumption(), scenario.promisesVersionOrder());
     checker.addOperations(clients.getHistory());
     HistoryReport report = checker.finishCheck(0);
     worstBudgetShare = scenario.isWithinTimingAssumption() ? report.findWorstBudgetShare() : 0;

@@ -8,8 +8,8 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestedHolds;
 import dev.currant.core.spi.Payload;
+import dev.currant.core.time.SlidingMinimum;
 import dev.currant.core.time.Times;
-import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.protocol.Versions;
@@ -43,7 +43,9 @@ public final class VoteHold {
   /** The previous incarnation's promises have all expired by this time. */
   private final long inheritedSafeUntil;
 
-  private final WindowedMaximum negatedShardOffset = new WindowedMaximum(ORDER_HORIZON_NANOS);
+  private long unknownStatusEndNanos;
+
+  private final SlidingMinimum announcedShardOffsets = new SlidingMinimum(ORDER_HORIZON_NANOS);
   private final SurgeDetector surgeDetector = new SurgeDetector();
 
   public VoteHold(LocalReplica local, PeerSet peers) {
@@ -53,6 +55,7 @@ public final class VoteHold {
     this.promisedKeys = new RequestedHolds[promises.length];
     Arrays.fill(promises, new HoldPromise(Times.DISTANT_PAST, Times.DISTANT_PAST, 0));
     Arrays.fill(promisedKeys, new RequestedHolds());
+    this.unknownStatusEndNanos = local.getNowNanos() + ORDER_HORIZON_NANOS;
     this.inheritedSafeUntil =
         local.getNowNanos() + Math.max(local.config.maxHoldNanos(), ORDER_HORIZON_NANOS);
     this.readReplicas = new ReadReplicaHold(local, peers, inheritedSafeUntil);
@@ -72,7 +75,6 @@ public final class VoteHold {
     if (!local.isVoting()) {
       return last;
     }
-    negatedShardOffset.addSample(-local.clock.getShardOffsetNanos(), nowNanos);
     RequestedHolds keys = peer.getIncoming().requestedHolds;
     // A new stream starts a new set, so the promise for the old one is extended to all keys.
     long promisedNanos =
@@ -92,6 +94,29 @@ public final class VoteHold {
         new HoldPromise(
             safeUntilNanos, Math.max(safeUntilNanos, heldSafeUntilNanos), keys.getSequence());
     return promises[peer.index];
+  }
+
+  /**
+   * Returns the lowest shard offset in the statuses that have not expired, including one sent now.
+   * Those of an earlier incarnation are unknown.
+   */
+  public long getLowestShardOffsetNanos(long nowNanos) {
+    if (!local.isVoting()) {
+      return PeerStatus.UNKNOWN_OFFSET;
+    }
+    long lowestOffsetNanos = recordShardOffset(nowNanos);
+    return nowNanos < unknownStatusEndNanos ? PeerStatus.UNKNOWN_OFFSET : lowestOffsetNanos;
+  }
+
+  /**
+   * An offset from before a stop of the local clock could hide a peer's stop of the same length.
+   */
+  public void recordClockStop(long nowNanos) {
+    unknownStatusEndNanos = nowNanos + announcedShardOffsets.getMaxSampleAgeNanos();
+  }
+
+  private long recordShardOffset(long nowNanos) {
+    return announcedShardOffsets.addSample(local.clock.getShardOffsetNanos(), nowNanos);
   }
 
   /** Returns how far past its send time a watermark to {@code peer} reaches for every key. */
@@ -119,8 +144,7 @@ public final class VoteHold {
     long highestStamp = Versions.getStamp(payload.getHighestVersion());
     // Later statuses must cover the version. A relayed entry brings no status that raises the time.
     local.clock.raiseShardOffset(highestStamp - (nowNanos + ORDER_HORIZON_NANOS));
-    negatedShardOffset.addSample(-local.clock.getShardOffsetNanos(), nowNanos);
-    long lowestShardOffset = -negatedShardOffset.getMaximum(nowNanos);
+    long lowestShardOffset = recordShardOffset(nowNanos);
     long maturityNanos = Math.min(nowNanos + ORDER_HORIZON_NANOS, highestStamp - lowestShardOffset);
     for (int index = 0; index < promises.length; index++) {
       if (index != Versions.getCoordinatorIndex(highestStamp)) {

@@ -70,7 +70,7 @@ public final class Peer {
   private long newestSample = WindowedMaximum.EMPTY;
   private long lastContactNanos = DISTANT_PAST;
   private long requiredEchoNanos = DISTANT_PAST;
-  private boolean isLocalReplicaReachable;
+  private long newestReport = WindowedMaximum.EMPTY;
   private boolean serving;
   private long highestPacketNumber;
   private long highestPacketClock;
@@ -131,7 +131,7 @@ public final class Peer {
       newestSendNanos = header.sendNanos;
       serving = header.serving;
       newestSample = header.sendNanos - nowNanos;
-      isLocalReplicaReachable = header.clockReport != WindowedMaximum.EMPTY;
+      newestReport = header.clockReport;
     }
     return clock.recordPacket(header.sendNanos, header.clockReport, nowNanos);
   }
@@ -155,10 +155,9 @@ public final class Peer {
                 : Math.min(roundTripNanos, nowNanos - newStatus.echoNanos()),
             0,
             MAX_ROUND_TRIP_NANOS);
-    // Following a lower bound keeps the replicas from pushing each other's clocks ahead.
-    long lowestOffset = hasOffset ? clock.getLowestOffset(nowNanos) : header.sendNanos - nowNanos;
+    // Only a causal bound keeps the replicas from pushing each other's clocks ahead without end.
     if (!isReadReplica()) {
-      local.clock.raiseShardOffset(newStatus.shardOffsetNanos() + lowestOffset);
+      local.clock.raiseShardOffset(newStatus.shardOffsetNanos() + header.sendNanos - nowNanos);
     }
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
   }
@@ -167,6 +166,7 @@ public final class Peer {
       HeartbeatMode heartbeatMode,
       boolean hasReads,
       boolean pausesBulk,
+      long lowestShardOffsetNanos,
       long holdMarginNanos,
       long ackDelayNanos,
       long readReplicaDelayNanos) {
@@ -176,6 +176,7 @@ public final class Peer {
         hasReads,
         pausesBulk,
         local.clock.getShardOffsetNanos(),
+        lowestShardOffsetNanos,
         local.clock.getWallOffsetNanos(),
         newestSendNanos,
         newestSample,
@@ -211,6 +212,11 @@ public final class Peer {
 
   public long getNewestSendNanos() {
     return newestSendNanos;
+  }
+
+  /** Returns the peer's newest {@link PeerClock#getReport}. */
+  public long getNewestReport() {
+    return newestReport;
   }
 
   public long getStatusSendNanos() {
@@ -287,7 +293,7 @@ public final class Peer {
     long remainingNanos = Math.max(0, peerNanos - newestSendNanos);
     long causalNanos = nowNanos + remainingNanos + Times.computeMaxDrift(remainingNanos);
     // A peer that does not hear this replica cannot report that its own clock stopped.
-    return clock.hasOffset(nowNanos) && isLocalReplicaReachable
+    return clock.hasOffset(nowNanos) && newestReport != WindowedMaximum.EMPTY
         ? Math.min(causalNanos, peerNanos - clock.getLowestOffsetAtSample(newestSample, nowNanos))
         : causalNanos;
   }

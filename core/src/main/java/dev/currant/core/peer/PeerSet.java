@@ -245,7 +245,7 @@ public final class PeerSet implements Iterable<Peer> {
   }
 
   /** Returns the highest value that {@code requiredCount} peers reach. */
-  private long getRankedValue(ToLongFunction<Peer> valueFunction, int requiredCount) {
+  public long getRankedValue(ToLongFunction<Peer> valueFunction, int requiredCount) {
     for (int index = 0; index < sortedValues.length; index++) {
       sortedValues[index] = valueFunction.applyAsLong(peers.get(index));
     }

@@ -174,6 +174,7 @@ public final class CatchUp {
             activeFetch = null;
             // A snapshot import bypasses the replica thread.
             local.leases.recordUnlistedChanges();
+            replicator.stampVerifier.requireClockProof();
             local.installHistory.recordUnlistedInstallations();
             local.observeVoterClock(donorVisibleThrough);
             local.raiseVisibleThrough(Math.min(donorVisibleThrough, getHighestPacketClock()));

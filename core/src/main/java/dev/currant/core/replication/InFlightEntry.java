@@ -4,7 +4,6 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
-import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.util.ArrayList;
@@ -136,7 +135,7 @@ public final class InFlightEntry {
     PendingWrite abandoned = write;
     if (abandoned != null) {
       write = null;
-      abandoned.getRequest().reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear");
+      abandoned.getRequest().reportUnknown(reason);
     }
   }
 

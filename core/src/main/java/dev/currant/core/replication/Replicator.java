@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Replicator {
   private static final long ACK_DELAY_WINDOW_NANOS = Times.SECOND;
 
+  public final StampVerifier stampVerifier;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final EntryTable table;
@@ -55,6 +57,7 @@ public final class Replicator {
       VotePublisher publisher,
       RowStore.HistoryUpdater historyUpdater,
       LongSupplier horizonSupplier) {
+    this.stampVerifier = new StampVerifier(local, peers);
     this.local = local;
     this.peers = peers;
     this.table = table;
@@ -102,6 +105,7 @@ public final class Replicator {
       if (payload == null || isPurged(payload)) {
         return;
       }
+      stampVerifier.observePayload(payload);
       if (!record.committed() && local.slots.hasObsoleteRow(payload)) {
         obsoleteEntries.splitPayload(payload);
         obsoleteEntries.requestRepetition(peer, payload);
@@ -190,6 +194,7 @@ public final class Replicator {
   }
 
   private void acceptCommittedRow(Entry row) {
+    stampVerifier.observePayload(row);
     if (local.slots.hasObsoleteRow(row)) {
       return;
     }
@@ -346,7 +351,7 @@ public final class Replicator {
       inFlight.write = null;
       negatedAckDelay.addSample(inFlight.arrivalNanos - nowNanos, nowNanos);
       acknowledgedCount += write.getRequest().getRowCount();
-      write.getRequest().reportSuccess(inFlight.version);
+      stampVerifier.acknowledgeWrite(write.getRequest(), inFlight.version, nowNanos);
     }
   }
 }

@@ -35,6 +35,8 @@ final class SendBacklog {
   private final GroupCommit commit;
   private final ArrayDeque<UnflushedWrite> unflushedWrites = new ArrayDeque<>();
   private long unflushedBytes;
+  private long waitingBytes;
+  private long waitingSinceNanos;
 
   SendBacklog(LocalReplica local, PeerSet peers, GroupCommit commit) {
     this.local = local;
@@ -46,6 +48,20 @@ final class SendBacklog {
   void addWrite(int sizeBytes) {
     unflushedWrites.add(new UnflushedWrite(local.clock.getLastClock() + 1, sizeBytes));
     unflushedBytes += sizeBytes;
+  }
+
+  /** Sets the size of the writes in {@link CommitWait}, and when the first of them was stamped. */
+  void setWaitingWrites(long sizeBytes, long sinceNanos) {
+    waitingBytes = sizeBytes;
+    waitingSinceNanos = sinceNanos;
+  }
+
+  /**
+   * Waiting writes leave at the rate at which they came, so only what exceeds the peer's queues.
+   */
+  private double computeWaitingExcessBytes(Peer peer, long nowNanos) {
+    return waitingBytes
+        - peer.pacer.getBytesPerSecond() * Math.max(0, nowNanos - waitingSinceNanos) / SECOND;
   }
 
   Congestion measureCongestion(long nowNanos) {
@@ -65,7 +81,9 @@ final class SendBacklog {
         boolean stalled =
             nowNanos - sender.getProgressNanos() > STALL_TIMEOUT_NANOS + sendIntervalNanos;
         readyCount += freeBytes > 0 ? 1 : 0;
-        full |= freeBytes < unflushedBytes && !stalled;
+        full |=
+            freeBytes < Math.max(unflushedBytes, (long) computeWaitingExcessBytes(peer, nowNanos))
+                && !stalled;
       }
     }
     if (!full && readyCount >= requiredCount) {

@@ -26,7 +26,7 @@ final class WriteAdmission {
 
   private final TimerQueue timers;
   private final PeerSet peers;
-  private final SendBacklog backlog;
+  final SendBacklog backlog;
   private final EntryTable table;
   private final GroupCommit commit;
   private final Consumer<WriteRequest> consumer;

@@ -46,10 +46,14 @@ public final class WriteCoordinator {
 
   private static final long NO_FLOOR = Long.MAX_VALUE;
 
+  /** The local clock is above every acknowledged version by causality alone. */
+  private static final long CAUSAL_FLOOR = 0;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final GroupCommit commit;
-  private final Replicator replicator;
+  private final StampVerifier stampVerifier;
+  private final CommitWait commitWait;
 
   private final AtomicLong admittedBytes = new AtomicLong();
   private final AtomicLong admittedBulkBytes = new AtomicLong();
@@ -69,12 +73,13 @@ public final class WriteCoordinator {
       PeerSet peers,
       EntryTable table,
       GroupCommit commit,
+      VoteHold hold,
       Replicator replicator,
       BulkPacer bulkPacer) {
     this.local = local;
     this.peers = peers;
     this.commit = commit;
-    this.replicator = replicator;
+    this.stampVerifier = replicator.stampVerifier;
     this.inbox = new RequestInbox<>(local, this::receiveWrite, () -> local.batchIntervalNanos);
     this.admission =
         new WriteAdmission(
@@ -85,6 +90,7 @@ public final class WriteCoordinator {
             bulkPacer,
             new RowBatchQueue(local, peers),
             this::resumeQueuedWrite);
+    this.commitWait = new CommitWait(local, peers, hold, replicator, admission.backlog);
     this.lastActivityNanos = local.getNowNanos();
   }
 
@@ -126,7 +132,10 @@ public final class WriteCoordinator {
   public long pollWrites(long nowNanos) {
     long nextNanos = inbox.deliverRequests(nowNanos);
     boolean writesWait = admission.admitWrites(nowNanos);
-    stampReadyWrites(local.getNowNanos());
+    long stampNanos = local.getNowNanos();
+    stampReadyWrites(stampNanos);
+    nextNanos = Math.min(nextNanos, commitWait.releaseDueWrites(stampNanos));
+    stampVerifier.pollWrites(stampNanos);
     return writesWait ? Math.min(nextNanos, nowNanos + local.config.heartbeatNanos()) : nextNanos;
   }
 
@@ -148,9 +157,11 @@ public final class WriteCoordinator {
   public void refuseUnstampedWrites(String reason) {
     inbox.deliverRequests(local.getNowNanos());
     refuseQueuedWrites(reason);
+    stampVerifier.abandonWrites(reason);
   }
 
   private void refuseQueuedWrites(String reason) {
+    commitWait.refuseAllWrites(reason);
     admission.refuseAllWrites(reason);
     unstampedWrites.forEach(write -> write.reportFailure(ErrorCode.UNAVAILABLE, reason));
     unstampedWrites.clear();
@@ -178,7 +189,9 @@ public final class WriteCoordinator {
   private void startWrite(WriteRequest write, long nowNanos) {
     long floor = computeVersionFloor(write, nowNanos);
     boolean keyBlocked =
-        !unstampedWrites.isEmpty() && unstampedCountByKey.containsKey(write.getOrderedKey());
+        !unstampedWrites.isEmpty()
+            && (write.content instanceof WriteRequest.Batch
+                || unstampedCountByKey.containsKey(write.getOrderedKey()));
     if (floor == NO_FLOOR || keyBlocked) {
       stampAfterRoundTrip(write);
     } else {
@@ -228,8 +241,12 @@ public final class WriteCoordinator {
 
   /** Returns a clock that the version must exceed, or {@link #NO_FLOOR} if none is known. */
   private long computeVersionFloor(WriteRequest request, long nowNanos) {
-    if (local.config.getRequiredPeerCount() == 0) {
-      return 0;
+    if (request.submitNanos < peers.getQuorumEchoNanos()) {
+      return CAUSAL_FLOOR;
+    }
+    // Staging has usually made the round trip, so the keys of a batch need no StampVerifier.
+    if (request.content instanceof WriteRequest.Batch) {
+      return NO_FLOOR;
     }
     long floor = -peers.getQuorumValue(peer -> -getHighestShardTime(peer, nowNanos), 0);
     boolean proven =
@@ -256,7 +273,7 @@ public final class WriteCoordinator {
   private void stampAfterRoundTrip(WriteRequest write) {
     unstampedWrites.add(write);
     addToUnstampedCount(write, 1);
-    local.timers.scheduleAction(write.deadlineNanos, () -> write.refuseIfUnstamped());
+    local.timers.scheduleAction(write.deadlineNanos, write::refuseUnlessReplicating);
   }
 
   private void addToUnstampedCount(WriteRequest write, int delta) {
@@ -274,8 +291,7 @@ public final class WriteCoordinator {
     while (!unstampedWrites.isEmpty()) {
       WriteRequest write = unstampedWrites.element();
       boolean expired = nowNanos >= write.deadlineNanos;
-      long floor =
-          write.submitNanos < peers.getQuorumEchoNanos() ? 0 : computeVersionFloor(write, nowNanos);
+      long floor = computeVersionFloor(write, nowNanos);
       if (!expired && floor == NO_FLOOR) {
         return;
       }
@@ -288,7 +304,7 @@ public final class WriteCoordinator {
   }
 
   private void stampWrite(WriteRequest write, long floor, long nowNanos) {
-    write.stamped = true;
+    commitWait.refuseMovedWrites();
     long stamp = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
     Payload payload = write.createPayload(stamp);
     long highestStamp = Versions.getStamp(payload.getHighestVersion());
@@ -305,7 +321,10 @@ public final class WriteCoordinator {
       write.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);
     } else {
       local.clock.observeClock(highestStamp & ~REPLICA_INDEX_MASK);
-      replicator.replicateWrite(payload, write, nowNanos);
+      if (floor != CAUSAL_FLOOR) {
+        stampVerifier.recordStamp(write, payload, nowNanos);
+      }
+      commitWait.addWrite(write, payload, nowNanos);
     }
   }
 }

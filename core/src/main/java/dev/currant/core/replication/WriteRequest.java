@@ -42,7 +42,10 @@ final class WriteRequest {
   final long afterClock;
   final long beforeClock;
 
-  boolean stamped;
+  /** Whether the write was handed to the log, and so may appear. */
+  boolean replicating;
+
+  StampVerifier.@Nullable UnverifiedStamp unverifiedStamp;
 
   /** Whether this write waits for admission. */
   boolean queued;
@@ -126,8 +129,8 @@ final class WriteRequest {
     }
   }
 
-  void refuseIfUnstamped() {
-    if (!stamped) {
+  void refuseUnlessReplicating() {
+    if (!replicating) {
       reportFailure(ErrorCode.UNAVAILABLE, "no quorum answered before the deadline");
     }
   }
@@ -137,6 +140,10 @@ final class WriteRequest {
     if (receiver != null) {
       receiver.onSuccess(version);
     }
+  }
+
+  void reportUnknown(String reason) {
+    reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear");
   }
 
   void reportFailure(ErrorCode code, String message) {
@@ -151,6 +158,10 @@ final class WriteRequest {
     callback = null;
     if (receiver != null) {
       admittedBytes.addAndGet(-getMemoryBytes());
+      if (unverifiedStamp != null) {
+        unverifiedStamp.releaseKey();
+        unverifiedStamp = null;
+      }
     }
     return receiver;
   }

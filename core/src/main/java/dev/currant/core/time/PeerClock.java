@@ -8,10 +8,10 @@ import java.util.function.LongBinaryOperator;
  * <p>Each packet gives a sample, send time minus receive time, which is a lower bound of the
  * offset. The peer reports its own best sample, which gives an upper bound. Their midpoint is exact
  * on a symmetric link. The true offset is constant unless a clock stops, so a measurement is
- * adopted only after both bounds were stable for longer than a round trip, and stays in use while
- * the link's delay changes. A bound that rises means a stopped clock or a faster link, and voids
- * the measurement, unless it is small enough for a link's usual variation. Owned by the replica
- * thread.
+ * adopted only after both bounds and the wall clocks were stable for longer than a round trip, and
+ * stays in use while the link's delay changes. A bound that rises means a stopped clock or a faster
+ * link, and voids the measurement, unless it is small enough for a link's usual variation. Owned by
+ * the replica thread.
  */
 public final class PeerClock {
   private static final long MAX_MEASUREMENT_AGE_NANOS = 30 * Times.SECOND;
@@ -31,6 +31,7 @@ public final class PeerClock {
 
   private long anchorSample;
   private long anchorReport;
+  private long anchorWallClockOffset;
   private long anchorNanos = Times.DISTANT_FUTURE;
 
   private long adoptedSample;
@@ -97,7 +98,8 @@ public final class PeerClock {
     boolean stable =
         anchorNanos <= nowNanos
             && Math.abs(sample - anchorSample) <= toleranceNanos
-            && Math.abs(report - anchorReport) <= toleranceNanos;
+            && Math.abs(report - anchorReport) <= toleranceNanos
+            && Math.abs(wallClockOffset - anchorWallClockOffset) <= toleranceNanos;
     if (stable) {
       long roundTripNanos = -(sample + report);
       if (nowNanos - anchorNanos < roundTripNanos + 3 * periodNanos) {
@@ -116,6 +118,7 @@ public final class PeerClock {
     }
     anchorSample = sample;
     anchorReport = report;
+    anchorWallClockOffset = wallClockOffset;
     anchorNanos = nowNanos;
   }
 
@@ -230,6 +233,15 @@ public final class PeerClock {
     long unseenRiseNanos =
         adoptedReport - latestReport - (highestSampleSinceAdoption - adoptedSample);
     return getHighestOffset(nowNanos) + Math.max(0, unseenRiseNanos - getMaxShiftNanos(nowNanos));
+  }
+
+  /**
+   * Returns the highest offset at the sending of the packet that the peer measured as {@code
+   * echoSample}. A late one may follow a stop of the local clock. Needs no adopted offset.
+   */
+  public long getHighestOffsetAtEcho(long echoSample, long nowNanos) {
+    long lowestDelayNanos = hasOffset(nowNanos) ? -adoptedReport - getHighestOffset(nowNanos) : 0;
+    return -echoSample - Math.max(0, lowestDelayNanos);
   }
 
   private void recordGain(long sample) {

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 /** The start of every packet. Mutable for reuse. */
 public final class PacketHeader {
   /** Changes with the peer protocol. Nodes with different values do not form a shard. */
-  private static final byte FORMAT_VERSION = 5;
+  private static final byte FORMAT_VERSION = 6;
 
   private static final int SERVING = 1;
   private static final int VOTES_FOR_PURGE_BOUND = 2;

@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
  * @param hasReads whether the sender has answered reads recently
  * @param pausesBulk whether the sender's disk needs a pause in bulk writes
  * @param shardOffsetNanos the sender's shard time minus its monotonic time
+ * @param lowestShardOffsetNanos the lowest {@code shardOffsetNanos} by which a coordinator may
+ *     still stamp, or {@link #UNKNOWN_OFFSET}
  * @param wallOffsetNanos the sender's wall time minus its monotonic time
  * @param echoNanos the latest send time that the sender has received from the receiver
  * @param echoSample {@code echoNanos} minus the sender's monotonic time at that packet's arrival
@@ -26,6 +28,7 @@ public record PeerStatus(
     boolean hasReads,
     boolean pausesBulk,
     long shardOffsetNanos,
+    long lowestShardOffsetNanos,
     long wallOffsetNanos,
     long echoNanos,
     long echoSample,
@@ -35,6 +38,8 @@ public record PeerStatus(
     long ackDelayNanos,
     long readReplicaDelayNanos)
     implements PacketSection {
+  public static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
+
   private static final int VOTING = 1;
   private static final int IDLE = 2;
   private static final int HAS_READS = 4;
@@ -51,9 +56,10 @@ public record PeerStatus(
             | (isIdle() ? IDLE : 0)
             | (heartbeatMode == HeartbeatMode.URGENT ? URGENT : 0);
     writer
-        .beginSection(Section.STATUS, 1 + 9 * Long.BYTES)
+        .beginSection(Section.STATUS, 1 + 10 * Long.BYTES)
         .put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
         .putLong(shardOffsetNanos)
+        .putLong(lowestShardOffsetNanos)
         .putLong(wallOffsetNanos)
         .putLong(echoNanos)
         .putLong(echoSample)
@@ -73,6 +79,7 @@ public record PeerStatus(
         (flags & IDLE) != 0 ? HeartbeatMode.IDLE : activeMode,
         (flags & HAS_READS) != 0,
         (flags & PAUSES_BULK) != 0,
+        buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

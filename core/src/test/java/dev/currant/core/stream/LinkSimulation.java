@@ -143,6 +143,7 @@ final class LinkSimulation {
             false,
             0,
             0,
+            0,
             receivedHeader.sendNanos,
             0,
             receivedHeader.packetNumber,

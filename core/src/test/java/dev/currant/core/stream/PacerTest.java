@@ -30,6 +30,7 @@ class PacerTest {
               false,
               0,
               0,
+              0,
               echoNanos,
               0,
               millis,

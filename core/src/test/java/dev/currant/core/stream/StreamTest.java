@@ -66,6 +66,7 @@ class StreamTest {
               false,
               0,
               0,
+              0,
               nowNanos - 2 * MILLISECOND,
               0,
               0,

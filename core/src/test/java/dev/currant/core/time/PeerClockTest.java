@@ -51,6 +51,19 @@ class PeerClockTest {
     assertBoundsContainTrueOffset(31 * MILLISECOND);
   }
 
+  /**
+   * The peer's step arrives one inbound delay after the local one, at any phase of a measurement.
+   */
+  @Test
+  void simultaneousWallClockStepIsNotAdopted() {
+    for (int phaseMillis = 0; phaseMillis < 320; phaseMillis += 20) {
+      exchangeHeartbeats(
+          SECOND + phaseMillis * MILLISECOND, 111 * MILLISECOND, 31 * MILLISECOND, 0);
+      exchangeHeartbeats(111 * MILLISECOND, 111 * MILLISECOND, 31 * MILLISECOND, -SECOND);
+      assertBoundsContainTrueOffset(45 * MILLISECOND);
+    }
+  }
+
   @Test
   void hasNoOffsetBeforeMeasurementIsStable() {
     exchangeHeartbeats(100 * MILLISECOND, 35 * MILLISECOND, 35 * MILLISECOND, 0);

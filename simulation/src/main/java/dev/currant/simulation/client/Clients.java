@@ -122,8 +122,8 @@ public final class Clients {
 
   /** Called on the node, at the moment at which it replies. */
   void transmitReply(Call call) {
-    if (call.errorCode == ErrorCode.UNKNOWN) {
-      // No token covers this write. Only an AbandoningClient orders such a write in its session.
+    if (call.errorCode == ErrorCode.UNKNOWN && !shard.getScenario().promisesVersionOrder()) {
+      // Without BEFORE and AFTER, only clocks order this write before the session's next.
       call.session = null;
     }
     if (call.hasSucceeded()) {

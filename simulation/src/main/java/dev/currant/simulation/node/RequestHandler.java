@@ -5,9 +5,11 @@ import dev.currant.core.api.LeaseCursor;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.move.SlotAccess;
+import dev.currant.core.replication.CommitWait;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
@@ -266,7 +268,7 @@ public final class RequestHandler {
         @Override
         public void onFailure(ErrorCode code, String message) {
           closeExchange();
-          request.replyWithError(code, message);
+          sendError(code, message);
         }
       };
     }
@@ -279,9 +281,20 @@ public final class RequestHandler {
     }
 
     void resetConnection() {
-      request.replyWithError(
+      sendError(
           request.isWrite() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           "the connection was reset");
+    }
+
+    /** The server waits this long before it stops a replica, and a process takes as long to end. */
+    private void sendError(ErrorCode code, String message) {
+      if (code == ErrorCode.UNKNOWN && (isClosed() || replica.getState() == ReplicaState.STOPPED)) {
+        context
+            .events()
+            .scheduleAfter(CommitWait.OVERLAP_NANOS, () -> request.replyWithError(code, message));
+      } else {
+        request.replyWithError(code, message);
+      }
     }
 
     private void closeExchange() {

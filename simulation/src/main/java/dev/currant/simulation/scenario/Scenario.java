@@ -201,9 +201,14 @@ public final class Scenario {
         .orElse(0);
   }
 
-  /** Returns whether the promises about staleness and real-time version order apply. */
+  /** Returns whether a write must get a higher version than those that ended before it. */
+  public boolean promisesVersionOrder() {
+    return timingModel != TimingModel.UNCONSTRAINED;
+  }
+
+  /** Returns whether the promises about staleness apply. */
   public boolean isWithinTimingAssumption() {
-    return timingModel != TimingModel.UNCONSTRAINED && (clientsSendClock || !stopsNodeClock());
+    return promisesVersionOrder() && (clientsSendClock || !stopsNodeClock());
   }
 
   public boolean purgesTombstones() {

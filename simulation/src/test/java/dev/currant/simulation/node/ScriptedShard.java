@@ -13,6 +13,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.simulation.network.Link;
 import dev.currant.simulation.runtime.EventQueue;
+import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.runtime.Trace;
 import dev.currant.simulation.scenario.Scenario;
@@ -113,6 +114,18 @@ final class ScriptedShard {
   void killNode(int nodeIndex, long downMillis) {
     getNode(nodeIndex).delayRestartUntil(events.getNowNanos() + downMillis * MILLISECOND);
     getNode(nodeIndex).killProcess();
+  }
+
+  /** Stops the node's threads and its monotonic clock, and returns at once. */
+  void suspendNode(int nodeIndex, long durationMillis, boolean stopsWallClock) {
+    long endNanos = events.getNowNanos() + durationMillis * MILLISECOND;
+    getProcess(nodeIndex).getScheduler().pauseAllThreadsUntil(endNanos);
+    getNode(nodeIndex).getClock().stopClocksUntil(endNanos, stopsWallClock);
+  }
+
+  /** Returns the node's version clock minus the true time. */
+  long getClockLeadNanos(int nodeIndex) {
+    return getReplica(nodeIndex).getShardClock() - MachineClock.EPOCH_NANOS - events.getNowNanos();
   }
 
   void restartWithDisk(int nodeIndex, Disk disk) {

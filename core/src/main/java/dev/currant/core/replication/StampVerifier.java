@@ -1,0 +1,153 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.Watermark;
+import dev.currant.protocol.Versions;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+
+/**
+ * Verifies, before its acknowledgement, a stamp that rests on the local clock, which may have stood
+ * still. Each of N-W peers must show that it voted for no higher version of the key that was
+ * acknowledged before the stamp: by its clock, or by its stream. Owned by the replica thread. See
+ * journal/bug-10-stopped-clock-without-clock-option.md.
+ */
+public final class StampVerifier {
+  /** Keeps the scans of a long queue to a small share of the thread's time. */
+  private static final long SCAN_INTERVAL_NANOS_PER_WRITE = 1_000;
+
+  private static final class WatchedKey {
+    int stampCount;
+    long highestReceivedVersion;
+  }
+
+  /** The stamp of one write, until that has an outcome. */
+  final class UnverifiedStamp {
+    private final WriteRequest request;
+    private final long version;
+    private final long stampNanos;
+    private final long keyHash;
+    private final WatchedKey key;
+
+    private UnverifiedStamp(WriteRequest request, Payload row, long stampNanos) {
+      this.request = request;
+      this.version = row.getVersion();
+      this.stampNanos = stampNanos;
+      this.keyHash = row.hashEntryKey(0);
+      this.key = keysByHash.computeIfAbsent(keyHash, _ -> new WatchedKey());
+      key.stampCount++;
+    }
+
+    void releaseKey() {
+      if (--key.stampCount == 0) {
+        keysByHash.remove(keyHash);
+      }
+    }
+  }
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final Long2ObjectOpenHashMap<WatchedKey> keysByHash = new Long2ObjectOpenHashMap<>();
+
+  /** The stamps of the writes that lack nothing else. */
+  private final ArrayDeque<UnverifiedStamp> waitingStamps = new ArrayDeque<>();
+
+  private long clockProofRequiredUntilNanos = Times.DISTANT_PAST;
+  private long nextScanNanos = Times.DISTANT_PAST;
+
+  StampVerifier(LocalReplica local, PeerSet peers) {
+    this.local = local;
+    this.peers = peers;
+  }
+
+  void recordStamp(WriteRequest request, Payload row, long nowNanos) {
+    request.unverifiedStamp = new UnverifiedStamp(request, row, nowNanos);
+  }
+
+  /** Call it for every payload that arrives from a peer. */
+  void observePayload(Payload payload) {
+    for (int index = 0; !keysByHash.isEmpty() && index < payload.getEntryCount(); index++) {
+      WatchedKey key = keysByHash.get(payload.hashEntryKey(index));
+      if (key != null) {
+        key.highestReceivedVersion =
+            Math.max(key.highestReceivedVersion, payload.getHighestVersion());
+      }
+    }
+  }
+
+  /** Call it when the clock has stopped, or rows have bypassed {@link #observePayload}. */
+  public void requireClockProof() {
+    clockProofRequiredUntilNanos = local.getNowNanos();
+  }
+
+  /** Reports the success of a write whose votes have matured, once its stamp is verified. */
+  void acknowledgeWrite(WriteRequest request, long version, long nowNanos) {
+    UnverifiedStamp stamp = request.unverifiedStamp;
+    if (stamp == null || isVerified(stamp, nowNanos)) {
+      request.reportSuccess(version);
+    } else {
+      waitingStamps.add(stamp);
+    }
+  }
+
+  void pollWrites(long nowNanos) {
+    if (!waitingStamps.isEmpty() && nowNanos >= nextScanNanos) {
+      waitingStamps.removeIf(stamp -> tryFinishWrite(stamp, nowNanos));
+      nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS_PER_WRITE * waitingStamps.size();
+    }
+  }
+
+  void abandonWrites(String reason) {
+    waitingStamps.forEach(stamp -> stamp.request.reportUnknown(reason));
+    waitingStamps.clear();
+  }
+
+  private boolean tryFinishWrite(UnverifiedStamp stamp, long nowNanos) {
+    if (isVerified(stamp, nowNanos)) {
+      stamp.request.reportSuccess(stamp.version);
+    } else if (nowNanos >= stamp.request.deadlineNanos) {
+      stamp.request.reportUnknown("the peers did not confirm the clock that stamped the write");
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isVerified(UnverifiedStamp stamp, long nowNanos) {
+    return peers.countPeers(
+            peer -> isProvenByStream(stamp, peer) || isProvenByClock(stamp, peer, nowNanos))
+        >= local.config.getRequiredPeerCount();
+  }
+
+  /** The stream is applied past the time of the stamp, and no higher version has arrived. */
+  private boolean isProvenByStream(UnverifiedStamp stamp, Peer peer) {
+    Watermark watermark = peer.getTrustedWatermark();
+    return watermark != null
+        && watermark.echoNanos() > stamp.stampNanos
+        && stamp.stampNanos > clockProofRequiredUntilNanos
+        && stamp.key.highestReceivedVersion <= stamp.version;
+  }
+
+  /** A later packet's arrival shows that the peer's shard time had not passed the stamp. */
+  private boolean isProvenByClock(UnverifiedStamp stamp, Peer peer, long nowNanos) {
+    PeerStatus status = peer.getStatus();
+    if (status == null || !status.voting() || status.echoNanos() <= stamp.stampNanos) {
+      return false;
+    }
+    // No vote has matured ahead of the lowest offset, and a step after the stamp does not move it.
+    long shardOffsetNanos =
+        status.lowestShardOffsetNanos() == PeerStatus.UNKNOWN_OFFSET
+            ? status.shardOffsetNanos()
+            : status.lowestShardOffsetNanos();
+    long highestShardTime =
+        stamp.stampNanos
+            + peer.clock.getHighestOffsetAtEcho(status.echoSample(), nowNanos)
+            + shardOffsetNanos;
+    return highestShardTime - local.config.clockErrorNanos() <= Versions.getStamp(stamp.version);
+  }
+}

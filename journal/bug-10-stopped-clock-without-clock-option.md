@@ -1,0 +1,38 @@
+# A stopped clock, and a client without `CLOCK`
+
+Known from the simulation, which exempted it, and shown on real processes by a model tester. A node was suspended for 2 s with its clocks, and got requests before any
+peer packet. `SET` got `OK` and lost to an earlier write, and a read at confidence 1 was stale.
+
+## Cause
+The stamp and the horizon both extrapolate the peers' clocks with the local one.
+
+## Writes: fixed
+An acknowledgement needs the peers anyway, so `StampVerifier` checks the stamp afterwards. Each of N-W peers must give one of two proofs:
+
+- **Its clock.** The arrival time of a packet that was sent after the stamp shows that the peer's clock had not passed the stamp.
+- **Its stream.** The stream is applied up to a point after the stamp, and has brought no higher version of the key.
+
+Both usually arrive with the vote. Without them the write gets `UNKNOWN` at its deadline: in the tester's script, 5 of 5 times. A batch has many keys, so it is stamped only after a
+round trip, which its staging usually includes.
+
+| option | verdict |
+| --- | --- |
+| Only the clock | A link that has just become slower looks like a stop, so every write in flight would fail. Not built. |
+| Stamp the write again | It could appear twice, the second time above a later write. Not built. |
+| Compare with the peer's current shard offset | 20 of 571 seeds failed for availability. In the 16 that were traced, the offset had risen after the stamp; 15 of them showed [another bug](bug-36-version-clock-lead.md). |
+| **Compare with its lowest recent offset, which no mature vote exceeds** | 2,000 seeds pass, now with version order checked for such clients. |
+
+## Reads: no fix short of a round trip
+Take two runs in which a node has just applied a watermark that reaches 5 ms ahead, and a `GET` arrives 1 ms later by its clock. In the first nothing else happens. In the second the
+machine is suspended in between with all its clocks, no packet is delivered, and the other two voters acknowledge a write of the key. The node's memory, clocks and input are the same in both,
+so it acts the same. If it answers locally in the first run, it is stale in the second. It can be right in both only by waiting for a peer's answer to something that it sent after the
+request arrived. That is `QUORUM`, which the 10 ms budget rules out as a default.
+
+`CLOCK` makes the inputs differ, and `QUORUM` needs no clock. The stale answers end at the first fresh packet, or when the horizon passes.
+
+## Tests
+`VersionOrderTest.writeStampedByAStoppedClockIsAcknowledgedOnlyIfItWins` and `writeOverLinksThatJustBecameSlowIsAcknowledged`
+
+## Cost
+Reasoned: a hash table operation per write and per received row. When all links out of a node suddenly become slower, its writes of about one round trip can get `UNKNOWN` if another region
+overwrites their key meanwhile. A batch that is not staged takes one more round trip.

@@ -1,0 +1,95 @@
+package dev.currant.simulation.node;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
+import dev.currant.simulation.scenario.Scenario;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes without {@code CLOCK}, {@code BEFORE} and {@code AFTER} keep their real-time order. */
+class VersionOrderTest {
+  private static final int FAR_NODE = 2;
+  private static final byte[] VALUE = {1};
+
+  private static ScriptedShard startShard() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(12, 70, 62);
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+    return shard;
+  }
+
+  private static ScriptedShard startShardWithSlowLinksFromFarNode() {
+    ScriptedShard shard = startShard();
+    shard.changeLinksFrom(FAR_NODE, link -> link.extraDelayNanos = 270 * MILLISECOND);
+    shard.runFor(4000);
+    return shard;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50, 130, 137, 140, 200})
+  void timedOutWriteDoesNotReplaceALaterOne(long timeoutMillis) {
+    ScriptedShard shard = startShardWithSlowLinksFromFarNode();
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = timeoutMillis * MILLISECOND;
+    CompletableFuture<Long> first = shard.startWrite(FAR_NODE, 0, VALUE, options);
+    shard.runUntil(first::isDone);
+
+    assertThat(first).isCompletedExceptionally();
+    assertNextWriteWins(shard);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30, 150})
+  void writeOfACrashedNodeDoesNotReplaceALaterOne(long crashDelayMillis) {
+    ScriptedShard shard = startShardWithSlowLinksFromFarNode();
+    var _ = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    shard.runFor(crashDelayMillis);
+    shard.killNode(FAR_NODE, 5000);
+
+    assertNextWriteWins(shard);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeStampedByAStoppedClockIsAcknowledgedOnlyIfItWins(boolean delayHidesStop) {
+    ScriptedShard shard = startShard();
+    shard.changeLinksTo(FAR_NODE, link -> link.extraDelayNanos = 300 * MILLISECOND);
+    shard.runFor(35);
+    shard.suspendNode(FAR_NODE, 300, true);
+    shard.runFor(100);
+    CompletableFuture<Long> first = shard.startWrite(0, 0, VALUE, new RequestOptions());
+    shard.runFor(200);
+    assertThat(first).isCompleted();
+
+    CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    if (!delayHidesStop) {
+      shard.changeLinksTo(FAR_NODE, link -> link.extraDelayNanos = 0);
+    }
+    shard.runUntil(second::isDone);
+
+    assertThat(second.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThan(first.join());
+  }
+
+  /** The peers' echoes look as they do after a stop, so only their streams verify the stamp. */
+  @Test
+  void writeOverLinksThatJustBecameSlowIsAcknowledged() {
+    ScriptedShard shard = startShard();
+    shard.changeLinksFrom(FAR_NODE, link -> link.extraDelayNanos = 200 * MILLISECOND);
+
+    shard.awaitSuccess(shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions()));
+  }
+
+  private static void assertNextWriteWins(ScriptedShard shard) {
+    long version = shard.writeKey(0, VALUE);
+    shard.runFor(1000);
+    assertThat(shard.getProcess(0).getStorage().getRowStore().getVisibleRows().getRow(0))
+        .extracting(Entry::getVersion)
+        .isEqualTo(version);
+  }
+}
