@@ -1,5 +1,6 @@
 package dev.currant.core.peer;
 
+import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.PeerStatus;
@@ -12,7 +13,9 @@ import java.util.Arrays;
  */
 public final class WallClockQuorum {
   private static final long AGREEMENT_NANOS = Times.SECOND;
-  private static final long UPDATE_INTERVAL_NANOS = 100 * Times.MILLISECOND;
+  private static final long UPDATE_INTERVAL_NANOS = 10 * Times.MILLISECOND;
+  private static final long MAX_MEASUREMENT_NANOS = 2 * Times.SECOND;
+  private static final long MIN_WALL_STEP_NANOS = Times.MILLISECOND / 2;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -22,8 +25,16 @@ public final class WallClockQuorum {
 
   private final long[] highestOffsets;
 
+  /** Upper bounds by the newest packets, however delayed. They fall while the local clock gains. */
+  private final long[] ceilingOffsets;
+
+  private long lowestCeilingOffset;
+
+  /** Changes when a wall clock steps, or becomes known or unknown. */
+  private long wallOffsetSum;
+
   /** Until a majority has agreed, the time may lack the shard's downtime, and steps forward. */
-  private boolean agreed;
+  private long steppingEndNanos = Times.DISTANT_FUTURE;
 
   private long nextUpdateNanos = Times.DISTANT_PAST;
 
@@ -32,14 +43,17 @@ public final class WallClockQuorum {
     this.peers = peers;
     this.lowestOffsets = new long[local.config.replicaCount()];
     this.highestOffsets = new long[local.config.replicaCount()];
+    this.ceilingOffsets = new long[local.config.replicaCount()];
   }
 
   public void adjustShardTime(long nowNanos) {
-    if (agreed && nowNanos < nextUpdateNanos) {
+    boolean stepping = nowNanos < steppingEndNanos;
+    if (!stepping && nowNanos < nextUpdateNanos) {
       return;
     }
     nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
     int majorityCount = local.config.replicaCount() / 2 + 1;
+    long previousWallOffsetSum = wallOffsetSum;
     int majorityIndex = collectSortedOffsets(nowNanos) - majorityCount;
     if (majorityIndex < 0) {
       return;
@@ -51,11 +65,37 @@ public final class WallClockQuorum {
       targetOffset = Math.max(targetOffset, localOffset);
     }
     local.clock.setTargetOffset(targetOffset);
-    if (!agreed) {
+    deductGainedTime(
+        majorityIndex, Math.abs(wallOffsetSum - previousWallOffsetSum) >= MIN_WALL_STEP_NANOS);
+    if (stepping) {
       local.clock.raiseShardOffset(targetOffset);
       for (int index = 0; index <= majorityIndex; index++) {
-        agreed |= lowestOffsets[index + majorityCount - 1] - lowestOffsets[index] < AGREEMENT_NANOS;
+        if (lowestOffsets[index + majorityCount - 1] - lowestOffsets[index] < AGREEMENT_NANOS) {
+          // Until the links are measured, the target lacks their delay.
+          boolean measured =
+              1 + peers.countPeers(peer -> peer.clock.hasOffset(nowNanos)) >= majorityCount;
+          steppingEndNanos =
+              Math.min(steppingEndNanos, nowNanos + (measured ? 0 : MAX_MEASUREMENT_NANOS));
+        }
       }
+    }
+  }
+
+  /**
+   * The peers follow the fastest clock, so one that NTP speeds up must keep the majority's rate.
+   */
+  private void deductGainedTime(int majorityIndex, boolean wallClockStepped) {
+    long ceilingOffset = ceilingOffsets[majorityIndex];
+    lowestCeilingOffset += Times.computeMaxDrift(UPDATE_INTERVAL_NANOS);
+    long gainNanos = lowestCeilingOffset - ceilingOffset;
+    if (wallClockStepped
+        || gainNanos > HybridClock.MAX_GAIN_NANOS
+        || lowestOffsets[majorityIndex] > lowestCeilingOffset) {
+      lowestCeilingOffset = ceilingOffset;
+    } else if (gainNanos > 0) {
+      lowestCeilingOffset = ceilingOffset;
+      local.clock.deductGainedTime(
+          Math.max(0, gainNanos - Times.computeMaxDrift(UPDATE_INTERVAL_NANOS)));
     }
   }
 
@@ -63,18 +103,29 @@ public final class WallClockQuorum {
   private int collectSortedOffsets(long nowNanos) {
     lowestOffsets[0] = local.clock.getWallOffsetNanos();
     highestOffsets[0] = lowestOffsets[0];
+    ceilingOffsets[0] = lowestOffsets[0];
+    wallOffsetSum = lowestOffsets[0];
     int knownCount = 1;
     for (Peer peer : peers) {
       PeerStatus status = peer.getStatus();
       long sample = peer.clock.getReport(nowNanos);
       if (status != null && sample != WindowedMaximum.EMPTY) {
         lowestOffsets[knownCount] = status.wallOffsetNanos() + sample;
-        highestOffsets[knownCount] = lowestOffsets[knownCount] + peer.getRoundTripNanos();
+        highestOffsets[knownCount] =
+            lowestOffsets[knownCount]
+                + (peer.clock.hasOffset(nowNanos) ? peer.clock.getRoundTripNanos() : 0);
+        long report = peer.getNewestReport();
+        ceilingOffsets[knownCount] =
+            report == WindowedMaximum.EMPTY
+                ? lowestOffsets[knownCount] + peer.getRoundTripNanos()
+                : status.wallOffsetNanos() - report;
+        wallOffsetSum += status.wallOffsetNanos();
         knownCount++;
       }
     }
     Arrays.sort(lowestOffsets, 0, knownCount);
     Arrays.sort(highestOffsets, 0, knownCount);
+    Arrays.sort(ceilingOffsets, 0, knownCount);
     return knownCount;
   }
 }

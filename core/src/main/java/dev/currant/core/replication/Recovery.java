@@ -100,12 +100,23 @@ public final class Recovery {
       }
     }
     // Until the recovered rows are flushed, this disk still counts among the W-1 that may be lost.
-    if (local.getState() == ReplicaState.RECOVERING && commit.isDurableThrough(caughtUpClock)) {
+    if (local.getState() == ReplicaState.RECOVERING
+        && commit.isDurableThrough(caughtUpClock)
+        && isIncarnationAccepted()) {
       startVoting(nowNanos);
     }
     if (local.getState() == ReplicaState.VOTING) {
       startServingIfReady(nowNanos);
     }
+  }
+
+  /**
+   * Only a recovering replica can replace an incarnation that is too low. At W = N it needs no
+   * peer's entries, but it cannot serve without W-1 peers anyway.
+   */
+  private boolean isIncarnationAccepted() {
+    return peers.countPeers(peer -> peer.getStatus() != null)
+        >= local.config.getWriteQuorumPeerCount();
   }
 
   private void startServingIfReady(long nowNanos) {

@@ -19,6 +19,10 @@ public final class HybridClock {
   private static final long TICK = Versions.REPLICA_INDEX_MASK + 1;
   private static final long FORWARD_SLEW_DIVISOR = 2_000;
   private static final long BACKWARD_SLEW_DIVISOR = 10_000;
+
+  /** Limits what {@link #deductGainedTime} can subtract at once. */
+  public static final long MAX_GAIN_NANOS = 20 * Times.MILLISECOND;
+
   private static final long MAX_WALL_READ_NANOS = 100_000;
   private static final long NO_TARGET = Long.MIN_VALUE;
 
@@ -27,6 +31,7 @@ public final class HybridClock {
   private final AtomicLong shardOffsetNanos;
   private long lastSlewNanos;
   private long targetOffsetNanos = NO_TARGET;
+  private long gainedNanos;
   private volatile long wallOffsetNanos;
 
   public HybridClock(Clock source, long durableClock) {
@@ -80,6 +85,11 @@ public final class HybridClock {
     targetOffsetNanos = offsetNanos;
   }
 
+  /** Takes time that the monotonic clock has gained out of the shard time, down to the target. */
+  public void deductGainedTime(long gainNanos) {
+    gainedNanos = Math.min(MAX_GAIN_NANOS, gainedNanos + gainNanos);
+  }
+
   /** Keeps separate shards near the wall clock, so that a token from one rarely delays another. */
   public void slewTowardWallClock(long nowNanos) {
     long elapsedNanos = nowNanos - lastSlewNanos;
@@ -95,10 +105,13 @@ public final class HybridClock {
     if (targetOffsetNanos == NO_TARGET) {
       return;
     }
+    long errorNanos = targetOffsetNanos - shardOffsetNanos.get();
+    long deductionNanos = Math.min(gainedNanos, 2 * Times.computeMaxSlew(elapsedNanos));
+    gainedNanos = errorNanos < 0 ? gainedNanos - deductionNanos : 0;
     shardOffsetNanos.addAndGet(
         Math.clamp(
-            targetOffsetNanos - shardOffsetNanos.get(),
-            -elapsedNanos / BACKWARD_SLEW_DIVISOR,
+            errorNanos,
+            -elapsedNanos / BACKWARD_SLEW_DIVISOR - deductionNanos,
             elapsedNanos / FORWARD_SLEW_DIVISOR));
   }
 }

@@ -23,6 +23,11 @@ public final class Times {
     return String.format(Locale.ROOT, "%.2f", (double) nanos / MILLISECOND);
   }
 
+  /** Returns the most that NTP slews one clock in {@code elapsedNanos}: chrony's 83,333 ppm. */
+  public static long computeMaxSlew(long elapsedNanos) {
+    return elapsedNanos / 12;
+  }
+
   /** Returns the most that two monotonic clocks drift apart in {@code elapsedNanos}: 100 ppm. */
   public static long computeMaxDrift(long elapsedNanos) {
     return elapsedNanos / 10_000;
