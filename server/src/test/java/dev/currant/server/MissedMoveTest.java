@@ -2,7 +2,9 @@ package dev.currant.server;
 
 import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.ErrorDetails;
@@ -156,6 +158,34 @@ final class MissedMoveTest {
       readChanges("c0", cursor, versionsByKey);
       assertThat(versionsByKey).doesNotContainEntry(KEY, "0".repeat(16));
     }
+  }
+
+  @Test
+  void lateDeleteBelowThePurgeBoundOfTheDestinationIsNoSilentGap() throws Exception {
+    settings.put("tombstone_retention_s", "1");
+    startCluster(THREE_REGIONS);
+    runRequest("c1", "CSET", KEY, "value");
+    cluster.stopNode("a1");
+    cluster.stopNode("b1");
+    assumeTrue(getText("c1", "CDEL", KEY).startsWith("-UNKNOWN"), "c1 refused the delete");
+    cluster.stopNode("c1");
+    String otherKey = cluster.findKey("other", 0);
+    Object version = runRequest("a0", "CDEL", otherKey).getFirst();
+    waitUntil("the purge", () -> !runRequest("a0", "CGET", otherKey).get(1).equals(version));
+    cluster.startNode("b1");
+    startServingNode("a1");
+    String cursor = readChanges("a0", "NOW", new HashMap<>());
+    cluster.stopNode("b1");
+    startServingNode("c1");
+    assumeTrue(
+        runRequest("a1", "CGET", KEY, "QUORUM").getFirst() == null, "c1 did not log the delete");
+    String purgedCount = getField("a0", "purged_tombstones");
+    moveSlots(1, 0, "a0", "b0", "c0", "a1", "c1");
+    applyStep(1, List.of(), "a0", "b0", "c0");
+    waitUntil("the removal", () -> !getField("a0", "purged_tombstones").equals(purgedCount));
+
+    assertThatThrownBy(() -> readChanges("a0", cursor, new HashMap<>()))
+        .hasMessageContaining(ErrorDetails.CURSOR_EXPIRED);
   }
 
   @Test
