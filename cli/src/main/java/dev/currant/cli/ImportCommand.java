@@ -78,7 +78,10 @@ final class ImportCommand extends TextFileCommand {
         CurrantClient client = connection.connectClient()) {
       comparison =
           RowComparison.compareRows(
-              client, getFormat().createReader(input, options, display), output);
+              client,
+              getFormat().createReader(input, options, display),
+              load.findDirectory(),
+              output);
     }
     output.printf("%d of %d rows differ%n", comparison.differenceCount(), comparison.rowCount());
     checkInput("compared", comparison.rowCount(), display);

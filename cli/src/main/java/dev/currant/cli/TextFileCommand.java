@@ -49,7 +49,7 @@ abstract class TextFileCommand implements Callable<Integer> {
           "How CSV cells are quoted: double (RFC 4180), backslash or none. Default: detected; an ambiguous line stops the run.")
   private @Nullable Quoting quoting;
 
-  @Mixin private LoadOptions load = new LoadOptions();
+  @Mixin LoadOptions load = new LoadOptions();
 
   private long startOffset;
 

@@ -125,6 +125,7 @@ class TransferEndToEndTest {
           .content()
           .isEqualTo("first\n" + "key,value,encoding\r\nitem,1,\r\n".repeat(2) + "last\n");
       assertThat(directory.resolve("-")).doesNotExist();
+      checkExitCodesOfInvalidInput(cluster);
     }
   }
 
@@ -207,6 +208,15 @@ class TransferEndToEndTest {
         assertThat(scanRows(client)).isEqualTo(Map.of("item", "live"));
       }
     }
+  }
+
+  private void checkExitCodesOfInvalidInput(TestCluster cluster) throws IOException {
+    Path file = directory.resolve("missing");
+    assertThat(runTransfer(cluster, "a", "import", file).exitCode()).isEqualTo(2);
+    assertThat(runTransfer(cluster, "a", "restore", file).exitCode()).isEqualTo(2);
+    CommandResult export =
+        CommandResult.runCommand("export", file, "--since=x", "--address", cluster.getAddress("a"));
+    assertThat(export.exitCode()).isEqualTo(2);
   }
 
   private void checkRestore(TestCluster cluster, CurrantClient client, Path backup)

@@ -31,8 +31,11 @@ public final class CheckpointFile {
   private final Path path;
   private final String inputIdentity;
 
-  /** The identity under which a release with a single version bound recorded this input. */
-  private final String legacyIdentity;
+  /** The part of {@link #inputIdentity} that does not depend on options. */
+  private final String identityPrefix;
+
+  /** The same for the releases that recorded a single version bound. */
+  private final String legacyIdentityPrefix;
 
   private boolean ignored;
 
@@ -44,15 +47,11 @@ public final class CheckpointFile {
       throws IOException {
     UUID name = UUID.nameUUIDFromBytes((clusterId + "\n" + input.toRealPath()).getBytes(UTF_8));
     this.path = directory.resolve(name + ".json");
-    this.inputIdentity =
-        "%s, SHA-256 %s, %s".formatted(input.toRealPath(), computeDigest(input), interpretation);
-    this.legacyIdentity =
-        "%s, %d bytes, modified %s, %s"
-            .formatted(
-                input.toRealPath(),
-                Files.size(input),
-                Files.getLastModifiedTime(input),
-                interpretation);
+    this.identityPrefix = "%s, SHA-256 %s, ".formatted(input.toRealPath(), computeDigest(input));
+    this.inputIdentity = identityPrefix + interpretation;
+    this.legacyIdentityPrefix =
+        "%s, %d bytes, modified %s, "
+            .formatted(input.toRealPath(), Files.size(input), Files.getLastModifiedTime(input));
   }
 
   /** Returns whether an interrupted run may have written rows of this very input. */
@@ -92,12 +91,20 @@ public final class CheckpointFile {
     try {
       JsonNode fields = readFields();
       String identity = fields.required("inputIdentity").asString();
-      if (identity.equals(legacyIdentity)) {
+      if (identity.startsWith(legacyIdentityPrefix)) {
         throw new IllegalStateException(
-            "the checkpoint %s is from an earlier release, and does not show which keys were written since. Finish the run with that release, or pass --restart, which starts at the first row and overwrites later writes"
-                .formatted(path));
+            "the checkpoint %s is from an earlier release, and does not show which keys were written since. It confirms at least the first %s rows. Pass --restart, which starts at the first row, or load only the other rows from a new file; either overwrites later writes of the rows that it sends"
+                .formatted(path, fields.path("confirmedRowCount")));
       }
-      return identity.equals(inputIdentity) ? mapper.treeToValue(fields, Checkpoint.class) : null;
+      if (identity.equals(inputIdentity)) {
+        return mapper.treeToValue(fields, Checkpoint.class);
+      }
+      if (identity.startsWith(identityPrefix) && hasUnconfirmedRows()) {
+        throw new IllegalStateException(
+            "an interrupted run of this file had other options (%s). Repeat those to resume it, or pass --restart, which starts at the first row and overwrites later writes"
+                .formatted(identity.substring(identityPrefix.length())));
+      }
+      return null;
     } catch (JacksonException exception) {
       throw new IllegalStateException(
           "cannot read the checkpoint " + path + "; --restart starts at the first row", exception);

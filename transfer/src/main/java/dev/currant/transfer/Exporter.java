@@ -4,6 +4,7 @@ import dev.currant.client.Change;
 import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.ScanPage;
+import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.Slots;
 import dev.currant.transfer.format.ChangeWriter;
 import dev.currant.transfer.format.FileFormat;
@@ -13,7 +14,6 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
-import me.tongfei.progressbar.ProgressBar;
 
 /** Writes all rows of a cluster, or the changed ones, to a file. */
 public final class Exporter {
@@ -35,8 +35,7 @@ public final class Exporter {
       throws IOException, InterruptedException {
     AtomicLong rowCount = new AtomicLong();
     try (AtomicOutputFile file = new AtomicOutputFile(path);
-        ProgressBar bar =
-            display.createBar("writing", Slots.SLOT_COUNT).setUnit(" slots", 1).build()) {
+        ProgressDisplay.Bar bar = display.createBar("writing", Slots.SLOT_COUNT, " slots", 1)) {
       RowWriter writer = factory.createWriter(file.getStream());
       new ClusterReader(client)
           .scanCluster(
@@ -46,7 +45,7 @@ public final class Exporter {
                 }
                 rowCount.addAndGet(page.keys().size());
                 long cursor = page.nextCursor() == 0 ? ScanPage.END_CURSOR : page.nextCursor();
-                bar.stepTo(cursor * Slots.SLOT_COUNT / ScanPage.END_CURSOR);
+                bar.progress().stepTo(cursor * Slots.SLOT_COUNT / ScanPage.END_CURSOR);
               });
       writer.finishFile();
       file.commitFile();
@@ -61,6 +60,8 @@ public final class Exporter {
   public static ChangeSummary exportChanges(
       CurrantClient client, String cursor, Path path, FileFormat format)
       throws IOException, InterruptedException {
+    // The client reports a malformed cursor like an expired one, which is no invalid input.
+    var _ = ChangeCursor.parseCursor(cursor, client.getClusterId(), _ -> 0);
     ClusterReader reader = new ClusterReader(client);
     ChangePage page = reader.readChanges(cursor);
     long rowCount = 0;

@@ -3,6 +3,7 @@ package dev.currant.transfer;
 import dev.currant.transfer.format.InputListener;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBarStyle;
 import me.tongfei.progressbar.wrapped.ProgressBarWrappedInputStream;
 
@@ -33,6 +35,15 @@ public final class ProgressDisplay implements InputListener {
   private final AtomicLong badRowCount = new AtomicLong();
   private volatile String rowVerb = "imported";
 
+  /** The library does not close the consumer of a bar that ends before it was first drawn. */
+  record Bar(ProgressBar progress, ProgressBarConsumer consumer) implements AutoCloseable {
+    @Override
+    public void close() {
+      progress.close();
+      consumer.close();
+    }
+  }
+
   public ProgressDisplay(PrintWriter output, boolean terminal) {
     this.output = output;
     this.terminal = terminal;
@@ -40,15 +51,26 @@ public final class ProgressDisplay implements InputListener {
 
   /** Opens a file or pipe whose bar follows the bytes read, and ends when the stream is closed. */
   public InputStream openFile(String taskName, Path file) throws IOException {
-    InputStream input =
-        isStandardInput(file)
-            ? new FileInputStream(FileDescriptor.in)
-            : new FileInputStream(file.toFile());
+    InputStream input;
+    try {
+      input =
+          isStandardInput(file)
+              ? new FileInputStream(FileDescriptor.in)
+              : new FileInputStream(file.toFile());
+    } catch (FileNotFoundException exception) {
+      throw new IllegalArgumentException(exception.getMessage(), exception);
+    }
     long sizeBytes = Files.isRegularFile(file) ? Files.size(file) : -1;
     boolean large = sizeBytes < 0 || sizeBytes > 10_000_000;
-    ProgressBar bar =
-        createBar(taskName, sizeBytes).setUnit(large ? " MB" : " B", large ? 1_000_000 : 1).build();
-    return new ProgressBarWrappedInputStream(input, bar);
+    Bar bar = createBar(taskName, sizeBytes, large ? " MB" : " B", large ? 1_000_000 : 1);
+    return new ProgressBarWrappedInputStream(input, bar.progress()) {
+      @Override
+      public void close() throws IOException {
+        try (bar) {
+          in.close();
+        }
+      }
+    };
   }
 
   /** Returns the offset at which {@link #openFile} starts to read the regular file {@code file}. */
@@ -87,7 +109,7 @@ public final class ProgressDisplay implements InputListener {
     printMessage("line " + lineNumber + ": warning: " + message);
   }
 
-  ProgressBarBuilder createBar(String taskName, long maximum) {
+  Bar createBar(String taskName, long maximum, String unitName, long unitSize) {
     long startNanos = System.nanoTime();
     Consumer<String> renderer =
         text -> {
@@ -99,32 +121,37 @@ public final class ProgressDisplay implements InputListener {
             printMessage(text);
           }
         };
-    return new ProgressBarBuilder()
-        .setTaskName(taskName)
-        .setInitialMax(maximum)
-        .setStyle(ProgressBarStyle.ASCII)
-        .continuousUpdate()
-        .setUpdateIntervalMillis(terminal ? TERMINAL_INTERVAL_MILLIS : LOG_INTERVAL_MILLIS)
-        .setConsumer(
-            new DelegatingProgressBarConsumer(renderer, BAR_WIDTH_CHARACTERS) {
-              // The library's thread can still draw after the bar was closed.
-              private boolean closed;
+    ProgressBarConsumer consumer =
+        new DelegatingProgressBarConsumer(renderer, BAR_WIDTH_CHARACTERS) {
+          // The library's thread can still draw after the bar was closed.
+          private boolean closed;
 
-              @Override
-              public synchronized void accept(String text) {
-                if (!closed) {
-                  super.accept(text);
-                }
-              }
+          @Override
+          public synchronized void accept(String text) {
+            if (!closed) {
+              super.accept(text);
+            }
+          }
 
-              @Override
-              public synchronized void close() {
-                closed = true;
-                if (terminal) {
-                  output.println();
-                  output.flush();
-                }
-              }
-            });
+          @Override
+          public synchronized void close() {
+            if (terminal && !closed) {
+              output.println();
+              output.flush();
+            }
+            closed = true;
+          }
+        };
+    ProgressBar progress =
+        new ProgressBarBuilder()
+            .setTaskName(taskName)
+            .setInitialMax(maximum)
+            .setStyle(ProgressBarStyle.ASCII)
+            .continuousUpdate()
+            .setUpdateIntervalMillis(terminal ? TERMINAL_INTERVAL_MILLIS : LOG_INTERVAL_MILLIS)
+            .setUnit(unitName, unitSize)
+            .setConsumer(consumer)
+            .build();
+    return new Bar(progress, consumer);
   }
 }

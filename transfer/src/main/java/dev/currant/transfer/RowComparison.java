@@ -8,49 +8,106 @@ import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** How many of a file's rows were compared with the cluster, and how many differ. */
 public record RowComparison(long rowCount, long differenceCount) {
-  /** Reads each row's key, and prints a line for each difference. */
+  /** Up to this many differences are printed in the file's order. */
+  private static final int SORTED_DIFFERENCE_COUNT = 100_000;
+
+  /** What a row's key held. */
+  private record Outcome(long rowIndex, long version, boolean hasValue, boolean differs) {
+    static final int ENCODED_BYTES = 2 * Long.BYTES + 2;
+
+    static Outcome decodeOutcome(ByteBuffer buffer) {
+      return new Outcome(buffer.getLong(), buffer.getLong(), buffer.get() != 0, buffer.get() != 0);
+    }
+
+    byte[] encodeOutcome() {
+      byte[] bytes = new byte[ENCODED_BYTES];
+      ByteBuffer buffer = ByteBuffer.wrap(bytes).putLong(rowIndex).putLong(version);
+      buffer.put((byte) (hasValue ? 1 : 0)).put((byte) (differs ? 1 : 0));
+      return bytes;
+    }
+  }
+
+  /**
+   * Reads each row's key, and then prints a line for each key whose last row differs. {@code
+   * temporaryDirectory} needs room for the keys from the first differing row on.
+   */
   public static RowComparison compareRows(
-      CurrantClient client, RowReader source, PrintWriter output)
+      CurrantClient client, RowReader source, Path temporaryDirectory, PrintWriter output)
       throws IOException, InterruptedException {
     ClusterReader cluster = new ClusterReader(client);
     RowReader reader = new LastRowFilter(source, Importer.BATCH_ROW_COUNT);
     long rowCount = 0;
-    long differenceCount = 0;
-    while (true) {
-      List<Row> rows = new ArrayList<>();
-      reader.readRows(RowSender.READ_BATCH_ROW_COUNT, rows);
-      if (rows.isEmpty()) {
-        return new RowComparison(rowCount, differenceCount);
-      }
-      List<ReadResult> results = cluster.readKeys(rows);
-      for (int index = 0; index < rows.size(); index++) {
-        if (!Arrays.equals(rows.get(index).value(), results.get(index).getValue())) {
-          differenceCount++;
-          output.println(
-              Cells.quoteBytes(rows.get(index).key())
-                  + " "
-                  + describeDifference(results.get(index)));
+    boolean hasDifference = false;
+    try (KeyPartitions outcomes = new KeyPartitions(temporaryDirectory, Outcome.ENCODED_BYTES)) {
+      while (true) {
+        List<Row> rows = new ArrayList<>();
+        reader.readRows(RowSender.READ_BATCH_ROW_COUNT, rows);
+        if (rows.isEmpty()) {
+          return new RowComparison(rowCount, printDifferences(outcomes, output));
+        }
+        List<ReadResult> results = cluster.readKeys(rows);
+        for (int index = 0; index < rows.size(); index++, rowCount++) {
+          ReadResult current = results.get(index);
+          boolean differs = !Arrays.equals(rows.get(index).value(), current.getValue());
+          hasDifference |= differs;
+          if (hasDifference) {
+            Outcome outcome =
+                new Outcome(rowCount, current.getVersion(), current.getValue() != null, differs);
+            outcomes.addKey(rows.get(index).key(), outcome.encodeOutcome());
+          }
         }
       }
-      rowCount += rows.size();
     }
   }
 
-  private static String describeDifference(ReadResult current) {
-    if (!Versions.isWritten(current.getVersion())) {
+  /** Returns the number of lines. */
+  private static long printDifferences(KeyPartitions outcomes, PrintWriter output)
+      throws IOException {
+    long differenceCount = 0;
+    Map<Long, String> linesByRowIndex = new TreeMap<>();
+    for (int index = 0; index < KeyPartitions.PARTITION_COUNT; index++) {
+      Map<String, Outcome> lastOutcomes = new HashMap<>();
+      outcomes.visitPartition(
+          index, (key, payload) -> lastOutcomes.put(key, Outcome.decodeOutcome(payload)));
+      lastOutcomes.forEach(
+          (key, outcome) -> {
+            if (outcome.differs()) {
+              String quotedKey = Cells.quoteBytes(key.getBytes(StandardCharsets.ISO_8859_1));
+              linesByRowIndex.put(
+                  outcome.rowIndex(), quotedKey + " " + describeDifference(outcome));
+            }
+          });
+      if (linesByRowIndex.size() > SORTED_DIFFERENCE_COUNT
+          || index == KeyPartitions.PARTITION_COUNT - 1) {
+        linesByRowIndex.values().forEach(output::println);
+        differenceCount += linesByRowIndex.size();
+        linesByRowIndex.clear();
+      }
+    }
+    return differenceCount;
+  }
+
+  private static String describeDifference(Outcome outcome) {
+    if (!Versions.isWritten(outcome.version())) {
       return "is missing";
     }
-    if (Versions.isBackfill(current.getVersion())) {
+    if (Versions.isBackfill(outcome.version())) {
       return "was backfilled with another value";
     }
-    Instant time = Instant.ofEpochSecond(0, current.getVersion());
-    return (current.getValue() == null ? "was deleted at " : "got another value at ") + time;
+    Instant time = Instant.ofEpochSecond(0, outcome.version());
+    return (outcome.hasValue() ? "got another value at " : "was deleted at ") + time;
   }
 }

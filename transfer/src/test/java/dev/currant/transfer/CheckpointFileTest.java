@@ -15,6 +15,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointFileTest {
   @TempDir private Path directory;
@@ -27,16 +29,25 @@ class CheckpointFileTest {
   }
 
   @Test
-  void refusesTheCheckpointOfAnEarlierRelease() throws IOException {
+  void refusesOtherOptionsForAnInterruptedRun() throws IOException {
+    openCheckpoint("a,10", 1000).writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+    CheckpointFile checkpoint =
+        new CheckpointFile(directory, "cluster", directory.resolve("input"), "CSV");
+    assertThatThrownBy(checkpoint::isResumable).hasMessageContaining("other options (backup)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "CSV ReadOptions[keyColumn=null, trimsCells=false]"})
+  void refusesTheCheckpointOfAnEarlierRelease(String interpretation) throws IOException {
     CheckpointFile checkpoint = openCheckpoint("a,10", 1000);
     Path input = directory.resolve("input").toRealPath();
     Files.writeString(
         directory.resolve(UUID.nameUUIDFromBytes(("cluster\n" + input).getBytes(UTF_8)) + ".json"),
         """
-        {"inputIdentity":"%s, 4 bytes, modified 1970-01-01T00:00:01Z, backup",
+        {"inputIdentity":"%s, 4 bytes, modified 1970-01-01T00:00:01Z, %s",
          "confirmedRowCount":1,"reservedRowCount":2,"versionBound":7}
         """
-            .formatted(input));
+            .formatted(input, interpretation));
     assertThatThrownBy(checkpoint::isResumable).hasMessageContaining("from an earlier release");
     checkpoint.ignoreCheckpoint();
     assertThat(checkpoint.isResumable()).isFalse();

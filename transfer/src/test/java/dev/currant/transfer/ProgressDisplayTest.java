@@ -23,4 +23,15 @@ class ProgressDisplayTest {
     }
     assertThat(output.toString()).contains("importing 100%", "1000/1000 B").endsWith("\n");
   }
+
+  /** Some of these bars end before the library's thread has drawn them. */
+  @Test
+  void endsTheLineOfEveryBar(@TempDir Path directory) throws IOException {
+    Path file = Files.createFile(directory.resolve("empty"));
+    for (int index = 0; index < 500; index++) {
+      StringWriter output = new StringWriter();
+      new ProgressDisplay(new PrintWriter(output), true).openFile("importing", file).close();
+      assertThat(output.toString()).containsOnlyOnce("\n").endsWith("\n");
+    }
+  }
 }

@@ -27,6 +27,7 @@ public final class Cells {
   /** Holds the largest value even if JSON escapes every byte of it. */
   static final int MAX_RECORD_BYTES = 8 * Limits.MAX_VALUE_BYTES;
 
+  static final String NOT_DELETED_CAUSE = "the field 'deleted' is false";
   static final String NOT_UTF8_CAUSE = "the text is not valid UTF-8; save the file as UTF-8";
 
   private static final String BASE64_PREFIX = BASE64_ENCODING + ":";
@@ -74,7 +75,7 @@ public final class Cells {
     if (keyCell.length == 0) {
       throw new BadRowException("the key is empty");
     }
-    boolean encoded = encoding.strip().equalsIgnoreCase(BASE64_ENCODING);
+    boolean encoded = isBase64Encoding(encoding);
     if (!encoded && !encoding.isBlank()) {
       throw new BadRowException(
           "encoding is %s; it must be empty or base64".formatted(quoteText(encoding)));
@@ -82,6 +83,10 @@ public final class Cells {
     return new Row(
         decodeCell(KEY_FIELD, keyCell, encoded, Limits.MAX_KEY_BYTES),
         decodeCell(VALUE_FIELD, valueCell, encoded, Limits.MAX_VALUE_BYTES));
+  }
+
+  static boolean isBase64Encoding(String encoding) {
+    return encoding.strip().equalsIgnoreCase(BASE64_ENCODING);
   }
 
   static boolean matchesName(String fieldName, String expectedName) {
@@ -134,7 +139,7 @@ public final class Cells {
     return bytes;
   }
 
-  private static boolean hasBase64Prefix(byte[] bytes) {
+  static boolean hasBase64Prefix(byte[] bytes) {
     return hasPrefix(bytes, BASE64_PREFIX_BYTES);
   }
 

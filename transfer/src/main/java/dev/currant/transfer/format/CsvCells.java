@@ -8,8 +8,12 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterReader;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,6 +33,9 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
   private long sizeBytes;
   private boolean blank;
   private boolean hasLineBreak;
+  private boolean interpretsQuotes;
+  private boolean hasMisplacedQuote;
+  private boolean hasReachedEnd;
 
   CsvCells(boolean trimsCells) {
     this.trimsCells = trimsCells;
@@ -36,6 +43,11 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
 
   CsvReader<CsvCells> createParser(
       InputStream input, char separator, Quoting quoting, boolean isTruncated) {
+    interpretsQuotes = quoting != Quoting.NONE;
+    Reader characters =
+        quoting == Quoting.BACKSLASH
+            ? new BackslashReader(input, separator)
+            : new InputStreamReader(input, ISO_8859_1);
     return CsvReader.builder()
         .fieldSeparator(separator)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -46,9 +58,24 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
         .maxBufferSize(Cells.MAX_RECORD_BYTES)
         .build(
             this,
-            quoting == Quoting.BACKSLASH
-                ? new BackslashReader(input, separator)
-                : new InputStreamReader(input, ISO_8859_1));
+            new FilterReader(characters) {
+              @Override
+              public int read(char[] buffer, int offset, int length) throws IOException {
+                int count = super.read(buffer, offset, length);
+                hasReachedEnd = count < 0;
+                return count;
+              }
+            });
+  }
+
+  /** Returns whether the record has no line ending. The parser reads only to complete a record. */
+  boolean isUnterminated() {
+    return hasReachedEnd;
+  }
+
+  /** Returns whether a trimmed cell starts with a quote, and is no complete quoted cell. */
+  boolean hasMisplacedQuote() {
+    return hasMisplacedQuote;
   }
 
   /** Returns whether the record holds nothing but separators and white space. */
@@ -77,6 +104,7 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
     sizeBytes = 0;
     blank = true;
     hasLineBreak = false;
+    hasMisplacedQuote = false;
   }
 
   @Override
@@ -99,6 +127,10 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
       paddedIndexes.set(cells.size());
       start = offset;
       end = offset + length;
+    }
+    if (interpretsQuotes && start > offset && start < end && buffer[start] == '"') {
+      cells.add(removeQuotes(buffer, start, end));
+      return;
     }
     byte[] cell = new byte[end - start];
     for (int index = 0; index < cell.length; index++) {
@@ -133,6 +165,18 @@ final class CsvCells extends CsvCallbackHandler<CsvCells> {
   @Override
   protected CsvCells buildRecord() {
     return this;
+  }
+
+  /** The parser takes a quote after white space for text. */
+  private byte[] removeQuotes(char[] buffer, int start, int end) {
+    ByteArrayOutputStream cell = new ByteArrayOutputStream();
+    int index = start + 1;
+    while (index < end - 1 && (buffer[index] != '"' || buffer[index + 1] == '"')) {
+      cell.write(buffer[index]);
+      index += buffer[index] == '"' ? 2 : 1;
+    }
+    hasMisplacedQuote |= index != end - 1 || buffer[index] != '"';
+    return cell.toByteArray();
   }
 
   private static int skipLeadingSpaces(char[] buffer, int start, int end) {

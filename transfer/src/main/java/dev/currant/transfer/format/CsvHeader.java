@@ -8,8 +8,6 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,18 +37,16 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
     Map<Integer, String> titlesByLineNumber = new LinkedHashMap<>();
     int offset = 0;
     for (int index = 0; index < Math.min(lines.length, MAX_LINE_NUMBER); index++) {
-      for (int separatorIndex = 0; separatorIndex < SEPARATORS.length(); separatorIndex++) {
-        char separator = SEPARATORS.charAt(separatorIndex);
-        CsvHeader header =
-            new CsvHeader(index + 1, separator, parseNames(sample, offset, separator));
-        if (header.hasRequiredColumns(options)) {
-          titlesByLineNumber.forEach(
-              (lineNumber, title) ->
-                  listener.reportWarning(lineNumber, "skipped above the header: " + title));
-          header.checkNames();
-          input.skipNBytes(offset);
-          return header;
-        }
+      CsvHeader header = parseHeader(sample, offset, index + 1, options);
+      if (header != null
+          && !(header.labelsKeyColumn(options)
+              && hasLaterHeader(sample, lines, index, offset, options))) {
+        titlesByLineNumber.forEach(
+            (lineNumber, title) ->
+                listener.reportWarning(lineNumber, "skipped above the header: " + title));
+        header.checkNames();
+        input.skipNBytes(offset);
+        return header;
       }
       if (!lines[index].matches("[\\s" + SEPARATORS + "]*")) {
         titlesByLineNumber.put(
@@ -83,32 +79,23 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
     return separator == ',' && names.equals(CsvRowWriter.ROW_COLUMNS);
   }
 
+  /**
+   * Returns whether {@link CsvRowWriter} can have written this header and all of {@code record}.
+   */
+  boolean isExportRow(CsvCells record) {
+    List<byte[]> cells = record.cells;
+    return isExportHeader()
+        && cells.size() == names.size()
+        && (cells.getLast().length == 0
+            ? cells.stream().noneMatch(Cells::hasBase64Prefix)
+            : Cells.isBase64Encoding(record.getText(cells.size() - 1)));
+  }
+
   /** Returns whether {@code line}, with its quotes taken as text, has one cell per column. */
   boolean matchesCellCount(String line) {
     int cellCount = (int) line.chars().filter(character -> character == separator).count() + 1;
     return cellCount <= names.size()
         && names.subList(cellCount, names.size()).stream().allMatch(String::isEmpty);
-  }
-
-  /**
-   * Returns the column that each non-blank cell of {@code record} names, or null unless it names
-   * every column and holds nothing else.
-   */
-  @Nullable List<Integer> findNamedColumns(CsvCells record) {
-    List<Integer> columns = new ArrayList<>();
-    for (int index = 0; index < record.cells.size(); index++) {
-      // After a byte-order mark, the parser takes quotes for text.
-      String text = record.getText(index);
-      String name = text.startsWith("\ufeff") ? text.substring(1).replace("\"", "") : text;
-      if (!name.isBlank()) {
-        int column = findColumn(name);
-        if (column < 0 || columns.contains(column)) {
-          return null;
-        }
-        columns.add(column);
-      }
-    }
-    return columns.size() == names.size() - Collections.frequency(names, "") ? columns : null;
   }
 
   /** Returns -1 if no column has the name. */
@@ -119,6 +106,41 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
       }
     }
     return -1;
+  }
+
+  /** Returns null unless the record at {@code offset} names the required columns. */
+  private static @Nullable CsvHeader parseHeader(
+      byte[] sample, int offset, int lineNumber, ReadOptions options) throws IOException {
+    for (int index = 0; index < SEPARATORS.length(); index++) {
+      char separator = SEPARATORS.charAt(index);
+      CsvHeader header =
+          new CsvHeader(
+              lineNumber, separator, parseNames(sample, offset, separator, options.trimsCells()));
+      if (header.hasRequiredColumns(options)) {
+        return header;
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasLaterHeader(
+      byte[] sample, String[] lines, int lineIndex, int lineOffset, ReadOptions options)
+      throws IOException {
+    int offset = lineOffset;
+    for (int index = lineIndex + 1; index < Math.min(lines.length, MAX_LINE_NUMBER); index++) {
+      offset += lines[index - 1].length();
+      CsvHeader header = parseHeader(sample, offset, index + 1, options);
+      if (header != null && !header.labelsKeyColumn(options)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the key column's name follows a label, as in the title "Sorted by:,SKU". */
+  private boolean labelsKeyColumn(ReadOptions options) {
+    int keyIndex = findColumn(options.getKeyFieldName());
+    return keyIndex > 0 && names.get(keyIndex - 1).endsWith(":");
   }
 
   private static String describeRequiredColumns(ReadOptions options) {
@@ -140,7 +162,7 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
   }
 
   private void checkNames() {
-    if (names.equals(CsvRowWriter.CHANGE_COLUMNS)) {
+    if (CsvRowWriter.CHANGE_COLUMNS.stream().allMatch(name -> findColumn(name) >= 0)) {
       throw new IllegalArgumentException(
           "the file is from 'export --since', and mixes writes with deletes");
     }
@@ -157,11 +179,11 @@ record CsvHeader(int lineNumber, char separator, List<String> names) {
     }
   }
 
-  private static List<String> parseNames(byte[] sample, int offset, char separator)
-      throws IOException {
+  private static List<String> parseNames(
+      byte[] sample, int offset, char separator, boolean trimsCells) throws IOException {
     InputStream input = new ByteArrayInputStream(sample, offset, sample.length - offset);
     try (CsvReader<CsvCells> parser =
-        new CsvCells(true).createParser(input, separator, Quoting.DOUBLE, false)) {
+        new CsvCells(trimsCells).createParser(input, separator, Quoting.DOUBLE, false)) {
       return parser.stream()
           .findFirst()
           .map(

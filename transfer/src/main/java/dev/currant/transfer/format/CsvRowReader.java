@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -23,16 +24,24 @@ final class CsvRowReader implements RowReader {
   private final Iterator<CsvCells> records;
   private final int keyIndex;
   private final boolean keysOnly;
+  private final boolean hasKeyColumn;
   private final boolean isQuotingDetected;
 
   /** -1 if the value is a JSON object of the other columns. */
   private final int valueIndex;
 
   private final int encodingIndex;
+
+  /** -1 unless {@link ReadOptions#checksDeletedField}. */
+  private final int deletedIndex;
+
+  private final HeaderMatcher headerMatcher;
   private final int requiredCellCount;
   private final ByteArrayOutputStream jsonBytes = new ByteArrayOutputStream();
   private final JsonGenerator json = JsonLinesWriter.createGenerator(jsonBytes);
+  private final BitSet reportedUnnamedColumns = new BitSet();
   private boolean hasReportedPadding;
+  private boolean hasReportedKeyName;
 
   CsvRowReader(InputStream input, ReadOptions options, InputListener listener) throws IOException {
     this.listener = listener;
@@ -57,11 +66,14 @@ final class CsvRowReader implements RowReader {
     }
     keyIndex = header.findColumn(options.getKeyFieldName());
     valueIndex = options.keyColumn() == null ? header.findColumn(Cells.VALUE_FIELD) : -1;
-    encodingIndex = options.keyColumn() == null ? header.findColumn(Cells.ENCODING_FIELD) : -1;
+    encodingIndex = header.findColumn(Cells.ENCODING_FIELD);
+    hasKeyColumn = options.keyColumn() != null;
+    deletedIndex = options.checksDeletedField() ? header.findColumn(Cells.DELETED_FIELD) : -1;
+    headerMatcher = new HeaderMatcher(header, options);
     int lastRequiredIndex = -1;
     for (int index = 0; index < header.names().size(); index++) {
       String name = header.names().get(index);
-      if (name.isEmpty() || index == encodingIndex) {
+      if (name.isEmpty() || (index == encodingIndex && !hasKeyColumn)) {
         continue;
       }
       lastRequiredIndex = index;
@@ -106,17 +118,30 @@ final class CsvRowReader implements RowReader {
 
   /** Returns whether the record is the header of another file that was appended to the first. */
   private boolean skipRepeatedHeader() {
-    List<Integer> columns = header.findNamedColumns(record);
-    if (columns == null) {
-      return false;
-    }
-    if (!columns.equals(columns.stream().sorted().toList())) {
-      throw createStopError(
-          "the header is repeated with its columns in another order",
-          "import each part separately");
-    }
-    listener.reportWarning(getLineNumber(), "skipped a repeated header");
-    return true;
+    return switch (headerMatcher.matchRecord(record)) {
+      case NONE -> false;
+      case KEY_NAME -> {
+        if (!hasReportedKeyName) {
+          hasReportedKeyName = true;
+          listener.reportWarning(
+              getLineNumber(),
+              "a cell names the key column; such lines are read as data, here and below");
+        }
+        yield false;
+      }
+      case SAME_COLUMNS -> {
+        listener.reportWarning(getLineNumber(), "skipped a repeated header");
+        yield true;
+      }
+      case REORDERED_COLUMNS ->
+          throw createStopError(
+              "the header is repeated with its columns in another order",
+              "import each part separately");
+      case OTHER_COLUMNS ->
+          throw createStopError(
+              "this may be a header with other columns than line " + header.lineNumber(),
+              "import each part separately, or remove that line if it is a title. If this line is data, use JSON Lines");
+    };
   }
 
   private boolean readRecord() {
@@ -160,13 +185,30 @@ final class CsvRowReader implements RowReader {
       throw new BadRowException(
           "the row has %d cells, but the header has %d".formatted(cells.size(), requiredCellCount));
     }
+    if (record.hasMisplacedQuote()) {
+      throw new BadRowException(
+          "white space precedes a quote that does not enclose its cell; remove the white space, or pass --quoting none if quotes are text");
+    }
     for (int index = 0; index < cells.size(); index++) {
       checkCell(index);
     }
+    if (deletedIndex >= 0 && record.getText(deletedIndex).strip().equalsIgnoreCase("false")) {
+      throw new BadRowException(Cells.NOT_DELETED_CAUSE);
+    }
+    String encoding =
+        encodingIndex >= 0 && encodingIndex < cells.size() ? record.getText(encodingIndex) : "";
+    if (record.isUnterminated()
+        && header.isExportHeader()
+        && !header.isExportRow(record)
+        && Cells.BASE64_ENCODING.startsWith(encoding)) {
+      throw new BadRowException(
+          "the input ends before the row's encoding, as after an interrupted export; if the row is complete, add a line ending");
+    }
+    // Beside --key-column, a column of that name may also hold data.
     return Cells.createRow(
         cells.get(keyIndex),
         createValue(),
-        encodingIndex >= 0 && encodingIndex < cells.size() ? record.getText(encodingIndex) : "");
+        !hasKeyColumn || Cells.isBase64Encoding(encoding) ? encoding : "");
   }
 
   private byte[] createValue() {
@@ -182,11 +224,7 @@ final class CsvRowReader implements RowReader {
       throw new BadRowException(Cells.NOT_UTF8_CAUSE);
     }
     if (!isNamedColumn(index)) {
-      if (!record.getText(index).isBlank()) {
-        throw new BadRowException(
-            "cell %d, %s, has no column in the header; quote a value that contains the separator"
-                .formatted(index + 1, Cells.quoteBytes(cell)));
-      }
+      checkUnnamedCell(index);
     } else if (isPadded(index) && index == keyIndex) {
       throw new BadRowException(
           "the key "
@@ -196,6 +234,23 @@ final class CsvRowReader implements RowReader {
       hasReportedPadding = true;
       listener.reportWarning(
           getLineNumber(), "white space around a cell is kept, here and below; --trim removes it");
+    }
+  }
+
+  /** Text after the last named column may be the rest of a value that contains the separator. */
+  private void checkUnnamedCell(int index) throws BadRowException {
+    if (record.getText(index).isBlank()) {
+      return;
+    }
+    if (index >= requiredCellCount) {
+      throw new BadRowException(
+          "cell %d, %s, has no column in the header; quote a value that contains the separator"
+              .formatted(index + 1, Cells.quoteBytes(record.cells.get(index))));
+    }
+    if (!reportedUnnamedColumns.get(index)) {
+      reportedUnnamedColumns.set(index);
+      listener.reportWarning(
+          header.lineNumber(), "column " + (index + 1) + " has no name, and is skipped");
     }
   }
 

@@ -46,11 +46,8 @@ final class JsonRowParser {
         value = readField(parser, Cells.VALUE_FIELD, value);
       } else if (Cells.matchesName(name, Cells.ENCODING_FIELD) && token.isScalarValue()) {
         encoding = token == JsonToken.VALUE_NULL ? "" : parser.getString();
-      } else if (options.keysOnly()
-          && name.equals(Cells.DELETED_FIELD)
-          && token == JsonToken.VALUE_FALSE) {
-        throw new BadRowException("the field 'deleted' is false");
       } else {
+        checkDeletedField(name, token);
         parser.skipChildren();
         if (!options.keysOnly()
             && reportedFieldNames.size() < MAX_REPORTED_FIELD_COUNT
@@ -71,14 +68,20 @@ final class JsonRowParser {
 
   private Row parseKeyAndObject(JsonParser parser) throws BadRowException {
     byte[] key = null;
+    boolean encoded = false;
     jsonBytes.reset();
     try (JsonGenerator generator = factory.createGenerator(ObjectWriteContext.empty(), jsonBytes)) {
       generator.writeStartObject();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        parser.nextToken();
+        JsonToken token = parser.nextToken();
         if (Cells.matchesName(name, options.getKeyFieldName())) {
           key = readKey(parser, key);
         } else {
+          checkDeletedField(name, token);
+          encoded |=
+              token == JsonToken.VALUE_STRING
+                  && Cells.matchesName(name, Cells.ENCODING_FIELD)
+                  && Cells.isBase64Encoding(parser.getString());
           generator.writeName(name);
           copyValue(parser, generator);
         }
@@ -88,7 +91,15 @@ final class JsonRowParser {
     return Cells.createRow(
         requireField(key, options.getKeyFieldName()),
         options.keysOnly() ? Cells.EMPTY_VALUE : jsonBytes.toByteArray(),
-        "");
+        encoded ? Cells.BASE64_ENCODING : "");
+  }
+
+  private void checkDeletedField(String name, JsonToken token) throws BadRowException {
+    if (token == JsonToken.VALUE_FALSE
+        && options.checksDeletedField()
+        && Cells.matchesName(name, Cells.DELETED_FIELD)) {
+      throw new BadRowException(Cells.NOT_DELETED_CAUSE);
+    }
   }
 
   private byte[] readKey(JsonParser parser, byte @Nullable [] earlierKey) throws BadRowException {

@@ -16,6 +16,11 @@ public record ReadOptions(
     this(keyColumn, trimsCells, quoting, false);
   }
 
+  /** Returns whether a row may be a write from {@code export --since}, whose key must stay. */
+  boolean checksDeletedField() {
+    return keysOnly && Cells.matchesName(getKeyFieldName(), Cells.KEY_FIELD);
+  }
+
   String getKeyFieldName() {
     return keyColumn == null ? Cells.KEY_FIELD : keyColumn;
   }

@@ -15,7 +15,8 @@
  *   <li>Too few cells, or text beyond the last column: A bad row.
  *   <li>A key that is {@code Total}: Imported with a warning.
  *   <li>A repeated header, as in joined files: Skipped with a warning. With its columns in another
- *       order, it ends the import.
+ *       order, or with other columns, it ends the import.
+ *   <li>An unnamed column before the last named one: Left out with a warning.
  *   <li>Columns other than {@code key}, {@code value} and {@code encoding}: Left out with a
  *       warning, unless there is a {@code --key-column}.
  * </ul>

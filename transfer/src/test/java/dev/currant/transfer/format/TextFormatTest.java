@@ -390,6 +390,132 @@ class TextFormatTest {
         .containsExactly("key,value,encoding", cell + "," + cell + ",base64", "a-b,-1.5,");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void returnsOnlyCompleteRowsOfATruncatedExport(FileFormat format) throws IOException {
+    List<Row> rows =
+        Stream.of("a=12345", "@b=1", "c=@2", "d=x\"y,\nz", "key=value")
+            .map(text -> text.split("=", 2))
+            .map(cells -> new Row(cells[0].getBytes(UTF_8), cells[1].getBytes(UTF_8)))
+            .toList();
+    List<String> expectedRows = rows.stream().map(TextFormatTest::formatRow).toList();
+    String text = new String(writeRows(format, rows), UTF_8);
+    for (int length = text.indexOf('\n'); length < text.length(); length++) {
+      try {
+        assertThat(readText(format, text.substring(0, length), DEFAULT_OPTIONS))
+            .isSubsetOf(expectedRows);
+      } catch (IllegalArgumentException exception) {
+        assertThat(exception).hasMessageEndingWith("were not read");
+      }
+    }
+    assertThat(readText(format, text.strip(), DEFAULT_OPTIONS)).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r", "\r\n"})
+  void readsLastRowWithoutEncodingIfItHasALineEnding(String lineEnding) throws IOException {
+    assertThat(readText(FileFormat.CSV, "key,value,encoding\na,1" + lineEnding, DEFAULT_OPTIONS))
+        .containsExactly("a=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,quantity,price",
+        "id,quantity,cost",
+        "price,ID,quantity",
+        "sku,stock,price",
+        "id,stock",
+        "id,size,price,stock"
+      })
+  void stopsAtAppendedHeaderWithOtherColumns(String header) {
+    assertThatThrownBy(
+            () ->
+                readText(
+                    FileFormat.CSV,
+                    "id,price,stock\na,5,100\n" + header + "\nb,200,7\n",
+                    ID_OPTIONS))
+        .hasMessageStartingWith("line 3: this may be a header with other columns than line 1");
+  }
+
+  @Test
+  void readsCellsThatEqualAColumnName() throws IOException {
+    assertThat(readText(FileFormat.CSV, "id,state\n1,IL\n2,ID\nID,x\n3,state\n", ID_OPTIONS))
+        .hasSize(4);
+    assertThat(readText(FileFormat.CSV, "key,value\nkey,1\n", DEFAULT_OPTIONS))
+        .containsExactly("key=1");
+    assertMessages(warnings, "3: a cell names the key column", "2: a cell names the key column");
+  }
+
+  @Test
+  void takesNoTitleForTheHeader() throws IOException {
+    assertThat(readText(FileFormat.CSV, "Sorted by:,ID\nYear:,2027\nid,n\na,1\n", ID_OPTIONS))
+        .containsExactly("a={\"n\":\"1\"}");
+    assertThat(readText(FileFormat.CSV, "n:,id\n1,a\nn:,id\n2,b\n", ID_OPTIONS)).hasSize(2);
+    assertThatThrownBy(() -> readText(FileFormat.CSV, "Sorted by,ID\n\nid,n\na,1\n", ID_OPTIONS))
+        .hasMessageContainingAll("line 3", "if it is a title");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ",key,value\n0,a,1\n1,b,2\n",
+        "\"\",\"key\",\"value\"\n\"1\",\"a\",1\n\"2\",\"b\",2\n"
+      })
+  void skipsUnnamedIndexColumn(String text) throws IOException {
+    assertThat(readText(FileFormat.CSV, text + "2,c,1,50\n", DEFAULT_OPTIONS))
+        .containsExactly("a=1", "b=2");
+    assertMessages(warnings, "1: column 1 has no name");
+    assertMessages(badRows, "4: cell 4");
+  }
+
+  @Test
+  void trimsWhiteSpaceBeforeQuotes() throws IOException {
+    String text = "\"key\", \"value\"\n \"a\", \" 9\"\"\" \nb, \"\"\nc, \"x\nd, \"x\"\"\ne, \"\n";
+    assertThat(readText(FileFormat.CSV, text, new ReadOptions(null, true, null)))
+        .containsExactly("a= 9\"", "b=");
+    assertMessages(
+        badRows, "4: white space precedes", "5: white space precedes", "6: white space precedes");
+    assertThat(
+            readText(
+                FileFormat.CSV, "key,value\na, \"1\"\n", new ReadOptions(null, true, Quoting.NONE)))
+        .containsExactly("a=\"1\"");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void decodesTheKeyColumnOfAnExport(FileFormat format) throws IOException {
+    byte[] key = "@seller".getBytes(UTF_8);
+    byte[] file = writeRows(format, List.of(new Row(key, key)));
+    for (boolean keysOnly : List.of(false, true)) {
+      assertThat(
+              readRows(format, file, new ReadOptions("key", false, null, keysOnly))
+                  .getFirst()
+                  .key())
+          .isEqualTo(key);
+    }
+    assertThat(readText(FileFormat.CSV, "id,encoding\na,mp3\n", ID_OPTIONS))
+        .containsExactly("a={\"encoding\":\"mp3\"}");
+  }
+
+  @Test
+  void deletesNoWrittenKeyOfAChangeExport() throws IOException {
+    ReadOptions options = new ReadOptions("key", false, null, true);
+    assertThat(
+            readText(
+                FileFormat.JSONL,
+                "{\"key\":1,\"deleted\":true}\n{\"key\":2,\"deleted\":false}",
+                options))
+        .containsExactly("1=");
+    assertThat(readText(FileFormat.CSV, "key,deleted\n1,TRUE\n2,FALSE\n", options))
+        .containsExactly("1=");
+    assertMessages(badRows, "2: the field 'deleted' is false", "3: the field 'deleted' is false");
+    assertThatThrownBy(
+            () ->
+                readText(FileFormat.CSV, ",Key,value,encoding,version,deleted\n", DEFAULT_OPTIONS))
+        .hasMessageContaining("mixes writes with deletes");
+  }
+
   private static void assertMessages(List<String> messages, String... expectedPrefixes) {
     assertThat(messages)
         .zipSatisfy(
