@@ -9,7 +9,7 @@ from workload import HOT_KEYS, ITEM_KEYS
 FLASH_SALE_WRITES_PER_S = 5000
 FLASH_SALE_DURATION_S = 2
 FOLLOWED_KEY_COUNT = 600
-# Marks the reads that follow a burst. Only ack_hold=always promises their staleness budget.
+# Marks the reads that follow a burst.
 FOLLOWER_DEADLINE_MS = 1001
 
 

@@ -32,9 +32,8 @@
 - Coverage: A window is filled, each phase has all three kinds of request, each negative control
   finds violations, `bulk` produces sorted files, and the near caches hit.
 
-Two documented behaviors are counted and printed apart: writes that a node refuses in the first 100
-ms after a long pause, and, without `ack_hold=always`, the stale reads of the two `follow_*` phases
-(the estimator's limit). Availability also leaves out requests with `LOCAL` or a deadline below the
+Writes that a node refuses in the first 100 ms after a long pause are documented, and are counted
+and printed apart. Availability also leaves out requests with `LOCAL` or a deadline below the
 default. A request counts in the phase in which it was sent, with one exception: a forwarded write
 that gets `UNKNOWN` counts in the phase that stopped its coordinator before its deadline. The report
 gives the lowest availability with and without that exception.
@@ -71,9 +70,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
     history, timeline, ack_hold = recording.history, recording.timeline, scenario.ack_hold
     index = WriteIndex(history)
     follower_reads = [read for read in history.reads if is_follower(read)]
-    groups = safety_checks.group_stale_flags(
-        [read for read in history.reads if ack_hold == "always" or not is_follower(read)], index
-    )
+    groups = safety_checks.group_stale_flags(history.reads, index)
     outcomes = availability.count_outcomes(history.requests, timeline)
     operations: list[Read | Write] = [*history.reads, *index.writes]
     session_operations = [operation for operation in operations if not is_control(operation)]
@@ -112,8 +109,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
     }
     lines = [
         *describe_traffic(recording, groups, outcomes),
-        f"cold bursts: {sum(map(index.is_stale, follower_reads))} of {len(follower_reads)} stale"
-        + ("" if ack_hold == "always" else " (documented limit; left out of the windows)"),
+        f"cold bursts: {sum(map(index.is_stale, follower_reads))} of {len(follower_reads)} stale",
         f"negative controls: {control_counts}",
     ]
     has_passed = True

@@ -21,6 +21,7 @@ class EstimateAuditTest {
   private final MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 5, new SplittableRandom(1));
   private final MemoryHost host = shard.hosts.getLast();
   private final ReplicaReader secondReader = host.createReader();
+  private final RequestOptions options = new RequestOptions();
   private int keyCount;
 
   @BeforeEach
@@ -52,6 +53,24 @@ class EstimateAuditTest {
     assertThat(estimateDuringStall(secondReader)).isEmpty();
   }
 
+  @Test
+  void onlyReadsOfClientsMoveStaleEstimatesOutOfTheWindow() {
+    stallAndRead(host.reader)
+        .forEach(key -> host.installRow(new Entry(key, key, 1), (_, _, _) -> 0));
+    resumeReplica();
+    host.replica.setAnsweringNodeCount(30);
+
+    for (boolean renewsErrorBudget : List.of(false, true)) {
+      options.renewsErrorBudget = renewsErrorBudget;
+      for (int step = 0; step < 2_000; step++) {
+        shard.runStep();
+        readNewKeys(host.reader, 300);
+      }
+      assertThat(host.replica.describeStatus())
+          .containsEntry("audit_overdrawn", renewsErrorBudget ? "0" : "1");
+    }
+  }
+
   private List<byte[]> estimateDuringStall(ReplicaReader reader) {
     List<byte[]> estimatedKeys = stallAndRead(reader);
     resumeReplica();
@@ -80,7 +99,7 @@ class EstimateAuditTest {
     reader.beginPipeline();
     for (int index = 0; index < count; index++) {
       byte[] key = Integer.toString(keyCount++).getBytes(US_ASCII);
-      if (reader.tryRead(key, 0, key.length, Slots.computeSlot(key), new RequestOptions(), result)
+      if (reader.tryRead(key, 0, key.length, Slots.computeSlot(key), options, result)
           && result.path == ReadPath.ESTIMATE) {
         estimatedKeys.add(key);
       }

@@ -11,8 +11,8 @@ import java.util.Map;
  *
  * @param violations empty if every check passed; each starts with the name of its check
  * @param dynamicReadCounts successful reads through the gate, by path
- * @param worstBudgetShare the highest share of its stale budget that a window used; under {@code
- *     ack_hold=always}, of the shard's part of that budget
+ * @param worstBudgetShare the highest share that the shard used of its part of a window's stale
+ *     budget
  * @param eligibleRequestCount requests to a healthy quorum, of which {@code eligibleFailureCount}
  *     failed
  */

@@ -18,7 +18,7 @@ class BudgetShareCheckTest {
     "ALWAYS, 10, 10, false",
     "ALWAYS, 10, 11, true",
     "ALWAYS, 300, 1, true",
-    "OFF, 300, 99, false"
+    "OFF, 300, 99, true"
   })
   void shardMayUseOnlyItsShare(
       AckHold ackHold, int shardCount, int staleCount, boolean expectsViolation) {

@@ -80,18 +80,33 @@ class TrafficScenarioTest {
     assertThat(worstBudgetShare).isBetween(0.1, 1 / 3.0);
   }
 
+  @Test
+  void burstOfUnheldWritesSpendsAtMostOneShare() {
+    TrafficResult result = runAndCheck(TrafficScenario.BURST_AT_STALL, AckHold.OFF, 10);
+
+    assertThat(result.report().findWorstBudgetShare()).isLessThanOrEqualTo(1 / 3.0);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"OFF", "ADAPTIVE"})
   void outageDoesNotWidenTheAllowedGap(AckHold ackHold) {
     TrafficResult result = runAndCheck(TrafficScenario.FOLLOWERS_AFTER_CUT, ackHold, 10);
 
-    assertThat(result.followerSpanMillis()).isLessThan(45);
+    assertThat(result.latestEstimateInCutMillis()).isLessThan(45);
+  }
+
+  /** The far reads within one gap exceed the error budget, so the whole shard is held. */
+  @Test
+  void adaptiveHoldKeepsReadsFastBeyondTheErrorBudget() {
+    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 90);
+
+    assertThat(result.slowReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
   }
 
   /** Calibration takes up to 90 s; before that, the whole shard is held at times. */
   @Test
   void adaptiveHoldAcknowledgesColdWritesEarlyAndKeepsReadsFast() {
-    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 90);
+    TrafficResult result = runAndCheck(TrafficScenario.CALM_LOW_CONFIDENCE, AckHold.ADAPTIVE, 90);
 
     assertThat(result.slowReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
     assertThat(result.writeP50Millis()).isLessThan(20);

@@ -13,6 +13,15 @@ public final class RequestOptions {
   /** Whether to read N-W+1 replicas regardless of the gate. Reads only. */
   public boolean quorum;
 
+  /**
+   * Whether a {@link #quorum} read also waits for this replica's own pending writes. Those are not
+   * acknowledged yet, but another copy may already have returned them.
+   */
+  public boolean awaitsOwnWrites;
+
+  /** Whether an answer is one read of a client, and so moves earlier ones out of their window. */
+  public boolean renewsErrorBudget = true;
+
   /** Whether the write yields to reads and to other writes. Writes only. */
   public boolean bulk;
 
@@ -50,6 +59,8 @@ public final class RequestOptions {
     RequestOptions copy = new RequestOptions();
     copy.confidence = confidence;
     copy.quorum = quorum;
+    copy.renewsErrorBudget = renewsErrorBudget;
+    copy.awaitsOwnWrites = awaitsOwnWrites;
     copy.bulk = bulk;
     copy.backfill = backfill;
     copy.timeoutNanos = timeoutNanos;

@@ -1,6 +1,5 @@
 package dev.currant.core.estimator;
 
-import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaConfig;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -8,10 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * This node's share of the stale reads that a window of 100,000 reads may hold.
  *
- * <p>Under {@code ack_hold=always} the budget is strict: an estimate counts as stale until the
- * audit has verified it, and the shares of all answering nodes sum to at most a window's budget.
- * The other policies estimate far more reads per gap than any share, so their budget is
- * statistical: only the estimates that the audit found stale count. See journal/error-budget.md.
+ * <p>An estimate counts as stale until the audit has verified it, and the shares of all answering
+ * nodes sum to at most a window's budget. See journal/error-budget.md.
  *
  * <p>Thread-safe, except where noted.
  */
@@ -26,21 +23,10 @@ public final class ErrorBudget {
 
   private static final long MIN_MEAN_READ_COUNT = 4_096;
 
-  /**
-   * The part of its share that a statistical budget allows, as unverified estimates come on top.
-   */
-  private static final double STATISTICAL_SHARE_FRACTION = 0.15;
-
-  private static final int MIN_STATISTICAL_LIMIT = 3;
-
-  /** Below this a window's budget is under 10 reads, which chance alone could exceed. */
-  private static final long MIN_STATISTICAL_ERROR_RATE = ERROR_RATE_SCALE / 10_000;
-
-  private final boolean strict;
   private volatile int answeringNodeCount;
   private final AtomicInteger unverifiedCount = new AtomicInteger();
   private final StaleCounter overallCounter = new StaleCounter(false);
-  private final StaleCounterTable countersByConfidence;
+  private final StaleCounterTable countersByConfidence = new StaleCounterTable();
   private final AtomicLong errorRateSum = new AtomicLong();
 
   /** A window of mixed confidences has the budget of their mean, which caps every share. */
@@ -50,17 +36,11 @@ public final class ErrorBudget {
   private long meanStartErrorRateSum;
 
   public ErrorBudget(ReplicaConfig config) {
-    this.strict = config.ackHold() == AckHold.ALWAYS;
     this.answeringNodeCount = config.answeringNodeCount();
-    this.countersByConfidence = new StaleCounterTable(strict);
   }
 
   public void setAnsweringNodeCount(int nodeCount) {
     answeringNodeCount = nodeCount;
-  }
-
-  public boolean isStrict() {
-    return strict;
   }
 
   /** Declares, before the first read, that no earlier process can have spent this node's share. */
@@ -70,12 +50,9 @@ public final class ErrorBudget {
 
   /**
    * Reserves the budget for one estimate, until {@link #settleEstimate}. An estimate may fill 1 -
-   * {@code risk} / (1-p) of a strict share, which keeps the rest for safer ones.
+   * {@code risk} / (1-p) of the share, which keeps the rest for safer ones.
    */
   public boolean tryReserveEstimate(double confidence, double risk) {
-    if (!strict) {
-      return hasCapacity(confidence);
-    }
     double limit = Math.ceil((double) computeLimit(confidence) * (1 - risk / (1 - confidence)));
     // The stale count is read second, so an estimate that is settled meanwhile is not missed.
     if ((double) (unverifiedCount.incrementAndGet() + countStaleReads(confidence)) <= limit) {
@@ -96,9 +73,7 @@ public final class ErrorBudget {
       overallCounter.addStaleRead();
       countersByConfidence.getOrCreateCounter(confidence).addStaleRead();
     }
-    if (strict) {
-      unverifiedCount.decrementAndGet();
-    }
+    unverifiedCount.decrementAndGet();
   }
 
   /**
@@ -121,17 +96,9 @@ public final class ErrorBudget {
   /** Releases the stale reads that have left the window. For the replica thread. */
   void expireStaleReads() {
     updateMeanErrorRate();
-    expireStaleReads(overallCounter, meanErrorRate);
+    overallCounter.expireAfterAnswers(RETENTION_READ_COUNT);
     for (StaleCounterTable.Mapping mapping : countersByConfidence.getMappings()) {
-      expireStaleReads(mapping.counter, computeErrorRate(mapping.confidence));
-    }
-  }
-
-  private void expireStaleReads(StaleCounter counter, long errorRate) {
-    if (strict) {
-      counter.expireAfterAnswers(RETENTION_READ_COUNT);
-    } else {
-      counter.expireAtRate(RiskModel.BUDGET_SHARE * (double) errorRate / ERROR_RATE_SCALE);
+      mapping.counter.expireAfterAnswers(RETENTION_READ_COUNT);
     }
   }
 
@@ -159,18 +126,9 @@ public final class ErrorBudget {
   }
 
   private long computeLimit(double confidence) {
-    long errorRate = computeErrorRate(confidence);
-    long share =
-        Math.min(errorRate, meanErrorRate)
-            * WINDOW_READ_COUNT
-            / (ERROR_RATE_SCALE * answeringNodeCount);
-    if (strict) {
-      return share;
-    }
-    return errorRate < MIN_STATISTICAL_ERROR_RATE
-        ? 0
-        : Math.max(
-            MIN_STATISTICAL_LIMIT, 1 + Math.round(STATISTICAL_SHARE_FRACTION * (double) share));
+    return Math.min(computeErrorRate(confidence), meanErrorRate)
+        * WINDOW_READ_COUNT
+        / (ERROR_RATE_SCALE * answeringNodeCount);
   }
 
   /** Averages over this node's part of a window. */

@@ -2,6 +2,7 @@ package dev.currant.core.estimator;
 
 import static dev.currant.core.time.Times.MILLISECOND;
 
+import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.RowStore;
 import dev.currant.core.time.Times;
@@ -27,10 +28,11 @@ public final class Estimator implements RowStore.HistoryUpdater {
   private record Schedule(
       long rebuildNanos, long calibrationNanos, double memorySeconds, int samplesPerSecond) {}
 
+  /** Without the hold, far more reads have a gap, so a late model would soon spend the budget. */
   private static final Schedule STATISTICAL_SCHEDULE =
       new Schedule(20 * MILLISECOND, 200 * MILLISECOND, 30, 400);
 
-  /** A strict budget keeps the stale bound however late the model reacts. */
+  /** The budget keeps the stale bound however late the model reacts. */
   private static final Schedule STRICT_SCHEDULE =
       new Schedule(250 * MILLISECOND, 2_000 * MILLISECOND, 300, 130);
 
@@ -68,7 +70,7 @@ public final class Estimator implements RowStore.HistoryUpdater {
   public Estimator(ReplicaConfig config) {
     this.replicaIndex = config.replicaIndex();
     this.errorBudget = new ErrorBudget(config);
-    this.schedule = errorBudget.isStrict() ? STRICT_SCHEDULE : STATISTICAL_SCHEDULE;
+    this.schedule = config.ackHold() == AckHold.ALWAYS ? STRICT_SCHEDULE : STATISTICAL_SCHEDULE;
     this.calibration = new Calibration(schedule.memorySeconds());
     this.gapLimit = new GapLimit(config);
   }

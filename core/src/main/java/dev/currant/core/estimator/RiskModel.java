@@ -57,11 +57,6 @@ public final class RiskModel {
     return Math.max(1, WRITE_RATE_MARGIN * writesPerSecond * gapSeconds);
   }
 
-  /** The inverse of {@link #countWritesInGap}, in nanoseconds, for a count of at least 1. */
-  long computeGapOfWrites(double writeCount) {
-    return (long) (writeCount * Times.SECOND / (WRITE_RATE_MARGIN * writesPerSecond));
-  }
-
   /** Returns the longest gap behind which history still says something. */
   public long getMaxGapNanos() {
     return maxGapNanos;

@@ -1,7 +1,6 @@
 package dev.currant.core.estimator;
 
 import dev.currant.core.spi.Row;
-import dev.currant.core.time.Times;
 import dev.currant.protocol.Versions;
 
 /**
@@ -47,33 +46,6 @@ public final class RowScorer {
   public boolean isCappedAtAnyGap(RiskModel model, Row row, long readClock, double confidence) {
     selectModel(model, confidence);
     return !passesCap(row, readClock, 2 * RiskModel.MIN_CANDIDATE_GAP_NANOS, minCapIntervalNanos);
-  }
-
-  /**
-   * Returns a gap below {@code gapNanos} behind which the read would pass, or 0. It solves each
-   * test of {@link #scoreRead} for the gap, at the key's present rate and class. Needs no {@link
-   * #prepareReads}, and ends the effect of the last one.
-   */
-  public long findToleratedGap(
-      RiskModel model, Row row, long readClock, long gapNanos, double confidence) {
-    if (isCappedAtAnyGap(model, row, readClock, confidence)) {
-      return 0;
-    }
-    float silence = WriteHistory.toSeconds(readClock - gapNanos - Versions.getStamp(row.version));
-    float rate = WriteHistory.computeRate(row.writeHistory, silence);
-    long markAgeNanos = ReadMark.getDistanceNanos(row.readMark, readClock);
-    long limitNanos = Math.min(Math.min(gapNanos, model.getMaxGapNanos()), markAgeNanos / 2);
-    limitNanos = Math.min(limitNanos, (long) (riskLimit * Times.SECOND / rate));
-    if (ReadMark.isBurstUsed(row.readMark)) {
-      limitNanos =
-          Math.min(limitNanos, model.computeGapOfWrites(markAgeNanos / budgetIntervalNanos));
-    }
-    int classOffset = WriteHistory.findClass(row.version, rate, silence) * GapBuckets.COUNT;
-    int bucket = GapBuckets.findBucket(Math.max(0, limitNanos)) - 1;
-    while (bucket >= 0 && riskTable[classOffset + bucket] > riskLimit) {
-      bucket--;
-    }
-    return bucket < 0 ? 0 : GapBuckets.getUpperEdgeNanos(bucket);
   }
 
   /** Returns the confidence of an answer from {@code row}, or {@link RiskModel#REFUSED}. */

@@ -13,7 +13,7 @@ final class StaleCounter {
 
   private final AtomicLong answerCount = new AtomicLong();
   private final AtomicLong totalCount = new AtomicLong();
-  private volatile double expiredCount;
+  private volatile long expiredCount;
   private volatile boolean historyUnknown;
 
   // The counts at the last expiry.
@@ -43,7 +43,7 @@ final class StaleCounter {
 
   /** Returns the stale reads that were added and have not expired. */
   long getKnownCount() {
-    long expired = (long) expiredCount;
+    long expired = expiredCount;
     return totalCount.get() - expired;
   }
 
@@ -54,18 +54,10 @@ final class StaleCounter {
   /** Keeps each stale read for one to two times {@code retentionAnswerCount} answers. */
   void expireAfterAnswers(long retentionAnswerCount) {
     if (answerCount.get() - checkpointAnswerCount >= retentionAnswerCount) {
-      expiredCount = (double) checkpointTotalCount;
+      expiredCount = checkpointTotalCount;
       historyUnknown = false;
       checkpointTotalCount = totalCount.get();
       checkpointAnswerCount = answerCount.get();
     }
-  }
-
-  /** Drains the count as a leaky bucket. */
-  void expireAtRate(double staleReadsPerAnswer) {
-    long newAnswerCount = answerCount.get() - checkpointAnswerCount;
-    checkpointAnswerCount += newAnswerCount;
-    double drainedCount = expiredCount + staleReadsPerAnswer * (double) newAnswerCount;
-    expiredCount = Math.min((double) totalCount.get(), drainedCount);
   }
 }

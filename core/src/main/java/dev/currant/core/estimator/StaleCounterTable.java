@@ -22,20 +22,13 @@ final class StaleCounterTable {
     }
   }
 
-  private final boolean strict;
   private final AtomicLong useSequence = new AtomicLong();
 
   /** Copied on write. */
   private volatile Mapping[] mappings = {};
 
   /** Whether a restart or an eviction may have lost stale reads of a confidence without counter. */
-  private volatile boolean historyUnknown;
-
-  /** A {@code strict} table assumes the worst of the stale reads that it has lost. */
-  StaleCounterTable(boolean strict) {
-    this.strict = strict;
-    this.historyUnknown = strict;
-  }
+  private volatile boolean historyUnknown = true;
 
   void markHistoryComplete() {
     historyUnknown = false;
@@ -80,7 +73,7 @@ final class StaleCounterTable {
     int index = mappings.length;
     Mapping[] newMappings = Arrays.copyOf(mappings, Math.min(index + 1, MAX_COUNTER_COUNT));
     if (index == MAX_COUNTER_COUNT) {
-      historyUnknown = strict;
+      historyUnknown = true;
       index = findLeastRecentlyUsedIndex();
     }
     newMappings[index] = new Mapping(confidence, new StaleCounter(historyUnknown));

@@ -8,13 +8,10 @@
  *       answers caps the share.
  *   <li>An estimate may fill 1 - risk / (1-p) of the share, which keeps the rest for safer reads.
  *   <li>A stale estimate counts for the node's next 200,000 to 400,000 single-replica answers at
- *       the same p. Idle time does not release it.
+ *       the same p. Idle time does not release it, nor do the reads of a {@code DEL}, of a command
+ *       that one failed key fails, or with {@code MAXVALUE}.
  *   <li>A restarted or replaced node takes its share as spent for its first 200,000 such answers.
  * </ul>
- *
- * <p>Under {@code adaptive} and {@code off} the budget is statistical: only estimates that failed
- * the audit count. They may fill 15% of the share (at least 3), and each answer releases (1-p) / 2
- * of one. Nothing is estimated above p = 0.9999.
  *
  * <h2>Risk</h2>
  *

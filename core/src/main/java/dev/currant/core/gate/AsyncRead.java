@@ -88,7 +88,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     } else if (context.scorer.tryAccept(result, check)) {
       context.executor.execute(() -> onSuccess(result));
     } else {
-      awaitPermit(context.scorer.findToleratedGap(row, check));
+      awaitPermit(0);
     }
   }
 

@@ -28,6 +28,7 @@ final class GateCheck {
   int keyLength;
   int slot;
   double confidence;
+  boolean renewsErrorBudget;
 
   /** The unproven time before the read's start, or {@link #BLOCKED}. */
   long gapNanos;
@@ -43,6 +44,9 @@ final class GateCheck {
 
   /** Whether only its risk kept the read from an estimate, which more calibration can change. */
   boolean refusedForRisk;
+
+  /** Whether the error budget had no room for an estimate. It may have again after the wait. */
+  boolean refusedForBudget;
 
   /** The committed purge bound before the row was read. */
   private long committedPurgeBound;
@@ -78,9 +82,11 @@ final class GateCheck {
     this.nowNanos = batchNanos;
     this.slot = slot;
     this.confidence = options.confidence;
+    this.renewsErrorBudget = options.renewsErrorBudget;
     this.unheldBucket = NO_BUCKET;
     this.keyHeld = false;
     this.refusedForRisk = false;
+    this.refusedForBudget = false;
     beginRowRead();
     this.startNanos = batchNanos + options.lostNanos;
     gapNanos = startNanos - snapshot.horizonNanos();

@@ -84,6 +84,7 @@ final class ReadScorer {
 
   private boolean tryEstimate(ReadResult result, GateCheck check) {
     if (!errorBudget.hasCapacity(check.confidence)) {
+      check.refusedForBudget = true;
       return false;
     }
     RowScorer scorer = prepareScorer(check, check.gapNanos);
@@ -93,6 +94,7 @@ final class ReadScorer {
       return false;
     }
     if (!errorBudget.tryReserveEstimate(check.confidence, 1 - score)) {
+      check.refusedForBudget = true;
       return false;
     }
     audit.addEstimate(check, result.row.version, scorer.findRiskClass(result.row));
@@ -117,18 +119,6 @@ final class ReadScorer {
       replayRead(result.row, check);
     }
     acceptRead(result, check, path, 1);
-  }
-
-  /**
-   * Returns a shorter gap behind which a refused read would pass, or 0. A strict budget is kept for
-   * the reads that need not wait at all.
-   */
-  long findToleratedGap(Row row, GateCheck check) {
-    if (errorBudget.isStrict() || !errorBudget.hasCapacity(check.confidence)) {
-      return 0;
-    }
-    return singleReadScorer.findToleratedGap(
-        check.snapshot.model(), row, check.getShardClock(), check.gapNanos, check.confidence);
   }
 
   /** Returns a scorer for this read, which keeps what the reads of one batch share. */
@@ -164,7 +154,8 @@ final class ReadScorer {
     RowScorer scorer = prepareScorer(check, gapNanos);
     if (check.unheldBucket != GateCheck.NO_BUCKET
         && gapNanos > 0
-        && (scorer.scoreRead(row) == RiskModel.REFUSED
+        && (check.refusedForBudget
+            || scorer.scoreRead(row) == RiskModel.REFUSED
             || !errorBudget.hasCapacity(check.confidence))) {
       counters.countRefusal();
     }
@@ -193,7 +184,7 @@ final class ReadScorer {
     result.path = path;
     result.confidence = confidence;
     counters.countAnswer(path);
-    if (path != ReadPath.QUORUM) {
+    if (path != ReadPath.QUORUM && check.renewsErrorBudget) {
       answerCounter.countAnswer(check.confidence);
     }
   }

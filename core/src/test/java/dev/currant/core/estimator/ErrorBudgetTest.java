@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The budget of one of three nodes. */
 class ErrorBudgetTest {
@@ -179,18 +180,10 @@ class ErrorBudgetTest {
     assertThat(totalStaleCount).isGreaterThan(10 * SHARE);
   }
 
-  @Test
-  void statisticalBudgetCountsOnlyKnownStaleReads() {
-    budget = createBudget(AckHold.OFF);
-    assertThat(reserveUntilRefused(CONFIDENCE, 0)).isEqualTo(100_000);
-    assertThat(budget.hasCapacity(0.9999)).isTrue();
-    assertThat(budget.hasCapacity(0.99995)).isFalse();
-    for (int count = 0; count < 10; count++) {
-      budget.settleEstimate(CONFIDENCE, true);
-    }
-    answerReads(CONFIDENCE, 9_000);
-    assertThat(budget.hasCapacity(CONFIDENCE)).isFalse();
-    answerReads(CONFIDENCE, 2_000);
-    assertThat(budget.hasCapacity(CONFIDENCE)).isTrue();
+  @ParameterizedTest
+  @EnumSource(AckHold.class)
+  void unverifiedEstimatesCountUnderEveryPolicy(AckHold ackHold) {
+    budget = createBudget(ackHold);
+    assertThat(reserveUntilRefused(CONFIDENCE, 0)).isEqualTo(SHARE);
   }
 }

@@ -9,8 +9,6 @@ import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -95,51 +93,6 @@ class EstimatorTest {
     assertThat(model.getSampledGroupCount()).as("at 150,000 reads/s").isEqualTo(14);
     runTraffic(10 * SECOND, 0);
     assertThat(model.getSampledGroupCount()).as("calibrated, at 20,000 reads/s").isEqualTo(21);
-  }
-
-  @Test
-  void toleratesTheLongestGapWithinTheRiskLimit() {
-    runTraffic(10 * SECOND, 0);
-    Row row = createColdRow();
-    for (int index = 60; index > 0; index--) {
-      writeRow(row, clock - index * 25L * SECOND + 24 * SECOND);
-    }
-    double rate = RiskModel.computeWriteRate(row, clock);
-    assertThat(RiskModel.computeRiskLimit(CONFIDENCE) / rate).isBetween(0.012, 0.016);
-
-    assertThat(new RowScorer().findToleratedGap(model, row, clock, GAP, CONFIDENCE))
-        .isEqualTo(12 * MILLISECOND);
-    readRow(row);
-    assertThat(new RowScorer().findToleratedGap(model, row, clock, GAP, CONFIDENCE)).isZero();
-  }
-
-  @Test
-  void toleratesOnlyGapsThatPassTheExposureCap() {
-    runTraffic(10 * SECOND, 0);
-    Row writtenRow = createColdRow();
-    for (int index = 0; index < 100; index++) {
-      writeRow(writtenRow, clock + index);
-    }
-    advanceClock(STEP);
-    Set<Long> toleratedGaps = new HashSet<>();
-    for (long markAgeNanos = MILLISECOND;
-        markAgeNanos < 100 * SECOND;
-        markAgeNanos += markAgeNanos / 4) {
-      Row row = createColdRow();
-      row.readMark = ReadMark.createMark(clock - markAgeNanos, true);
-      long expectedGap = 0;
-      for (int bucket = 0; GapBuckets.getUpperEdgeNanos(bucket) < GAP; bucket++) {
-        long gap = GapBuckets.getUpperEdgeNanos(bucket);
-        if (prepareScorer(gap, CONFIDENCE).scoreRead(row) != RiskModel.REFUSED) {
-          expectedGap = gap;
-        }
-      }
-
-      assertThat(new RowScorer().findToleratedGap(model, row, clock, GAP, CONFIDENCE))
-          .isEqualTo(expectedGap);
-      toleratedGaps.add(expectedGap);
-    }
-    assertThat(toleratedGaps).hasSizeGreaterThan(4);
   }
 
   @Test

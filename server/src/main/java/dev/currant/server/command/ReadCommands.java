@@ -3,6 +3,7 @@ package dev.currant.server.command;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.request.Dispatcher;
@@ -68,6 +69,11 @@ final class ReadCommands {
             ? null
             : dispatcher.getServingView();
     RequestOptions options = dispatcher.prepareOptions(settings);
+    // One failed key discards the other answers of an MGET, and a forwarding node reads again if
+    // MAXVALUE omits the value.
+    options.renewsErrorBudget =
+        (format == ReadFormat.CMGET || endIndex - firstIndex == 1)
+            && settings.maxReplyValueBytes == Limits.MAX_VALUE_BYTES;
     int start = writer.getSize();
     int itemTotal = 0;
     boolean readLocally = false;

@@ -85,8 +85,7 @@ public enum Setting {
       "always",
       createEnum(AckHold.values()),
       "Whether acknowledgements wait until far replicas can have received the write."
-          + " Only always guarantees the stale bound; under adaptive and off it is statistical,"
-          + " and a burst of writes can break it."),
+          + " Without it, most reads in a far region wait."),
   READ_FAN_OUT(
       "lazy",
       createEnum(ReadFanOut.values()),

@@ -32,6 +32,7 @@ public final class WriteRequest extends KeyRequest {
     super(queue, dispatcher, order, settings);
     this.format = format;
     this.settings.options.maxValueBytes = 0;
+    this.settings.options.renewsErrorBudget = false;
   }
 
   /** A null {@code value} deletes the key. */

@@ -1,6 +1,5 @@
 package dev.currant.simulation.check;
 
-import dev.currant.core.api.AckHold;
 import dev.currant.history.StaleSeries;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.Comparator;
@@ -19,12 +18,11 @@ public final class BudgetShareCheck {
   private final int shardCount;
   private final Optional<StaleSeries> worstSeries;
 
-  /** Only {@code ack_hold=always} promises a share, and p = 0 and p = 1 have no budget to share. */
+  /** Reads at p = 0 and p = 1 have no budget to share. */
   public BudgetShareCheck(Scenario scenario, List<StaleSeries> allSeries) {
     shardCount = scenario.shardCount;
     worstSeries =
         allSeries.stream()
-            .filter(_ -> scenario.ackHold == AckHold.ALWAYS)
             .filter(
                 series ->
                     series.confidence() != null

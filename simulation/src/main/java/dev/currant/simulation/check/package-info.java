@@ -30,9 +30,8 @@
  *       watermark} and confidence 1 are never stale.
  *   <li>{@code STALE_BOUND}: seeds that keep the timing assumption. Condition: Every window of
  *       100,000 reads keeps its budget: overall, per region and per p.
- *   <li>{@code BUDGET_SHARE}: seeds that keep the timing assumption, {@code ack_hold=always}.
- *       Condition: At each p, the shard uses at most 1/shards of a window's budget, even if it has
- *       fewer reads than a window.
+ *   <li>{@code BUDGET_SHARE}: seeds that keep the timing assumption. Condition: At each p, the
+ *       shard uses at most 1/shards of a window's budget, even if it has fewer reads than a window.
  * </ul>
  *
  * <p>The checks on histories are those of the {@code history} module, which {@code bench} uses too.

@@ -222,9 +222,7 @@ public final class ScenarioGenerator {
     double readCount = scenario.replicaCount * choices.drawInt(100, 200) / (1 - confidence);
     scenario.trafficPhases.add(
         new TrafficPhase(endNanos - SECOND, endNanos, readCount, 0, 0, scenario.keyCount, 0, 0, 0));
-    // The other policies bound staleness only for traffic that resembles its history.
-    burstPatterns.addBurstsBehindFlappingLinks(
-        endNanos, scenario.ackHold == AckHold.ALWAYS ? confidence : 1);
+    burstPatterns.addBurstsBehindFlappingLinks(endNanos, confidence);
     addTrafficBesideBursts();
   }
 

@@ -22,9 +22,6 @@ final class TrafficCall extends RecordedCall {
   final Flow flow;
   private final Consumer<TrafficCall> replyListener;
 
-  /** The key's highest acknowledged version when this read was sent. */
-  long acknowledgedVersion;
-
   /** The key's highest version whose coordinator had W votes when this read was sent. */
   long committedVersion;
 

@@ -18,7 +18,8 @@ import java.util.Locale;
  * @param staleFromSavePercent stale reads if a write counts from its Wth vote
  * @param writeP50Millis of the standard mix's writes from the near regions
  * @param farWriteP50Millis the same from the far region
- * @param followerSpanMillis from the first stale follower to the last
+ * @param latestEstimateInCutMillis the longest time from the start of a cut to a read that is sent
+ *     during it and estimated in the far region
  */
 public record TrafficResult(
     TrafficSettings settings,
@@ -33,16 +34,16 @@ public record TrafficResult(
     double writeP50Millis,
     double writeP99Millis,
     double farWriteP50Millis,
-    double followerSpanMillis) {
+    double latestEstimateInCutMillis) {
 
   public static final String HEADER =
       "scenario             hold     geometry loss catalog  seed window%  slow%  sale% sale99  fail%"
-          + " estim% ideal%  wth% write50 write99   far50 span_ms verdict";
+          + " estim% ideal%  wth% write50 write99   far50  cut_ms verdict";
 
   /** The default policy may use this share of a window's stale budget. */
   private static final double DEFAULT_POLICY_BUDGET_SHARE = 0.5;
 
-  /** Returns the promises that the run broke, beyond what its policy and scenario allow. */
+  /** Returns the promises that the run broke. */
   public List<Promise> findBrokenPromises() {
     return report.verdicts().stream()
         .filter(
@@ -53,20 +54,13 @@ public record TrafficResult(
   }
 
   private boolean isStaleBoundKept() {
-    double budgetShare = report.findWorstBudgetShare();
-    if (settings.ackHold() == AckHold.ALWAYS) {
-      return budgetShare <= DEFAULT_POLICY_BUDGET_SHARE;
-    }
-    return budgetShare <= 1
-        || (settings.scenario().exceedsBudgetWithoutHold()
-            && followerSpanMillis > 0
-            && followerSpanMillis <= settings.geometry().getLongestRoundTripMillis());
+    return report.findWorstBudgetShare()
+        <= (settings.ackHold() == AckHold.ALWAYS ? DEFAULT_POLICY_BUDGET_SHARE : 1);
   }
 
   /** Returns one line under {@link #HEADER}. */
   public String formatRow() {
     List<Promise> brokenPromises = findBrokenPromises();
-    String verdict = report.findBrokenVerdicts().isEmpty() ? "kept" : "light_speed_exception";
     return String.format(
                 Locale.ROOT,
                 "%-20s %-8s %-8s %4.1f %-7s %5d %7.0f %6.2f %6.2f %6.1f %6.2f %6.2f %6.1f %5.2f %7.1f %7.1f %7.1f %7.0f ",
@@ -87,8 +81,8 @@ public record TrafficResult(
                 writeP50Millis,
                 writeP99Millis,
                 farWriteP50Millis,
-                followerSpanMillis)
+                latestEstimateInCutMillis)
             .toLowerCase(Locale.ROOT)
-        + (brokenPromises.isEmpty() ? verdict : "BROKEN " + brokenPromises);
+        + (brokenPromises.isEmpty() ? "kept" : "BROKEN " + brokenPromises);
   }
 }

@@ -45,7 +45,6 @@ public final class TrafficRun {
   /** In the order of sending. */
   private final ArrayDeque<TrafficCall> uncheckedCalls = new ArrayDeque<>();
 
-  private final Int2LongOpenHashMap acknowledgedVersions = new Int2LongOpenHashMap();
   private final Int2LongOpenHashMap committedVersions = new Int2LongOpenHashMap();
   private int writeCount;
 
@@ -110,7 +109,6 @@ public final class TrafficRun {
       call.writeId = writeCount++;
     } else {
       call.confidence = flow.confidences.getAsDouble();
-      call.acknowledgedVersion = acknowledgedVersions.get(keyIndex);
       call.committedVersion = committedVersions.get(keyIndex);
     }
     uncheckedCalls.add(call);
@@ -128,7 +126,6 @@ public final class TrafficRun {
     clients.get(call.regionIndex).recordReply(call);
     statistics.addCall(call);
     if (call.isWrite() && call.errorCode == null) {
-      acknowledgedVersions.mergeLong(call.keyIndex, call.version, Math::max);
       generator.maybeScheduleFollower(
           call.flow, () -> sendCall(call.flow, false, call.keyIndex, TrafficPlan.FAR_REGION));
     }

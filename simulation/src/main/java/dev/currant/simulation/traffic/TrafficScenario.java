@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 public enum TrafficScenario {
   /** The standard mix alone. */
   CALM,
+  /** The standard mix alone at p = 0.99, which has ten times the error budget. */
+  CALM_LOW_CONFIDENCE,
   /** A key with a calm history gets 5,000 writes/s from region a, and 20% of the reads. */
   SALE,
   /** The same with writes from every region. */
@@ -97,17 +99,10 @@ public enum TrafficScenario {
 
   private static final double[] MIXED_CONFIDENCES = {0.9, 0.99, 0.999, 0.9999};
 
-  /** Returns whether light speed can force more stale reads than the budget on unheld keys. */
-  boolean exceedsBudgetWithoutHold() {
-    return this == FOLLOWERS_10000
-        || this == FOLLOWERS_WITH_SURGE
-        || this == FOLLOWERS_AT_STALL
-        || this == BURST_AT_STALL;
-  }
-
   void addEvent(TrafficPlan plan) {
     switch (this) {
       case CALM -> {}
+      case CALM_LOW_CONFIDENCE -> plan.standardReads.confidences = () -> 0.99;
       case SALE -> addLowRateKeySale(plan).regionCount = 1;
       case SALE_ALL_REGIONS -> addLowRateKeySale(plan);
       case SALE_NEW_KEY -> plan.addSale(0, 10, 5000, plan.getUnusedKey()).regionCount = 1;

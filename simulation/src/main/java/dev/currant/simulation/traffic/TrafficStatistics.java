@@ -4,6 +4,8 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import dev.currant.history.HistoryReport;
 import dev.currant.protocol.ReadPath;
+import dev.currant.simulation.scenario.Fault;
+import dev.currant.simulation.scenario.FaultKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,8 +43,7 @@ final class TrafficStatistics {
   private final LongArrayList farWriteNanos = new LongArrayList();
   private final List<LongArrayList> saleReadNanos =
       Stream.generate(LongArrayList::new).limit(slowSaleReads.length).toList();
-  private long firstStaleFollowerNanos = Long.MAX_VALUE;
-  private long lastStaleFollowerNanos;
+  private long latestEstimateInCutNanos;
 
   TrafficStatistics(TrafficPlan plan, IdealGate idealGate) {
     this.plan = plan;
@@ -85,9 +86,13 @@ final class TrafficStatistics {
 
   private void addAnswer(TrafficCall read, boolean slow) {
     staleFromSave.addSample(read.version < read.committedVersion);
-    if (read.flow.isWrite && read.version < read.acknowledgedVersion) {
-      firstStaleFollowerNanos = Math.min(firstStaleFollowerNanos, read.sentNanos);
-      lastStaleFollowerNanos = Math.max(lastStaleFollowerNanos, read.sentNanos);
+    if (read.regionIndex == TrafficPlan.FAR_REGION && read.path == ReadPath.ESTIMATE) {
+      for (Fault fault : plan.scenario.faults) {
+        long elapsedNanos = read.sentNanos - fault.startNanos();
+        if (fault.kind() == FaultKind.ONE_WAY_CUT && elapsedNanos < fault.durationNanos()) {
+          latestEstimateInCutNanos = Math.max(latestEstimateInCutNanos, elapsedNanos);
+        }
+      }
     }
     if (read.regionIndex == TrafficPlan.FAR_REGION) {
       boolean estimated = read.path == ReadPath.ESTIMATE && !slow;
@@ -118,7 +123,7 @@ final class TrafficStatistics {
         computeQuantileMillis(nearWriteNanos, 0.5),
         computeQuantileMillis(nearWriteNanos, 0.99),
         computeQuantileMillis(farWriteNanos, 0.5),
-        (double) Math.max(0, lastStaleFollowerNanos - firstStaleFollowerNanos) / MILLISECOND);
+        (double) latestEstimateInCutNanos / MILLISECOND);
   }
 
   private static double computeQuantileMillis(LongArrayList latencyNanos, double quantile) {
