@@ -63,8 +63,10 @@ final class WaitingRead {
     this.startNanos = arrivalNanos + options.lostNanos;
     this.deadlineNanos = arrivalNanos + options.timeoutNanos;
     this.toleratedGapNanos = toleratedGapNanos;
-    this.sessionClock = options.sessionClock;
     this.quorumRequired = options.quorum;
+    // Like a session that may have seen every pending entry.
+    this.sessionClock =
+        quorumRequired && options.awaitsOwnWrites ? Long.MAX_VALUE : options.sessionClock;
     this.awaitsPurgeBound = awaitsPurgeBound;
     this.callback = callback;
   }

@@ -32,6 +32,12 @@ public final class ForwardedRequest {
   /** Whether a read goes to the region's voter, or else to any node by quorum. */
   public boolean monotonic;
 
+  /** For an ordered write: the hash of its key. */
+  public long keyHash;
+
+  /** Whether an ordered write is followed by another of its key, and so cannot be sent again. */
+  boolean hasSuccessor;
+
   long id;
 
   /** Bit sets of links: those that it was sent on, and those that may still reply. */

@@ -119,10 +119,15 @@ final class Link {
     // The target's own error says more than a local timeout, so leave it time to arrive.
     long timeoutNanos = remainingNanos - monitor.getKnownRoundTripNanos();
     int addedCount = ADDED_ARGUMENT_COUNT + (request.write ? FENCE_ARGUMENT_COUNT : 0);
-    beginCommand(request.argumentCount + addedCount + (request.monotonic ? 1 : 0), request.id);
+    boolean needsQuorum = request.monotonic && !isRegionVoter();
+    addedCount += (request.monotonic ? 1 : 0) + (needsQuorum ? 1 : 0);
+    beginCommand(request.argumentCount + addedCount, request.id);
     writer.writeRaw(request.encodedArguments);
     if (request.monotonic) {
-      writer.writeBulk(isRegionVoter() ? "MONOTONIC" : "QUORUM");
+      writer.writeBulk("MONOTONIC");
+    }
+    if (needsQuorum) {
+      writer.writeBulk("QUORUM");
     }
     writer.writeBulk("LOCAL");
     writer.writeBulk("DEADLINE");

@@ -10,6 +10,7 @@ import dev.currant.server.security.PeerTls;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardRouter implements Link.Listener {
   private static final long TICK_MILLIS = 1;
+
+  /** Below the age from which {@link WriteFence} shortens the time of an attempt. */
+  private static final long MAX_PROBE_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final Comparator<Link> PREFERENCE =
       Comparator.<Link>comparingLong(
               link -> link.sameRegion ? -1 : link.monitor.getMinRoundTripNanos())
@@ -44,10 +49,17 @@ final class ShardRouter implements Link.Listener {
   /** Bounded by the memory budget of the client requests that they belong to. */
   private final Map<Long, ForwardedRequest> requests = new LinkedHashMap<>();
 
+  /** By key hash, the last ordered write in {@link #requests}. */
+  private final Map<Long, ForwardedRequest> lastOrderedWrites = new HashMap<>();
+
+  /** By key hash, the ordered writes that are abandoned and may still be stamped. */
+  private final Map<Long, Integer> abandonedCounts = new HashMap<>();
+
   private final BiFunction<Topology.Node, Integer, Link> linkFactory;
   private boolean hasReadReplicas;
   private long lastRequestId;
   private boolean tickScheduled;
+  private long lastProbeReplyNanos = System.nanoTime();
 
   ShardRouter(
       EventLoop eventLoop,
@@ -134,7 +146,7 @@ final class ShardRouter implements Link.Listener {
     long shardClock = Long.parseLong(detail.substring(ErrorDetails.EXPIRED_WRITE_PREFIX.length()));
     writeFence.recordProbe(request.sentNanos, nowNanos, shardClock);
     // Otherwise the BEFORE that has passed is the client's own.
-    if (shardClock >= request.beforeClock) {
+    if (shardClock >= request.beforeClock && !request.hasSuccessor) {
       request.triedLinks &= ~link.bit;
     }
   }
@@ -161,9 +173,15 @@ final class ShardRouter implements Link.Listener {
   public void observeProbeReply() {
     links.sort(PREFERENCE);
     long nowNanos = System.nanoTime();
-    if (updateHealth(nowNanos)) {
+    boolean wasIdle = isProbeOutdated(nowNanos);
+    lastProbeReplyNanos = nowNanos;
+    if (updateHealth(nowNanos) || wasIdle) {
       routeAllRequests(nowNanos);
     }
+  }
+
+  private boolean isProbeOutdated(long nowNanos) {
+    return nowNanos - lastProbeReplyNanos > MAX_PROBE_AGE_NANOS;
   }
 
   private void startRequest(ForwardedRequest request) {
@@ -174,6 +192,11 @@ final class ShardRouter implements Link.Listener {
     request.id = ++lastRequestId;
     request.monotonic &= hasReadReplicas;
     requests.put(request.id, request);
+    ForwardedRequest previous =
+        request.ordered ? lastOrderedWrites.put(request.keyHash, request) : null;
+    if (previous != null) {
+      previous.hasSuccessor = true;
+    }
     request.deadlineTimer =
         eventLoop.schedule(
             () -> expireRequest(request), request.deadlineNanos - nowNanos, TimeUnit.NANOSECONDS);
@@ -262,7 +285,8 @@ final class ShardRouter implements Link.Listener {
     if ((request.triedLinks & voter.bit) != 0) {
       return (request.awaitedLinks & voter.bit) != 0;
     }
-    if (voter.health == Health.HEALTHY) {
+    // An ordered write may get only one attempt, so its BEFORE needs a recent clock.
+    if (voter.health == Health.HEALTHY && !(request.ordered && isProbeOutdated(nowNanos))) {
       sendRequest(request, voter, nowNanos);
     }
     return true;
@@ -280,6 +304,10 @@ final class ShardRouter implements Link.Listener {
   private void sendRequest(ForwardedRequest request, Link link, long nowNanos) {
     if (link.isBacklogged()) {
       failRequest(request, ErrorCode.BUSY, "the connection to " + link.nodeId + " is backlogged");
+      return;
+    }
+    if (request.ordered && abandonedCounts.containsKey(request.keyHash)) {
+      failRequest(request, ErrorCode.UNAVAILABLE, "an earlier write of the key may still appear");
       return;
     }
     request.triedLinks |= link.bit;
@@ -321,13 +349,22 @@ final class ShardRouter implements Link.Listener {
   /** Reports {@code error} once no replica can stamp the write any more. */
   private void abandonWrite(ForwardedRequest request, Reply error) {
     removeRequest(request);
+    addToAbandonedCount(request, 1);
     Runnable report =
         () -> {
+          addToAbandonedCount(request, -1);
           writeFence.recordAbandonedWrite(request.beforeClock);
           request.callback.accept(error);
         };
     var _ =
         eventLoop.schedule(report, request.expiryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  private void addToAbandonedCount(ForwardedRequest write, int delta) {
+    if (write.ordered) {
+      abandonedCounts.merge(
+          write.keyHash, delta, (count, _) -> count == -delta ? null : count + delta);
+    }
   }
 
   private void completeRequest(ForwardedRequest request, Reply reply) {
@@ -337,6 +374,9 @@ final class ShardRouter implements Link.Listener {
 
   private void removeRequest(ForwardedRequest request) {
     requests.remove(request.id);
+    if (request.ordered) {
+      lastOrderedWrites.remove(request.keyHash, request);
+    }
     for (Link link : links) {
       stopAwaiting(request, link);
     }

@@ -72,9 +72,10 @@ public final class Dispatcher {
     this.forwarder = forwarder;
     this.handoffQueue =
         new HandoffQueue(
+            config.getNode().shard(),
             this::beginPipeline,
             this::isInHandoff,
-            this::ownsSlot,
+            this::getShardIndex,
             this::resumeWrite,
             thread.getEventLoop());
     this.shardIndex = config.getNode().shard();
@@ -145,9 +146,14 @@ public final class Dispatcher {
   public void prepareRead(RequestSettings settings, boolean readOnly) {
     settings.monotonic =
         (settings.monotonic || !(settings.tagged || readOnly)) && settings.confidenceBillionths > 0;
+    // A forwarding node adds QUORUM when it takes a read away from its region's voter.
     if (settings.monotonic
-        && (isReadReplica ? settings.local : handbackFence.requiresQuorum(settings.arrivalNanos))) {
+        && ((settings.tagged && settings.options.quorum)
+            || (isReadReplica
+                ? settings.local
+                : handbackFence.requiresQuorum(settings.arrivalNanos)))) {
       settings.options.quorum = true;
+      settings.options.awaitsOwnWrites = true;
     }
   }
 
@@ -336,8 +342,18 @@ public final class Dispatcher {
       operation.completeOperation(
           Outcome.createFailure(ErrorCode.UNAVAILABLE, LeaseGrant.FORWARDING_REQUIRED));
     } else {
+      int targetShardIndex = getShardIndex(operation.slot);
+      Runnable replyListener =
+          operation.write && operation.isOrdered()
+              ? handoffQueue.recordForwarding(operation, targetShardIndex)
+              : () -> {};
       remoteCalls.forwardOperation(
-          getShardIndex(operation.slot), operation, outcome -> receiveOutcome(operation, outcome));
+          targetShardIndex,
+          operation,
+          outcome -> {
+            replyListener.run();
+            receiveOutcome(operation, outcome);
+          });
     }
   }
 

@@ -8,14 +8,18 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that wait for the handoff of their slot, and then continue in the order in which they
@@ -23,6 +27,8 @@ import java.util.function.Predicate;
  *
  * <p>The replica refuses a write of a moved slot only when it leaves the replica's own queue. So an
  * ordered write is forwarded or repeated only once the replica has no other write of its slot.
+ * Likewise, it takes another route than its connection's forwarded writes only once those have
+ * ended.
  */
 final class HandoffQueue {
   private static final long CHECK_INTERVAL_MILLIS = 1;
@@ -32,9 +38,25 @@ final class HandoffQueue {
 
   private static final long EXPIRY_INTERVAL_NANOS = 10_000_000;
 
+  private record ConnectionSlot(long clientId, int slot) {
+    ConnectionSlot(Operation write) {
+      this(write.request.settings.options.clientId, write.slot);
+    }
+  }
+
+  /** One connection's unanswered ordered writes of one slot at another shard. */
+  private static final class ForwardedWrites {
+    /** Later writes, for which the slot has another owner. */
+    final List<Operation> waitingWrites = new ArrayList<>();
+
+    int shardIndex;
+    int count;
+  }
+
+  private final int shardIndex;
   private final Runnable pipelineStarter;
   private final IntPredicate isInHandoff;
-  private final IntPredicate ownsSlot;
+  private final IntUnaryOperator slotOwners;
   private final ObjLongConsumer<Operation> resumer;
   private final ScheduledExecutorService eventLoop;
 
@@ -51,17 +73,24 @@ final class HandoffQueue {
   /** By slot, the ordered writes that wait until its count is zero. */
   private final Map<Integer, List<Operation>> blockedWrites = new HashMap<>();
 
+  private final Map<ConnectionSlot, ForwardedWrites> forwardedWrites = new HashMap<>();
+
+  /** Those with waiting writes. */
+  private final Set<ForwardedWrites> awaitedForwards = new HashSet<>();
+
   private long lastExpiryNanos = System.nanoTime();
 
   HandoffQueue(
+      int shardIndex,
       Runnable pipelineStarter,
       IntPredicate isInHandoff,
-      IntPredicate ownsSlot,
+      IntUnaryOperator slotOwners,
       ObjLongConsumer<Operation> resumer,
       ScheduledExecutorService eventLoop) {
     this.pipelineStarter = pipelineStarter;
     this.isInHandoff = isInHandoff;
-    this.ownsSlot = ownsSlot;
+    this.slotOwners = slotOwners;
+    this.shardIndex = shardIndex;
     this.resumer = resumer;
     this.eventLoop = eventLoop;
   }
@@ -70,7 +99,8 @@ final class HandoffQueue {
   boolean tryDeferWrite(Operation write, boolean refused) {
     if (!queuedSlots.get(write.slot)
         && !isInHandoff.test(write.slot)
-        && !isBlocked(write, /* refused= */ false)) {
+        && !isBlocked(write, /* refused= */ false)
+        && findAwaitedForwards(write) == null) {
       return false;
     }
     if (queuedSlots.isEmpty()) {
@@ -111,11 +141,36 @@ final class HandoffQueue {
         supersededWrites, "the replica refused the write, and took a later one of its key");
   }
 
+  /** Counts {@code write} at {@code targetShardIndex} until the returned action runs. */
+  Runnable recordForwarding(Operation write, int targetShardIndex) {
+    ConnectionSlot key = new ConnectionSlot(write);
+    ForwardedWrites forwarded = forwardedWrites.computeIfAbsent(key, _ -> new ForwardedWrites());
+    forwarded.shardIndex = targetShardIndex;
+    forwarded.count++;
+    return () -> {
+      if (--forwarded.count == 0) {
+        forwardedWrites.remove(key);
+        awaitedForwards.remove(forwarded);
+        writes.addAll(forwarded.waitingWrites);
+      }
+    };
+  }
+
+  private @Nullable ForwardedWrites findAwaitedForwards(Operation write) {
+    ForwardedWrites forwarded =
+        forwardedWrites.isEmpty() ? null : forwardedWrites.get(new ConnectionSlot(write));
+    return forwarded != null
+            && (forwarded.shardIndex != slotOwners.applyAsInt(write.slot)
+                || awaitedForwards.contains(forwarded))
+        ? forwarded
+        : null;
+  }
+
   private boolean isBlocked(Operation write, boolean refused) {
     return submittedCounts[write.slot] > 0
         && write.isOrdered()
         && (refused
-            || !ownsSlot.test(write.slot)
+            || slotOwners.applyAsInt(write.slot) != shardIndex
             || (!blockedWrites.isEmpty() && blockedWrites.containsKey(write.slot)));
   }
 
@@ -132,13 +187,17 @@ final class HandoffQueue {
     }
     for (int count = 0; count < MAX_RESUMED_COUNT && canResumeWrite(); count++) {
       Operation write = writes.remove();
-      if (isBlocked(write, /* refused= */ false)) {
+      ForwardedWrites forwarded = findAwaitedForwards(write);
+      if (forwarded != null) {
+        forwarded.waitingWrites.add(write);
+        awaitedForwards.add(forwarded);
+      } else if (isBlocked(write, /* refused= */ false)) {
         blockWrite(write);
       } else {
         resumer.accept(write, nowNanos);
       }
     }
-    if (writes.isEmpty() && blockedWrites.isEmpty()) {
+    if (writes.isEmpty() && blockedWrites.isEmpty() && awaitedForwards.isEmpty()) {
       queuedSlots.clear();
     } else if (canResumeWrite()) {
       eventLoop.execute(this::checkWrites);
@@ -161,6 +220,8 @@ final class HandoffQueue {
         write -> write.deadlineNanos - nowNanos < 2 * EXPIRY_INTERVAL_NANOS;
     List<Operation> lateWrites = new ArrayList<>(removeWrites(writes, isLate));
     blockedWrites.values().forEach(blocked -> lateWrites.addAll(removeWrites(blocked, isLate)));
+    awaitedForwards.forEach(
+        forwarded -> lateWrites.addAll(removeWrites(forwarded.waitingWrites, isLate)));
     rejectWrites(lateWrites, "the slot's handoff outlasted the deadline");
   }
 

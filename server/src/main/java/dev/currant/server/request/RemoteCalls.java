@@ -2,6 +2,7 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
@@ -108,6 +109,7 @@ final class RemoteCalls {
         shardIndex,
         settings,
         selectKind(operation),
+        operation.write ? LeaseGrant.hashKey(operation.key) : 0,
         operation.deadlineNanos,
         reply -> callback.accept(parseOutcome(operation, reply)));
   }
@@ -117,9 +119,7 @@ final class RemoteCalls {
     if (!operation.write) {
       return Kind.READ;
     }
-    return operation.request.settings.local || operation.overlapping
-        ? Kind.ORDERED_WRITE
-        : Kind.WRITE;
+    return operation.isOrdered() ? Kind.ORDERED_WRITE : Kind.WRITE;
   }
 
   /** Its reply sends the next page, with a new default deadline if the shard has answered. */
@@ -218,6 +218,16 @@ final class RemoteCalls {
       Kind kind,
       long deadlineNanos,
       Consumer<Reply> callback) {
+    sendCommand(shardIndex, settings, kind, /* keyHash= */ 0, deadlineNanos, callback);
+  }
+
+  private void sendCommand(
+      int shardIndex,
+      RequestSettings settings,
+      Kind kind,
+      long keyHash,
+      long deadlineNanos,
+      Consumer<Reply> callback) {
     int epoch = slotMaps.get().getHighestEpoch(shardIndex);
     if (epoch > 0) {
       addArgument("EPOCH");
@@ -238,6 +248,7 @@ final class RemoteCalls {
             deadlineNanos,
             reply -> ioExecutor.execute(() -> deliverReply(reply, callback)));
     request.monotonic = settings.monotonic;
+    request.keyHash = keyHash;
     unansweredCount++;
     forwarder.forwardRequest(shardIndex, request);
     writer.clearBytes();

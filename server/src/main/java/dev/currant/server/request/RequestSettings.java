@@ -76,6 +76,7 @@ public final class RequestSettings {
     originClockId = NO_ORIGIN_CLOCK;
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
+    options.awaitsOwnWrites = false;
     options.bulk = false;
     options.backfill = false;
     options.timeoutNanos = DEFAULT_TIMEOUT_NANOS;
@@ -97,6 +98,7 @@ public final class RequestSettings {
     originClockNanos = source.originClockNanos;
     options.confidence = source.options.confidence;
     options.quorum = source.options.quorum;
+    options.awaitsOwnWrites = source.options.awaitsOwnWrites;
     options.bulk = source.options.bulk;
     options.backfill = source.options.backfill;
     options.timeoutNanos = source.options.timeoutNanos;

@@ -135,17 +135,59 @@ final class ForwarderTest {
     assertThat(forwardCommand("CGET", Kind.READ, 100).getErrorCode()).isEqualTo(ErrorCode.DEADLINE);
   }
 
+  @Test
+  void expiredOrderedWriteIsNotSentAgainAfterALaterOneOfItsKey() throws Exception {
+    long offsetNanos = near.clockOffsetNanos + TimeUnit.MINUTES.toNanos(1);
+    // On the router's thread, no probe reply or refusal is handled between the two writes.
+    List<CompletableFuture<Reply>> replies =
+        eventLoop
+            .submit(
+                () -> {
+                  near.clockOffsetNanos = offsetNanos;
+                  far.clockOffsetNanos = offsetNanos;
+                  return List.of(startOrderedWrite("CSET"), startOrderedWrite("CDEL"));
+                })
+            .get();
+
+    replies.get(0).join();
+    assertThat(replies.get(1).join().getText()).isEqualTo("a1");
+    assertThat(near.commandNames.lastIndexOf("CSET")).isLessThan(near.commandNames.indexOf("CDEL"));
+  }
+
+  @Test
+  void orderedWriteDoesNotOvertakeAnAbandonedOneOfItsKey() {
+    far.mode = Mode.REFUSE;
+    near.mode = Mode.UNCONFIRMED;
+    CompletableFuture<Reply> first = startOrderedWrite("CSET");
+    assertThat(forwardRead().getErrorCode()).isEqualTo(ErrorCode.UNKNOWN);
+    near.mode = Mode.ANSWER;
+
+    Reply second = startOrderedWrite("CDEL").join();
+
+    assertThat(second.getErrorCode() == ErrorCode.UNAVAILABLE || first.isDone()).isTrue();
+    assertThat(first.join().getErrorCode()).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(startOrderedWrite("CDEL").join().getText()).isEqualTo("a1");
+  }
+
+  private CompletableFuture<Reply> startOrderedWrite(String name) {
+    return startCommand(name, Kind.ORDERED_WRITE, LONG_TIMEOUT_MILLIS);
+  }
+
   private Reply forwardRead() {
     return forwardCommand("CGET", Kind.READ, LONG_TIMEOUT_MILLIS);
   }
 
   private Reply forwardCommand(String name, Kind kind, long timeoutMillis) {
+    return startCommand(name, kind, timeoutMillis).join();
+  }
+
+  private CompletableFuture<Reply> startCommand(String name, Kind kind, long timeoutMillis) {
     RespWriter writer = new RespWriter();
     writer.writeBulk(name);
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     forwarder.forwardRequest(
         1, new ForwardedRequest(writer.removeBytes(0), 1, kind, deadlineNanos, reply::complete));
-    return reply.orTimeout(60, TimeUnit.SECONDS).join();
+    return reply.orTimeout(60, TimeUnit.SECONDS);
   }
 }

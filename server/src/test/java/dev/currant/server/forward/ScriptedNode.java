@@ -13,6 +13,8 @@ final class ScriptedNode implements AutoCloseable {
   enum Mode {
     ANSWER,
     REFUSE,
+    /** Answers commands with UNKNOWN. */
+    UNCONFIRMED,
     /** Reports DEGRADED, and answers. */
     DEGRADED,
     /** Reports DEGRADED, and answers only probes. */
@@ -79,6 +81,8 @@ final class ScriptedNode implements AutoCloseable {
             reply = "*2\r\n*1\r\n" + reply + "\r\n+token";
           } else if (command.get(2).equals("HEALTH")) {
             reply = getHealthReply();
+          } else if (mode == Mode.UNCONFIRMED) {
+            reply = "-UNKNOWN scripted";
           } else if (command.contains("BEFORE") && getLastOption("BEFORE") <= getShardClock()) {
             reply = "-UNAVAILABLE " + ErrorDetails.EXPIRED_WRITE_PREFIX + getShardClock();
           }

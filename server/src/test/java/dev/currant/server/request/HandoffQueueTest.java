@@ -22,9 +22,10 @@ final class HandoffQueueTest {
   private long lastSequence;
   private final HandoffQueue queue =
       new HandoffQueue(
+          0,
           () -> {},
           _ -> inHandoff,
-          _ -> ownsSlot,
+          _ -> ownsSlot ? 0 : 1,
           (write, _) -> resumedWrites.add(write),
           channel.eventLoop());
   private final Operation first = createWrite(SLOT);
@@ -77,6 +78,23 @@ final class HandoffQueueTest {
     assertThat(rejectedWrites).containsExactly(first);
   }
 
+  @Test
+  void writeOfAReturnedSlotWaitsForTheForwardedWritesOfItsConnection() {
+    queue.recordOutcome(first, /* mayHaveVersion= */ false);
+    Runnable replyListener = queue.recordForwarding(first, 1);
+    Operation returnedWrite = createWrite(SLOT);
+    returnedWrite.request.settings.options.clientId = 1;
+
+    assertThat(queue.tryDeferWrite(second, /* refused= */ false)).isTrue();
+    assertThat(queue.tryDeferWrite(returnedWrite, /* refused= */ false)).isTrue();
+    runChecks();
+    assertThat(resumedWrites).containsExactly(returnedWrite);
+
+    replyListener.run();
+    runChecks();
+    assertThat(resumedWrites).containsExactly(returnedWrite, second);
+  }
+
   private void refuseWrite(Operation write) {
     queue.recordOutcome(write, /* mayHaveVersion= */ false);
     assertThat(queue.tryDeferWrite(write, /* refused= */ true)).isTrue();
@@ -91,7 +109,7 @@ final class HandoffQueueTest {
     RequestSettings settings = new RequestSettings(new SessionToken("cluster", 3));
     settings.local = true;
     KeyRequest request =
-        new KeyRequest(null, null, null, settings) {
+        new KeyRequest(null, null, new KeyOrder(null, null), settings) {
           @Override
           boolean isPlainSet() {
             return false;

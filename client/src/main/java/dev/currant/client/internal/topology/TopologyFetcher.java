@@ -80,6 +80,10 @@ public final class TopologyFetcher {
   private Topology fetchFromNode(
       InetSocketAddress address, @Nullable String region, long deadlineNanos) throws IOException {
     InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+    if (resolved.isUnresolved()) {
+      // During a DNS outage, a node's earlier address is still usable.
+      resolved = address;
+    }
     settings.checkPasswordProtection(resolved);
     try (SocketChannel channel = SocketChannel.open()) {
       Socket socket = channel.socket();
