@@ -10,7 +10,11 @@ public interface BulkWriter extends AutoCloseable {
   /** The deadline of each attempt. No node accepts an attempt later than this after sending. */
   Duration WRITE_DEADLINE = Duration.ofSeconds(20);
 
-  /** Receives the rows that were not confirmed, on the thread that calls the writer. */
+  /**
+   * Receives the rows that were not confirmed, on the thread that calls the writer. It may call the
+   * writer; further failures are then reported after it returns. Adding a row there throws {@link
+   * CurrantException} once the client is closed.
+   */
   @FunctionalInterface
   interface FailureListener {
     /** Reports one row. {@code rowIndex} counts the writer's rows from zero. */

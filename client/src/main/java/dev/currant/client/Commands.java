@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
  * The reads and writes of one session. All methods are thread-safe. Strings are encoded as UTF-8.
  *
  * <p>An asynchronous call never blocks, and reports every failure through its future as a {@link
- * CurrantException}, which a blocking call throws. Do not modify a key or value array before the
- * call completes. Futures complete on an I/O thread, so a dependent action must be short and must
- * not block; see {@link ClientConfig.Builder#setCallbackExecutor}.
+ * CurrantException}, which a blocking call throws. A call copies its key and value arrays before it
+ * returns. Futures complete on an I/O thread, so a dependent action must be short and must not
+ * block; see {@link ClientConfig.Builder#setCallbackExecutor}.
  */
 public interface Commands {
   /** Reads one key. */
