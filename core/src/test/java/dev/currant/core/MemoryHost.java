@@ -46,6 +46,9 @@ final class MemoryHost implements RowStore, CatchUpSource {
   /** While set, no flush completes. */
   boolean diskStalled;
 
+  /** While set, a fetch that starts never ends. */
+  boolean fetchStalled;
+
   /** Runs after each read of a row. */
   Runnable rowReadListener = () -> {};
 
@@ -172,7 +175,9 @@ final class MemoryHost implements RowStore, CatchUpSource {
   /** A donor has nothing to send: the fetches that count precede the first write. */
   @Override
   public Fetch startFetch(int donorIndex, long sinceClock, Listener listener) {
-    tasks.add(() -> listener.completeFetch(0, 0));
+    if (!fetchStalled) {
+      tasks.add(() -> listener.completeFetch(0, 0));
+    }
     return () -> {};
   }
 

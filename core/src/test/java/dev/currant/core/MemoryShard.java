@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
@@ -26,6 +27,9 @@ final class MemoryShard implements Clock {
   /** Applied to each packet on arrival. */
   UnaryOperator<byte[]> packetFilter = UnaryOperator.identity();
 
+  /** Takes the indexes of a sender and a receiver. */
+  BiPredicate<Integer, Integer> isLinkCut = (_, _) -> false;
+
   /** Models the CPU time of a replica thread: further packets wait in its socket. */
   int maxPacketsPerStep = Integer.MAX_VALUE;
 
@@ -36,10 +40,18 @@ final class MemoryShard implements Clock {
   MemoryShard(int writeQuorum, AckHold ackHold, long oneWayMillis, SplittableRandom random) {
     this.oneWayNanos = oneWayMillis * Times.MILLISECOND;
     for (int index = 0; index < 3; index++) {
+      int senderIndex = index;
       sockets.add(new ArrayDeque<>());
       hosts.add(
           new MemoryHost(
-              createConfig(index, writeQuorum, ackHold), this, random.split(), this::sendPacket));
+              createConfig(index, writeQuorum, ackHold),
+              this,
+              random.split(),
+              (receiverIndex, buffer, length) -> {
+                if (!isLinkCut.test(senderIndex, receiverIndex)) {
+                  sendPacket(receiverIndex, buffer, length);
+                }
+              }));
     }
   }
 

@@ -8,6 +8,7 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.InFlightEntry;
 import dev.currant.core.replication.Replicator;
+import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.TokenBucket;
 import dev.currant.core.wire.EntryRecord;
@@ -36,6 +37,11 @@ public final class QuorumReads {
 
   /** Retries included. Each request also takes time on the replica thread of every peer. */
   private static final double MAX_REQUESTS_PER_SECOND = 15_000;
+
+  /** What replies may add to the backlog of a disk that has stopped the streams. */
+  private static final long MAX_BACKLOG_BYTES = 4 << 20;
+
+  private static final long MAX_STREAM_PAUSE_NANOS = 500 * MILLISECOND;
 
   /** {@code onAnswer} gets the mask of the peers that have answered, after each answer. */
   private record Listener(WaitingRead reader, IntConsumer onAnswer) {}
@@ -68,6 +74,7 @@ public final class QuorumReads {
   private final Map<ByteBuffer, QuorumRead> unsentByKey = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<QuorumRead> sentById = new Long2ObjectOpenHashMap<>();
   private final TokenBucket requestBudget = new TokenBucket(0.02);
+  private long backlogBytes;
   private long lastId;
   private long lastSendNanos = Times.DISTANT_PAST;
 
@@ -118,11 +125,39 @@ public final class QuorumReads {
       recordAnswer(read, peer.index);
       return;
     }
+    if (table.findEntry(record.version()) == null && !tryAdmitRecord(record, nowNanos)) {
+      refuseReaders(read);
+      return;
+    }
     replicator.receiveRecord(peer, record, nowNanos);
     // A value too large for a reply arrives in the stream, and a later attempt finds it.
     InFlightEntry inFlight = table.findEntry(record.version());
     if (inFlight != null) {
       inFlight.awaitVisibility(() -> recordAnswer(read, peer.index));
+    }
+  }
+
+  /** A new row waits in memory for the disk, and one too large for a reply for the stream too. */
+  private boolean tryAdmitRecord(EntryRecord record, long nowNanos) {
+    if (local.backlogStartNanos == Times.DISTANT_FUTURE) {
+      backlogBytes = 0;
+      return true;
+    }
+    Payload payload = record.payload();
+    if (payload == null) {
+      return nowNanos - local.backlogStartNanos < MAX_STREAM_PAUSE_NANOS;
+    }
+    backlogBytes += payload.getSizeBytes();
+    return backlogBytes <= MAX_BACKLOG_BYTES;
+  }
+
+  /** The readers get {@code UNAVAILABLE}, and so go to another replica. */
+  private void refuseReaders(QuorumRead read) {
+    sentById.remove(read.id);
+    for (Listener listener : read.listeners) {
+      if (listener.reader().tryClaim()) {
+        listener.reader().reportFailure(/* serving= */ false);
+      }
     }
   }
 

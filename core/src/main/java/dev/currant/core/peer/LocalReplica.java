@@ -11,6 +11,7 @@ import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.TimerQueue;
+import dev.currant.core.time.Times;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The state that all parts of a replica share. Owned by the replica thread, except the state. */
@@ -35,6 +36,9 @@ public final class LocalReplica {
 
   /** The current interval between flushes, and between heartbeats unless the shard is idle. */
   public long batchIntervalNanos;
+
+  /** Since when the disk is too far behind for the streams' entries, or the distant future. */
+  public long backlogStartNanos = Times.DISTANT_FUTURE;
 
   private volatile ReplicaState state = ReplicaState.RECOVERING;
   private boolean diskComplete;

@@ -171,6 +171,8 @@ public final class GroupCommit {
   }
 
   void submitBatchIfDue(FlushListener listener, long nowNanos) {
+    local.backlogStartNanos =
+        isBacklogged() ? Math.min(local.backlogStartNanos, nowNanos) : Times.DISTANT_FUTURE;
     if (getFlushAgeNanos(nowNanos) > SLOW_FLUSH_NANOS) {
       slowUntilNanos = nowNanos + SLOW_FLUSH_MEMORY_NANOS;
     }

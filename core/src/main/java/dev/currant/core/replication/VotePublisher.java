@@ -59,6 +59,10 @@ public final class VotePublisher {
     inFlight.firmNanos = record.firmNanos();
     for (Peer peer : peers.getAllPeers()) {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropPayload() : record);
+      // A peer without a vote sends no record of the entry, and may hear no other voter.
+      if (!peer.isReachableVoter(nowNanos)) {
+        inFlight.waitingPeerMask |= 1 << peer.index;
+      }
     }
     inFlight.waitingPeerMask =
         record.committed() ? 0 : inFlight.waitingPeerMask | peers.getReadReplicaMask();
