@@ -24,7 +24,12 @@ import org.slf4j.LoggerFactory;
 /** The layout of a node's data directory, held under an exclusive lock. */
 final class DataDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_FIELD = "format_version";
+  private static final String FORMAT_VERSION = "2";
+
+  /** Its files are valid in the current format too. */
+  private static final String PREVIOUS_FORMAT_VERSION = "1";
+
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final String DISCARD_FILE = "discard";
@@ -38,6 +43,7 @@ final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lockChannel;
+  private final Properties storedIdentity = new Properties();
 
   DataDirectory(Path root, NodeIdentity identity) throws IOException {
     this.root = root;
@@ -150,34 +156,46 @@ final class DataDirectory implements AutoCloseable {
 
   private void verifyOrWriteIdentity(NodeIdentity identity) throws IOException {
     Map<String, String> expected = new LinkedHashMap<>();
-    expected.put("format_version", FORMAT_VERSION);
+    expected.put(FORMAT_FIELD, FORMAT_VERSION);
     expected.put("cluster_id", identity.clusterId());
     expected.put("node_id", identity.nodeId());
     expected.put("replica_count", Integer.toString(identity.replicaCount()));
     expected.put("write_quorum", Integer.toString(identity.writeQuorum()));
     expected.put("slot_map_hash", Long.toHexString(identity.slotMapHash()));
     Path path = root.resolve(IDENTITY_FILE);
-    Properties stored = new Properties();
     if (!Files.exists(path)) {
-      expected.forEach(stored::setProperty);
-      ByteArrayOutputStream content = new ByteArrayOutputStream();
-      stored.store(content, "Currant data directory. Do not edit.");
-      DurableFiles.writeFileAtomically(path, content.toByteArray());
+      expected.forEach(storedIdentity::setProperty);
+      writeIdentity();
       return;
     }
     try (InputStream input = Files.newInputStream(path)) {
-      stored.load(input);
+      storedIdentity.load(input);
     } catch (IllegalArgumentException error) {
       throw createRefusal("has a malformed identity file: " + error.getMessage());
     }
     for (Map.Entry<String, String> field : expected.entrySet()) {
-      String storedValue = stored.getProperty(field.getKey(), "(none)");
-      if (!storedValue.equals(field.getValue())) {
+      String storedValue = storedIdentity.getProperty(field.getKey(), "(none)");
+      boolean isUpgrade =
+          field.getKey().equals(FORMAT_FIELD) && storedValue.equals(PREVIOUS_FORMAT_VERSION);
+      if (!storedValue.equals(field.getValue()) && !isUpgrade) {
         throw createRefusal(
             "has %s %s, but this node has %s"
                 .formatted(field.getKey(), storedValue, field.getValue()));
       }
     }
+  }
+
+  /** Makes earlier releases refuse the directory, since they ignore some of its files. */
+  void upgradeFormat() throws IOException {
+    if (!FORMAT_VERSION.equals(storedIdentity.setProperty(FORMAT_FIELD, FORMAT_VERSION))) {
+      writeIdentity();
+    }
+  }
+
+  private void writeIdentity() throws IOException {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    storedIdentity.store(content, "Currant data directory. Do not edit.");
+    DurableFiles.writeFileAtomically(root.resolve(IDENTITY_FILE), content.toByteArray());
   }
 
   private DirectoryRefusedException createRefusal(String reason) {

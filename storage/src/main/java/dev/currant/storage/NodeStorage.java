@@ -9,11 +9,11 @@ import dev.currant.core.spi.ReplicaLog;
 import dev.currant.core.spi.RowBatchTransport;
 import dev.currant.core.spi.RowStore;
 import dev.currant.storage.cache.RowPrefetcher;
+import dev.currant.storage.io.DiskSpace;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.log.ChangeReader;
 import dev.currant.storage.log.CompletenessMarker;
-import dev.currant.storage.log.FileFlusher;
 import dev.currant.storage.log.LogRecovery;
 import dev.currant.storage.log.WriteAheadLog;
 import dev.currant.storage.peer.PeerNetwork;
@@ -58,7 +58,7 @@ public final class NodeStorage implements AutoCloseable {
       StorageOptions options,
       NodeIdentity identity,
       Consumer<IOException> failureListener,
-      FileFlusher flusher)
+      StoragePlatform platform)
       throws IOException {
     try {
       DataDirectory directory = addResource(new DataDirectory(options.dataDirectory(), identity));
@@ -68,7 +68,16 @@ public final class NodeStorage implements AutoCloseable {
                   options.markerDirectory(), identity.clusterId(), identity.nodeId()));
       FailureHandler failures =
           new FailureHandler(marker, directory.getDamageReportFile(), failureListener);
-      RowDatabase database = addResource(openDatabase(directory, options.directIo(), failures));
+      DiskSpace diskSpace =
+          platform.diskSpace() != null
+              ? platform.diskSpace()
+              : DiskSpace.findDiskSpace(options.dataDirectory());
+      if (diskSpace.getUsableBytes() < DiskSpace.MAX_RESERVE_BYTES) {
+        freeDiskSpace(directory, diskSpace, options.logRetentionBytes());
+      }
+      directory.upgradeFormat();
+      RowDatabase database =
+          addResource(openDatabase(directory, diskSpace, options.directIo(), failures));
       StorageThreads threads = new StorageThreads(failures);
       rowStore =
           addResource(
@@ -80,7 +89,7 @@ public final class NodeStorage implements AutoCloseable {
                   state -> markForDiscard(directory, state, failures)));
       resources.push(() -> stopThreads(threads, database));
       LogRecovery.RecoveredLog recovered =
-          new LogRecovery(directory.getLogDirectory(), rowStore, marker)
+          new LogRecovery(directory.getLogDirectory(), rowStore, marker, platform.heapBytes())
               .recoverLog(directory::quarantineDirectory);
       recoveredState = recovered.getState();
       WriteAheadLog.Settings settings =
@@ -88,7 +97,7 @@ public final class NodeStorage implements AutoCloseable {
               directory.getLogDirectory(),
               options.logRetentionBytes(),
               options.logRetentionNanos(),
-              flusher);
+              platform.flusher());
       log = new WriteAheadLog(settings, recovered, rowStore, marker, failures);
       resources.push(() -> closeLog(failures, threads, database));
       peerServices =
@@ -120,10 +129,10 @@ public final class NodeStorage implements AutoCloseable {
       StorageOptions options, NodeIdentity identity, Consumer<IOException> failureListener)
       throws IOException {
     try {
-      return new NodeStorage(options, identity, failureListener, FileFlusher.FDATASYNC);
+      return new NodeStorage(options, identity, failureListener, StoragePlatform.DEFAULT);
     } catch (CorruptDatabaseException error) {
       // The failed attempt left a damage report, so this one starts with an empty database.
-      return new NodeStorage(options, identity, failureListener, FileFlusher.FDATASYNC);
+      return new NodeStorage(options, identity, failureListener, StoragePlatform.DEFAULT);
     }
   }
 
@@ -244,7 +253,8 @@ public final class NodeStorage implements AutoCloseable {
   private void deleteOutdatedData(DataDirectory directory, StorageThreads threads)
       throws IOException {
     while (threads.sleepUnlessStopping(REBUILD_CHECK_INTERVAL_NANOS)) {
-      if (log.getInstalledThrough() > recoveredState.purgeState().voterClock()) {
+      if (log.getInstalledThrough() > recoveredState.purgeState().voterClock()
+          || peerServices.hasMetFullDisk()) {
         DurableFiles.deleteDirectory(directory.getOutdatedDirectory());
         return;
       }
@@ -256,17 +266,37 @@ public final class NodeStorage implements AutoCloseable {
     return resource;
   }
 
+  /** Opening the database and the log writes files, so this comes first on a full disk. */
+  private static void freeDiskSpace(
+      DataDirectory directory, DiskSpace diskSpace, long logRetentionBytes) throws IOException {
+    DurableFiles.deleteDirectory(directory.getImportDirectory());
+    if (!Files.exists(directory.getDatabaseDirectory())
+        || Files.exists(directory.getDamageReportFile())) {
+      return;
+    }
+    try (RowDatabase database =
+        RowDatabase.openReadOnly(directory.getDatabaseDirectory(), diskSpace)) {
+      database.deleteUnfinishedFiles();
+      LogRecovery.trimClosedLog(directory.getLogDirectory(), logRetentionBytes, database);
+    } catch (IOException error) {
+      LOG.warn("Cannot free disk space before the start: {}", error.getMessage());
+    }
+  }
+
   private static RowDatabase openDatabase(
-      DataDirectory directory, boolean directIo, FailureHandler failures) throws IOException {
+      DataDirectory directory, DiskSpace diskSpace, boolean directIo, FailureHandler failures)
+      throws IOException {
     if (!Files.exists(directory.getDamageReportFile())) {
       try {
-        return RowDatabase.openDatabase(directory.getDatabaseDirectory(), directIo, failures);
+        return RowDatabase.openDatabase(
+            directory.getDatabaseDirectory(), diskSpace, directIo, failures);
       } catch (CorruptDatabaseException error) {
         LOG.error("The database is damaged: {}", error.getMessage());
       }
     }
     directory.quarantineDirectory(directory.getDatabaseDirectory());
-    return RowDatabase.openDatabase(directory.getDatabaseDirectory(), directIo, failures);
+    return RowDatabase.openDatabase(
+        directory.getDatabaseDirectory(), diskSpace, directIo, failures);
   }
 
   private void closeLog(FailureHandler failures, StorageThreads threads, RowDatabase database)

@@ -41,9 +41,24 @@ class DataDirectoryTest extends SingleNodeFixture {
     node.close();
     Path identity = node.dataDirectory.resolve("identity");
     Files.writeString(
-        identity, Files.readString(identity).replace("format_version=1", "format_version=2"));
+        identity, Files.readString(identity).replace("format_version=2", "format_version=3"));
 
-    assertRefused(TestNode.createIdentity("a0"), "format_version 2");
+    assertRefused(TestNode.createIdentity("a0"), "format_version 3");
+  }
+
+  @Test
+  void upgradesThePreviousFormatSoThatEarlierReleasesRefuseIt() throws IOException {
+    node.openStorage();
+    node.saveKeys(0, 10, 10);
+    node.close();
+    Path identity = node.dataDirectory.resolve("identity");
+    Files.writeString(
+        identity, Files.readString(identity).replace("format_version=2", "format_version=1"));
+
+    node.openStorage();
+
+    assertThat(node.computeDigest()).startsWith("10:");
+    assertThat(identity).content().contains("format_version=2", "node_id=a0");
   }
 
   @Test

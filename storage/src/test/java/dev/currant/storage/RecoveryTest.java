@@ -45,6 +45,26 @@ class RecoveryTest extends SingleNodeFixture {
   }
 
   @Test
+  void logWhosePendingEntriesExceedTheHeapKeepsTheOldestAndIsQuarantined() throws IOException {
+    node.heapBytes = 1 << 20;
+    node.openStorage();
+    List<Entry> pending = node.createEntries(0, 2000, 1000);
+    List<Entry> committed = node.createEntries(2000, 1, 10);
+    appendBatch(new LogBatch(9000, 5, 9000, true, pending, committed));
+
+    for (int start = 0; start < 2; start++) {
+      node.restartStorage();
+      assertThat(getState().diskComplete()).isFalse();
+      assertThat(getState().visibleThrough()).isEqualTo(5);
+      assertThat(getState().pendingEntries()).hasSizeBetween(100, 200);
+      assertThat(getState().pendingEntries().getFirst().getVersion())
+          .isEqualTo(pending.getFirst().getVersion());
+      assertThat(node.readRow(2000).valueLength).isEqualTo(10);
+    }
+    assertThat(DurableFiles.listFiles(node.dataDirectory, ".damaged")).hasSize(1);
+  }
+
+  @Test
   void lastBatchDecidesCompleteness() throws IOException {
     node.openStorage();
     appendBatch(new LogBatch(20, 5, 20, false, List.of(), List.of()));

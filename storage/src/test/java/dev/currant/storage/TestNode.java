@@ -10,6 +10,7 @@ import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.storage.io.DiskSpace;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.log.FileFlusher;
 import dev.currant.storage.peer.PeerNetwork;
@@ -44,6 +45,8 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   boolean directIo;
   int repairRowsPerSecond;
   FileFlusher flusher = FileFlusher.FDATASYNC;
+  DiskSpace diskSpace;
+  long heapBytes = StoragePlatform.DEFAULT.heapBytes();
   NodeStorage storage;
   CatchUpSource catchUpSource;
   CompletableFuture<IOException> failure;
@@ -117,10 +120,11 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
   void openStorage() throws IOException {
     failure = new CompletableFuture<>();
     NodeIdentity identity = createIdentity(nodeId);
+    StoragePlatform platform = new StoragePlatform(flusher, diskSpace, heapBytes);
     storage =
-        flusher.equals(FileFlusher.FDATASYNC)
+        platform.equals(StoragePlatform.DEFAULT)
             ? NodeStorage.openStorage(createOptions(), identity, failure::complete)
-            : new NodeStorage(createOptions(), identity, failure::complete, flusher);
+            : new NodeStorage(createOptions(), identity, failure::complete, platform);
     visibleThrough = storage.getRecoveredState().visibleThrough();
     purgeState = storage.getRecoveredState().purgeState();
     clock.accumulateAndGet(storage.getRecoveredState().clock(), Math::max);

@@ -39,8 +39,12 @@ public final class CompletenessMarker implements AutoCloseable {
   private final MemorySegment memory;
   private boolean writable = true;
 
-  /** If the marker cannot be kept safely, logs why and proves nothing. */
-  public CompletenessMarker(Path directory, String clusterId, String nodeId) {
+  /**
+   * If the marker cannot be kept safely, logs why and proves nothing.
+   *
+   * @throws IOException if an earlier marker may exist, and can be neither updated nor deleted
+   */
+  public CompletenessMarker(Path directory, String clusterId, String nodeId) throws IOException {
     String name = clusterId.length() + ":" + clusterId + ":" + nodeId;
     Path path = directory.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + ".marker");
     MemorySegment mapped;
@@ -48,12 +52,13 @@ public final class CompletenessMarker implements AutoCloseable {
       createPrivateDirectory(directory);
       mapped = mapFile(path, arena);
     } catch (IOException | UnsupportedOperationException error) {
+      if (Files.isDirectory(directory) && !Files.notExists(path, NOFOLLOW_LINKS)) {
+        deleteOutdatedMarker(path);
+      }
       LOG.warn(
           "Cannot keep a marker in marker_directory {}, so each restart needs more peers: {}",
           directory,
           error.toString());
-      // An outdated marker would later prove a copy of the data directory from before this start.
-      var _ = path.toFile().delete();
       mapped = arena.allocate(FILE_BYTES, Long.BYTES);
     }
     memory = mapped;
@@ -87,6 +92,17 @@ public final class CompletenessMarker implements AutoCloseable {
   public synchronized void close() {
     writable = false;
     arena.close();
+  }
+
+  /** It would later prove a copy of the data directory from before this start complete. */
+  private static void deleteOutdatedMarker(Path path) throws IOException {
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException error) {
+      throw new IOException(
+          "cannot update or delete " + path + "; make marker_directory writable for this user only",
+          error);
+    }
   }
 
   private static MemorySegment mapFile(Path path, Arena arena) throws IOException {

@@ -74,10 +74,7 @@ final class LogIndex {
       return null;
     }
     long lastClock = segments.get(1).segment().previousClock();
-    boolean removable =
-        lastClock <= clock
-            && lastClock <= durableBatch.visibleThrough()
-            && lastClock < durableBatch.oldestPendingClock();
+    boolean removable = lastClock <= clock && lastClock < durableBatch.oldestPendingClock();
     return removable ? segments.removeFirst() : null;
   }
 }

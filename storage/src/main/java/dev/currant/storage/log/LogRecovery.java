@@ -58,18 +58,48 @@ public final class LogRecovery {
   /** Distinguishes a database that belongs to the log from a newly created one. */
   private static final long INITIAL_CHECKPOINT_CLOCK = 1;
 
+  /** The replica copies a pending entry to the log and twice to each stream, and needs headroom. */
+  private static final int PENDING_COPY_COUNT = 8;
+
   private final Path directory;
   private final Path replacementDirectory;
   private final CachedRowStore rowStore;
   private final RowDatabase database;
   private final CompletenessMarker marker;
+  private final long maxPendingBytes;
+  private long pendingBytes;
+  private boolean omitsPendingEntries;
 
-  public LogRecovery(Path directory, CachedRowStore rowStore, CompletenessMarker marker) {
+  public LogRecovery(
+      Path directory, CachedRowStore rowStore, CompletenessMarker marker, long maxPendingBytes) {
+    this.maxPendingBytes = maxPendingBytes;
     this.directory = directory;
     this.replacementDirectory = directory.resolveSibling(directory.getFileName() + ".new");
     this.rowStore = rowStore;
     this.database = rowStore.getDatabase();
     this.marker = marker;
+  }
+
+  /**
+   * Applies the size limits of the log without writing a file, so that a node on a full disk gets
+   * the space that its start needs. {@code database} may be read-only.
+   */
+  public static void trimClosedLog(Path directory, long retentionBytes, RowDatabase database)
+      throws IOException {
+    SpareSegments.deleteSpares(directory);
+    long checkpointClock = database.readNumber(Metadata.CHECKPOINT_CLOCK);
+    LogScan scan = LogScan.scanLog(directory, checkpointClock, LogRetention.BASE_RETENTION_BYTES);
+    // After damage, every batch from the last trusted one on stays for the recovery.
+    LogIndex index = new LogIndex(scan.getSegments(), scan.getLastBatchBeforeDamage());
+    long sizeBytes = scan.getSegments().isEmpty() ? 0 : index.getView().getBytesAfter(0);
+    while (sizeBytes > retentionBytes || LogRetention.isDiskShort(sizeBytes, database)) {
+      LogIndex.SizedSegment removed = index.removeOldestSegment(checkpointClock);
+      if (removed == null) {
+        return;
+      }
+      SpareSegments.deleteSegment(removed.segment().path());
+      sizeBytes -= removed.sizeBytes();
+    }
   }
 
   /** Safe to interrupt at any step and run again. */
@@ -90,6 +120,11 @@ public final class LogRecovery {
 
     LogBatchHeader trustedBatch = scan.getLastBatchBeforeDamage();
     List<Entry> pendingEntries = replayLog(scan, checkpointClock, trustedBatch);
+    if (damage == null && omitsPendingEntries) {
+      damage = "its pending entries exceed the limit of " + maxPendingBytes + " bytes of heap";
+      diskComplete = false;
+      marker.recordClock(0);
+    }
     long visibleThrough =
         Math.max(
             lacksRows ? 0 : trustedBatch.visibleThrough(),
@@ -115,6 +150,7 @@ public final class LogRecovery {
       database.raiseNumber(
           Metadata.CHECKPOINT_CLOCK, Math.max(INITIAL_CHECKPOINT_CLOCK, scan.getLastClock()));
     }
+    LogScan.clearFullScanRequest(directory);
     rowStore.getLogBinding().bindLog(directory);
     if (needsCheckpoint) {
       database.flushMemtables();
@@ -175,7 +211,7 @@ public final class LogRecovery {
           long clock = record.getHeader().clock();
           if (clock >= trustedBatch.oldestPendingClock()) {
             for (Entry entry : EntryCodec.readEntries(record.getPendingEntries())) {
-              pendingEntries.put(new EntryId(entry), entry);
+              addPendingEntry(entry, pendingEntries);
             }
           }
           if (clock >= firstClock) {
@@ -192,11 +228,30 @@ public final class LogRecovery {
     return List.copyOf(pendingEntries.values());
   }
 
-  private static void removePendingEntries(
-      List<Entry> entries, Map<EntryId, Entry> pendingEntries) {
-    if (!pendingEntries.isEmpty()) {
-      entries.forEach(entry -> pendingEntries.remove(new EntryId(entry)));
+  /** Keeps the oldest entries. A replica logs its recovered votes before any other entry. */
+  private void addPendingEntry(Entry entry, Map<EntryId, Entry> pendingEntries) {
+    EntryId id = new EntryId(entry);
+    if (pendingEntries.containsKey(id)) {
+      return;
     }
+    if (pendingBytes < maxPendingBytes) {
+      pendingEntries.put(id, entry);
+      pendingBytes += computeHeapBytes(entry);
+    } else {
+      omitsPendingEntries = true;
+    }
+  }
+
+  private void removePendingEntries(List<Entry> entries, Map<EntryId, Entry> pendingEntries) {
+    for (Entry entry : entries) {
+      if (!pendingEntries.isEmpty() && pendingEntries.remove(new EntryId(entry)) != null) {
+        pendingBytes -= computeHeapBytes(entry);
+      }
+    }
+  }
+
+  private static long computeHeapBytes(Entry entry) {
+    return (long) PENDING_COPY_COUNT * entry.getSizeBytes();
   }
 
   private void installEntries(List<Entry> entries) throws IOException {

@@ -48,6 +48,14 @@ public final class LogReplay {
     return view.getDeletedThrough();
   }
 
+  /** Returns the clock after which the log has every committed entry that this disk may claim. */
+  public long getFloorClock() {
+    // A log that was replaced after damage starts later than any snapshot of this disk reaches.
+    return view.segments().getFirst().segment().sequence() == 0
+        ? Math.min(getDeletedThrough(), getVisibleThrough())
+        : getDeletedThrough();
+  }
+
   /** Returns an upper bound on the size of the batches after {@code clock}. */
   public long getBytesAfter(long clock) {
     return view.getBytesAfter(clock);

@@ -2,9 +2,8 @@ package dev.currant.storage.log;
 
 import dev.currant.storage.rows.CachedRowStore;
 import dev.currant.storage.rows.Metadata;
+import dev.currant.storage.rows.RowDatabase;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 
 /** Takes checkpoints, which bound the work of recovery, and deletes old segments. Thread-safe. */
 final class LogRetention {
@@ -21,17 +20,13 @@ final class LogRetention {
   /** While a peer imports a snapshot, the log may grow to this multiple of its base size. */
   private static final int PINNED_RETENTION_FACTOR = 16;
 
-  private static final long PIN_TIMEOUT_NANOS = 30_000_000_000L;
-
   private final LogIndex index;
   private final SpareSegments spares;
   private final CachedRowStore rowStore;
   private final WriteAheadLog.Settings settings;
   private final long baseBytes;
-  private final FileStore fileStore;
+  private final LogPins pins = new LogPins();
   private volatile long checkpointClock;
-  private long pinnedClock = Long.MAX_VALUE;
-  private long pinRenewalNanos;
 
   LogRetention(
       LogIndex index,
@@ -44,14 +39,11 @@ final class LogRetention {
     this.rowStore = rowStore;
     this.settings = settings;
     this.baseBytes = Math.min(BASE_RETENTION_BYTES, settings.retentionBytes());
-    this.fileStore = Files.getFileStore(settings.directory());
     this.checkpointClock = rowStore.getDatabase().readNumber(Metadata.CHECKPOINT_CLOCK);
   }
 
-  /** Keeps the batches after {@code clock} until the pin is no longer renewed. */
-  synchronized void pinLog(long clock) {
-    pinnedClock = Math.min(getPinnedClock(), clock);
-    pinRenewalNanos = System.nanoTime();
+  LogPins getPins() {
+    return pins;
   }
 
   /** One thread calls this. */
@@ -60,20 +52,26 @@ final class LogRetention {
     long maxBytes =
         rowStore.isLoading() ? MAX_LOADED_BYTES_BETWEEN_CHECKPOINTS : MAX_BYTES_BETWEEN_CHECKPOINTS;
     if (view.getBytesAfter(checkpointClock) > Math.min(maxBytes, baseBytes / 2)
-        || view.getSegmentsAfter(checkpointClock).size() > BASE_SEGMENT_COUNT / 2) {
+        || view.getSegmentsAfter(checkpointClock).size() > BASE_SEGMENT_COUNT / 2
+        || (view.getSegmentsAfter(checkpointClock).size() > 1
+            && isDiskShort(2 * view.getBytesAfter(checkpointClock), rowStore.getDatabase()))) {
       writeCheckpoint();
     }
     long sizeBytes = view.getBytesAfter(0);
     long expiredClock = view.durableBatch().clock() - settings.retentionNanos();
     for (int count = view.segments().size(); ; count--) {
       long removableClock = purgeBound;
-      if (sizeBytes > settings.retentionBytes() || isDiskShort(sizeBytes)) {
+      boolean exceedsHardLimit =
+          sizeBytes > Math.max(settings.retentionBytes(), PINNED_RETENTION_FACTOR * baseBytes)
+              || isDiskShort(sizeBytes, rowStore.getDatabase());
+      if (sizeBytes > settings.retentionBytes() || exceedsHardLimit) {
         removableClock = Long.MAX_VALUE;
       } else if (sizeBytes > baseBytes || count > BASE_SEGMENT_COUNT) {
         removableClock = Math.max(purgeBound, expiredClock);
       }
-      if (sizeBytes <= Math.max(settings.retentionBytes(), PINNED_RETENTION_FACTOR * baseBytes)) {
-        removableClock = Math.min(removableClock, getPinnedClock());
+      if (!exceedsHardLimit) {
+        long neededClock = Math.min(pins.getLowestClock(), view.durableBatch().visibleThrough());
+        removableClock = Math.min(removableClock, neededClock);
       }
       LogIndex.SizedSegment removed =
           index.removeOldestSegment(Math.min(checkpointClock, removableClock));
@@ -85,10 +83,13 @@ final class LogRetention {
     }
   }
 
-  /** Leaves as much free space as the log has, and room to compact all rows. */
-  private boolean isDiskShort(long logBytes) throws IOException {
-    return logBytes > baseBytes
-        && fileStore.getUsableSpace() < logBytes + rowStore.getDatabase().getSizeBytes();
+  /**
+   * The log leaves as much free space as it takes, which covers a flush of its rows. Above the base
+   * size it also leaves room to compact all rows.
+   */
+  static boolean isDiskShort(long logBytes, RowDatabase database) throws IOException {
+    long compactionBytes = logBytes > BASE_RETENTION_BYTES ? database.getSizeBytes() : 0;
+    return database.getDiskSpace().getUsableBytes() < logBytes + compactionBytes;
   }
 
   void writeCheckpoint() throws IOException {
@@ -102,9 +103,5 @@ final class LogRetention {
       rowStore.getDatabase().flushMemtables();
       checkpointClock = batch.clock();
     }
-  }
-
-  private synchronized long getPinnedClock() {
-    return System.nanoTime() - pinRenewalNanos < PIN_TIMEOUT_NANOS ? pinnedClock : Long.MAX_VALUE;
   }
 }

@@ -62,7 +62,7 @@ final class LogScan {
     for (long sizeBytes = 0; skippedCount > 0 && sizeBytes <= verifiedBytes; ) {
       sizeBytes += Files.size(paths.get(--skippedCount));
     }
-    if (!Files.deleteIfExists(directory.resolve(FULL_SCAN_FILE)) && skippedCount > 0) {
+    if (!Files.exists(directory.resolve(FULL_SCAN_FILE)) && skippedCount > 0) {
       LogScan scan = new LogScan(directory, skippedCount);
       if (scan.damage == null
           && scan.segments.get(skippedCount).previousClock()
@@ -73,9 +73,13 @@ final class LogScan {
     return new LogScan(directory, 0);
   }
 
-  /** Makes the next scan verify every record. */
+  /** Makes the next recovery verify every record. */
   static void requestFullScan(Segment damagedSegment) throws IOException {
     Files.writeString(damagedSegment.path().resolveSibling(FULL_SCAN_FILE), "");
+  }
+
+  static void clearFullScanRequest(Path directory) throws IOException {
+    Files.deleteIfExists(directory.resolve(FULL_SCAN_FILE));
   }
 
   PurgeState getPurgeState() {

@@ -25,6 +25,9 @@ final class SpareSegments {
   private static final long SHRINK_NANOS = 300_000_000_000L;
   private static final int ZERO_BYTES_PER_FLUSH = 256 << 10;
 
+  /** This many segments fit into the retention, and into the free space. */
+  private static final int MIN_SEGMENT_COUNT = 8;
+
   /** If a segment of the largest size fills this fast, zeros would double the disk's load. */
   private static final long BULK_LOAD_NANOS = 1_000_000_000L;
 
@@ -39,7 +42,12 @@ final class SpareSegments {
 
   SpareSegments(Path directory, long retentionBytes) throws IOException {
     this.directory = directory;
-    this.maxSizeBytes = Math.clamp(retentionBytes / 8, MIN_SIZE_BYTES, MAX_SIZE_BYTES);
+    this.maxSizeBytes =
+        Math.clamp(retentionBytes / MIN_SEGMENT_COUNT, MIN_SIZE_BYTES, MAX_SIZE_BYTES);
+    deleteSpares(directory);
+  }
+
+  static void deleteSpares(Path directory) throws IOException {
     for (Path leftover : DurableFiles.listFiles(directory, DurableFiles.TEMPORARY_SUFFIX)) {
       Files.delete(leftover);
     }
@@ -71,25 +79,29 @@ final class SpareSegments {
       DurableFiles.renameFile(path, target);
       retired.set(target);
     } else {
-      Files.delete(path);
-      // Deletions must become durable in order, or recovery would find a gap.
-      DurableFiles.syncPath(directory);
+      deleteSegment(path);
     }
   }
 
+  /** Deletions must become durable in order, or recovery would find a gap. */
+  static void deleteSegment(Path path) throws IOException {
+    Files.delete(path);
+    DurableFiles.syncParentDirectory(path);
+  }
+
   /** One thread calls this. */
-  void prepareSpare() throws IOException {
+  void prepareSpare(long usableBytes) throws IOException {
     if (spare.get() == null) {
       Path recycled = retired.getAndSet(null);
-      spare.set(recycled != null ? recycled : writeZeroedFile());
+      spare.set(recycled != null ? recycled : writeZeroedFile(usableBytes));
     }
   }
 
   /** During a bulk load, the file is sparse. */
-  private Path writeZeroedFile() throws IOException {
+  private Path writeZeroedFile(long usableBytes) throws IOException {
     Path path = directory.resolve("spare-" + fileCount++ + DurableFiles.TEMPORARY_SUFFIX);
     ByteBuffer zeros = ByteBuffer.allocate(ZERO_BYTES_PER_FLUSH);
-    long endOffset = sizeBytes;
+    long endOffset = Math.clamp(usableBytes / MIN_SEGMENT_COUNT, MIN_SIZE_BYTES, sizeBytes);
     try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING)) {
       // Small flushes keep this file from delaying a batch behind one large write.
       long startOffset = bulkLoading ? Math.max(0, endOffset - ZERO_BYTES_PER_FLUSH) : 0;

@@ -3,6 +3,7 @@ package dev.currant.storage.log;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.ReplicaLog;
+import dev.currant.storage.io.DiskSpace;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.io.TimeSlices;
 import dev.currant.storage.rows.CachedRowStore;
@@ -33,6 +34,7 @@ public final class WriteAheadLog implements ReplicaLog {
   private final CompletenessMarker marker;
   private final Consumer<IOException> failureListener;
   private final StorageThreads threads;
+  private final DiskSpace diskSpace;
   private final LogIndex index;
   private final SpareSegments spares;
   private final LogRetention retention;
@@ -60,6 +62,7 @@ public final class WriteAheadLog implements ReplicaLog {
     this.marker = marker;
     this.failureListener = failureListener;
     threads = new StorageThreads(failureListener);
+    diskSpace = rowStore.getDatabase().getDiskSpace();
     purgeState = recovered.getState().purgeState();
     LogScan scan = recovered.getScan();
     List<Segment> segments = scan.getSegments();
@@ -105,9 +108,8 @@ public final class WriteAheadLog implements ReplicaLog {
     return index.getView().installedBatch().visibleThrough();
   }
 
-  /** Keeps the batches after {@code clock} for a while; call it again to keep them longer. */
-  public void pinLog(long clock) {
-    retention.pinLog(clock);
+  public LogPins getPins() {
+    return retention.getPins();
   }
 
   /** Flushes the installed rows, so that the next start has nothing to replay. */
@@ -226,7 +228,7 @@ public final class WriteAheadLog implements ReplicaLog {
         !threads.isStopping();
         spareSignal.acquireUninterruptibly()) {
       try {
-        spares.prepareSpare();
+        spares.prepareSpare(diskSpace.getUsableBytes());
       } catch (IOException error) {
         throw describeFailure(error);
       }

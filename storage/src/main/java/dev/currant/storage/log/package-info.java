@@ -16,7 +16,8 @@
  * start replays only what follows it.
  *
  * <p>The oldest segment is deleted when the log exceeds {@code log_retention_mb} or 256 segments.
- * It stays if it follows the checkpoint or the node's own {@code visibleThrough}, or holds an entry
- * that is still pending. While a peer catches up, the log may grow to 16 times its retention.
+ * It stays if it follows the checkpoint, or holds an entry that is still pending. While a peer
+ * catches up or the node's own {@code visibleThrough} lags, the log may grow to 16 times its
+ * retention, up to 16 GiB, but not beyond the free space that remains.
  */
 package dev.currant.storage.log;

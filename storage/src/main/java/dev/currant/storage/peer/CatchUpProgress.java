@@ -19,6 +19,7 @@ final class CatchUpProgress {
   private long lastReportNanos;
   private long receivedBytes;
   private long receivedRows;
+  private boolean hasMetFullDisk;
 
   /** The units are slots for a snapshot and bytes for a replay. */
   synchronized void startPhase(String name, int donor, long alreadyDoneUnits, long allUnits) {
@@ -41,6 +42,14 @@ final class CatchUpProgress {
           "Catching up by {} from replica {}: {}% done, {} rows received, about {} s left",
           phase, donorIndex, getPercent(), receivedRows, estimateSecondsLeft());
     }
+  }
+
+  synchronized void recordFullDisk() {
+    hasMetFullDisk = true;
+  }
+
+  synchronized boolean hasMetFullDisk() {
+    return hasMetFullDisk;
   }
 
   synchronized void finishFetch() {

@@ -20,6 +20,8 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Answers the requests of peers that catch up or compare rows. Thread-safe. */
 final class Donor {
@@ -36,6 +38,7 @@ final class Donor {
   private final ReplicaAccess replica;
   private final MoveDonor moveDonor;
   private final RepairCursor repairCursor;
+  private final Map<FrameConnection, Long> unconfirmedTransfers = new ConcurrentHashMap<>();
 
   /** Identifies this incarnation's log, in which a peer may resume an interrupted replay. */
   private final long resumeId = new SecureRandom().nextLong();
@@ -57,9 +60,11 @@ final class Donor {
   void answerRequest(Frame request, FrameConnection connection) throws IOException {
     ByteBuffer payload = request.payload();
     switch (request.type()) {
-      case REPLAY_REQUEST -> sendReplay(payload, connection);
-      case SNAPSHOT_REQUEST ->
-          sendSnapshot(payload.getLong(), payload.getLong(), (int) payload.getLong(), connection);
+      case REPLAY_REQUEST, SNAPSHOT_REQUEST -> continueTransfer(request, connection);
+      case SNAPSHOT_RECEIVED -> {
+        unconfirmedTransfers.remove(connection);
+        connection.sendNumbers(FrameType.SNAPSHOT_RECEIVED);
+      }
       case DIGEST_REQUEST -> sendDigest(readRange(payload), payload, connection);
       case REPAIR_REQUEST -> sendNewerRows(readRange(payload), payload, connection);
       case HOT_KEYS_REQUEST ->
@@ -73,6 +78,28 @@ final class Donor {
     }
   }
 
+  /** Releases the log that a move's follower or a failed snapshot on {@code connection} pinned. */
+  void recordDisconnection(FrameConnection connection) {
+    log.getPins().releasePin(connection);
+    Long transferId = unconfirmedTransfers.remove(connection);
+    if (transferId != null) {
+      log.getPins().releasePin(transferId);
+    }
+  }
+
+  private void continueTransfer(Frame request, FrameConnection connection) throws IOException {
+    ByteBuffer payload = request.payload();
+    long transferId = payload.getLong();
+    unconfirmedTransfers.put(connection, transferId);
+    if (request.type() == FrameType.REPLAY_REQUEST) {
+      sendReplay(transferId, payload, connection);
+      unconfirmedTransfers.remove(connection);
+    } else {
+      sendSnapshot(
+          transferId, payload.getLong(), payload.getLong(), (int) payload.getLong(), connection);
+    }
+  }
+
   private void receiveBatch(ByteBuffer payload) throws ProtocolException {
     try {
       replica.stageBatch(payload.getLong(), RowBatch.decodeFrom(payload));
@@ -81,7 +108,8 @@ final class Donor {
     }
   }
 
-  private void sendReplay(ByteBuffer request, FrameConnection connection) throws IOException {
+  private void sendReplay(long transferId, ByteBuffer request, FrameConnection connection)
+      throws IOException {
     long sinceClock = request.getLong();
     boolean resumes = request.getLong() == resumeId;
     long resumeClock = request.getLong();
@@ -89,10 +117,8 @@ final class Donor {
     long readerClock = request.getLong();
     long startClock = resumes ? Math.max(sinceClock, resumeClock) : sinceClock;
     LogReplay replay = log.openReplay();
-    // A log that was replaced after damage starts later than any snapshot of this disk reaches.
-    long logFloor = Math.min(replay.getDeletedThrough(), replay.getVisibleThrough());
-    long requiredClock =
-        Math.max(Math.max(logFloor, readerClock), importProgress.getMinimumClock());
+    long logFloor = replay.getFloorClock();
+    long requiredClock = Math.max(readerClock, importProgress.getMinimumClock());
     RowDatabase database = rowStore.getDatabase();
     long storeBytes = database.getSizeBytes();
     long maxReplayBytes = Math.max(MIN_SNAPSHOT_REPLAY_BYTES, storeBytes / SNAPSHOT_SPEED_RATIO);
@@ -100,11 +126,12 @@ final class Donor {
       long clock = Math.min(replay.findClockWithin(maxReplayBytes), log.getInstalledThrough());
       requiredClock = Math.max(requiredClock, clock);
     }
-    if (sinceClock < requiredClock) {
-      log.pinLog(requiredClock);
+    if (sinceClock < requiredClock || startClock < logFloor) {
       connection.sendNumbers(
           FrameType.SNAPSHOT_REQUIRED,
-          requiredClock,
+          resumeId,
+          logFloor,
+          Math.max(requiredClock, logFloor),
           RowCodec.getSlot(database.findFirstPosition()),
           RowCodec.getSlot(database.findLastPosition()),
           storeBytes);
@@ -116,23 +143,25 @@ final class Donor {
     for (Entry row : getManifest().getControlRows()) {
       sender.addEntry(row);
     }
-    log.pinLog(startClock);
+    log.getPins().movePin(transferId, startClock);
     replay.visitBatches(
         startClock,
         (clock, entries) -> {
-          log.pinLog(clock);
+          log.getPins().movePin(transferId, clock);
           sender.addBatch(clock, entries);
         });
+    log.getPins().releasePin(transferId);
     sender.finishRows(replay.getVisibleThrough());
   }
 
-  private void sendSnapshot(long firstSlot, long endSlot, int moveEpoch, FrameConnection connection)
+  private void sendSnapshot(
+      long transferId, long firstSlot, long endSlot, int moveEpoch, FrameConnection connection)
       throws IOException {
     if (firstSlot < 0 || firstSlot >= endSlot || endSlot > Slots.SLOT_COUNT) {
       throw new ProtocolException("invalid slot range " + firstSlot + " to " + endSlot);
     }
     long visibleThrough = Math.max(log.getInstalledThrough(), importProgress.getMinimumClock());
-    log.pinLog(visibleThrough);
+    log.getPins().pinLog(transferId, visibleThrough);
     SlotManifest manifest = getManifest();
     if (moveEpoch != SnapshotOrigin.OWN_SHARD) {
       moveDonor.requireDonor(moveEpoch);
@@ -157,7 +186,7 @@ final class Donor {
                 requireManifest(manifest);
               }
               if (++rowCount[0] % ROWS_PER_PIN_RENEWAL == 0) {
-                log.pinLog(visibleThrough);
+                log.getPins().pinLog(transferId, visibleThrough);
               }
               row.writeRow(sender.reserveRow(row.getSizeBytes()));
               return true;

@@ -120,6 +120,7 @@ final class DonorServer implements AutoCloseable {
       reportError(connection, error);
     } finally {
       finished.set(true);
+      donor.recordDisconnection(connection);
       connections.closeConnection(connection);
     }
   }

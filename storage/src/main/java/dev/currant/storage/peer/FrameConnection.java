@@ -34,7 +34,7 @@ final class FrameConnection implements AutoCloseable {
   private static final int SILENCE_TIMEOUT_MILLIS = 1200;
 
   private static final Logger LOG = LoggerFactory.getLogger(FrameConnection.class);
-  private static final long PROTOCOL_VERSION = 1;
+  private static final long PROTOCOL_VERSION = 2;
   private static final int HEADER_BYTES = 20;
   private static final List<FrameType> TYPES = List.of(FrameType.values());
 

@@ -9,20 +9,23 @@ enum FrameType {
   ERROR,
 
   /**
-   * Since clock, resume id, resume clock, whether a faster snapshot is acceptable, and the clock
-   * below which a snapshot is required.
+   * Transfer id, since clock, resume id, resume clock, whether a faster snapshot is acceptable, and
+   * the clock below which a snapshot is required.
    */
   REPLAY_REQUEST,
 
   /** Donor: resume id, approximate size. {@link #ENTRIES} and {@link #END} follow. */
   REPLAY_START,
 
-  /** Donor: the clock that every slot needs, first and last slot in use, approximate size. */
+  /**
+   * Donor: resume id, the floor of its log, the clock that every slot needs, first and last slot in
+   * use, approximate size.
+   */
   SNAPSHOT_REQUIRED,
 
   /**
-   * First slot, end slot, and the epoch of the move or 0. {@link #SNAPSHOT_START}, {@link #ROWS}
-   * and {@link #END} answer it.
+   * Transfer id, first slot, end slot, and the epoch of the move or 0. {@link #SNAPSHOT_START},
+   * {@link #ROWS} and {@link #END} answer it.
    */
   SNAPSHOT_REQUEST,
 
@@ -72,5 +75,10 @@ enum FrameType {
   /** Donor: its final attempt. {@link #ENTRIES}, {@link #END} and {@link #LOG_POSITION} follow. */
   CHANGES_START,
   /** Donor: the last batch that it sent. */
-  LOG_POSITION
+  LOG_POSITION,
+  /**
+   * Empty, and answered in kind. A connection that ends without it after a snapshot request shows
+   * that the transfer has failed.
+   */
+  SNAPSHOT_RECEIVED
 }

@@ -43,12 +43,11 @@ final class MoveDonor {
     int finalAttempt = replica.getSlotAccess().getFinalAttempt(epoch);
     LogReplay replay = log.openReplay();
     requireDonor(epoch);
-    long logFloor = Math.min(replay.getDeletedThrough(), replay.getVisibleThrough());
-    if (sinceClock < Math.max(logFloor, importProgress.getMinimumClock())) {
+    if (sinceClock < Math.max(replay.getFloorClock(), importProgress.getMinimumClock())) {
       connection.sendNumbers(FrameType.SNAPSHOT_REQUIRED);
       return;
     }
-    log.pinLog(sinceClock);
+    log.getPins().movePin(connection, sinceClock);
     connection.sendNumbers(FrameType.CHANGES_START, finalAttempt);
     // The snapshot can lack the tombstone above a logged entry up to this bound.
     long purgeBound = replica.getPurgeBound();

@@ -2,6 +2,7 @@ package dev.currant.storage.peer;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,10 +11,16 @@ import java.util.Set;
 final class OpenConnections implements AutoCloseable {
   private final PeerNetwork network;
   private final Set<FrameConnection> connections = new HashSet<>();
+  private final long transferId = new SecureRandom().nextLong();
   private volatile boolean closed;
 
   OpenConnections(PeerNetwork network) {
     this.network = network;
+  }
+
+  /** Identifies the requests on these connections to a donor, which keeps its log for them. */
+  long getTransferId() {
+    return transferId;
   }
 
   FrameConnection connectToPeer(int replicaIndex) throws IOException {

@@ -138,6 +138,11 @@ public final class PeerServices implements AutoCloseable {
     }
   }
 
+  /** Returns whether a catch-up has had no disk space for a peer's snapshot. */
+  public boolean hasMetFullDisk() {
+    return target.progress().hasMetFullDisk();
+  }
+
   public ImportProgress getImportProgress() {
     return target.importProgress();
   }

@@ -36,6 +36,7 @@ final class RangeDownload implements AutoCloseable {
   record Destination(
       RowDatabase database,
       Path directory,
+      long reserveBytes,
       SnapshotPlan plan,
       CatchUpProgress progress,
       Supplier<PurgeState> purgeState,
@@ -73,9 +74,10 @@ final class RangeDownload implements AutoCloseable {
     }
   }
 
-  void downloadRange(FrameConnection connection) throws IOException {
+  void downloadRange(FrameConnection connection, long transferId) throws IOException {
     connection.sendNumbers(
         FrameType.SNAPSHOT_REQUEST,
+        transferId,
         range.firstSlot(),
         range.endSlot(),
         destination.origin().getMoveEpoch());
@@ -102,7 +104,16 @@ final class RangeDownload implements AutoCloseable {
     }
   }
 
+  private void requireDiskSpace(int sizeBytes) throws IOException {
+    long usableBytes = destination.database().getDiskSpace().getUsableBytes();
+    if (usableBytes - sizeBytes < destination.reserveBytes()) {
+      destination.progress().recordFullDisk();
+      throw new IOException("the snapshot does not fit into the free space of data_directory");
+    }
+  }
+
   private void writeRows(ByteBuffer payload) throws IOException {
+    requireDiskSpace(payload.remaining());
     donorClock = Math.max(donorClock, payload.getLong());
     purgeBound = payload.getLong();
     long fullFileBytes = Math.max(MIN_FILE_BYTES, destination.plan().sizeBytes() / MAX_FILE_COUNT);

@@ -2,6 +2,7 @@ package dev.currant.storage.peer;
 
 import dev.currant.core.spi.PurgeState;
 import dev.currant.protocol.Slots;
+import dev.currant.storage.io.DiskSpace;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.peer.RangeDownload.Chunk;
@@ -46,6 +47,9 @@ final class SnapshotImport {
 
   /** Each import flushes the memtable, so files are imported in groups. */
   private static final long IMPORT_INTERVAL_NANOS = 3_000_000_000L;
+
+  /** Each attempt keeps its finished files, so a relative reserve alone would shrink to nothing. */
+  private static final long MIN_RESERVE_BYTES = 8 << 20;
 
   private final Target target;
   private final OpenConnections connections;
@@ -116,11 +120,13 @@ final class SnapshotImport {
     }
   }
 
-  private void startDownloads(SnapshotPlan plan) {
+  private void startDownloads(SnapshotPlan plan) throws IOException {
+    long usableBytes = target.rowStore().getDatabase().getDiskSpace().getUsableBytes();
     RangeDownload.Destination destination =
         new RangeDownload.Destination(
             target.rowStore().getDatabase(),
             target.directory(),
+            Math.max(MIN_RESERVE_BYTES, DiskSpace.computeReserveBytes(usableBytes)),
             plan,
             target.progress(),
             target.purgeState(),
@@ -141,8 +147,12 @@ final class SnapshotImport {
       for (SlotRange range;
           firstFailure.get() == null && (range = waitingRanges.poll()) != null; ) {
         try (RangeDownload download = new RangeDownload(destination, range)) {
-          download.downloadRange(connection);
+          download.downloadRange(connection, connections.getTransferId());
         }
+      }
+      if (firstFailure.get() == null) {
+        connection.sendNumbers(FrameType.SNAPSHOT_RECEIVED);
+        connection.receiveFrame().requireType(FrameType.SNAPSHOT_RECEIVED);
       }
     } catch (IOException error) {
       recordFailure(error);

@@ -84,9 +84,11 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
       long startClock = Math.max(sinceClock, target.importProgress().getMinimumClock());
       ResumePoint resumePoint = resumePoints.getOrDefault(donorIndex, NO_RESUME_POINT);
       SnapshotPlan plan;
+      ResumePoint logFloor;
       try (FrameConnection connection = connections.connectToPeer(donorIndex)) {
         connection.sendNumbers(
             FrameType.REPLAY_REQUEST,
+            connections.getTransferId(),
             startClock,
             resumePoint.resumeId(),
             resumePoint.sinceClock() <= startClock ? resumePoint.lastClock() : 0,
@@ -104,6 +106,7 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
           warmCacheIfNeeded(donorIndex);
           return end;
         }
+        logFloor = new ResumePoint(reply.payload().getLong(), 0, reply.payload().getLong());
         plan = SnapshotPlan.readPlan(reply.payload());
       }
       cacheNeedsWarming = true;
@@ -114,6 +117,8 @@ final class TcpCatchUpSource implements CatchUpSource, AutoCloseable {
               rows -> EntryReceiver.deliverRows(rows, connections, listener));
       new SnapshotImport(target, connections, donorIndex, origin, listener::observeDonorClock)
           .importSnapshot(plan);
+      // The snapshot covers the deleted batches even if they follow the donor's visibleThrough.
+      resumePoints.put(donorIndex, logFloor);
     }
     throw new IOException("the donor's log does not reach back to any of its snapshots");
   }

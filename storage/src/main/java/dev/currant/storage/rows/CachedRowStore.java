@@ -65,6 +65,8 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
         new ManifestStore(database, logBinding, cache, unwrittenRows, threads).openCopies();
     purger = new TombstonePurger(database, cache, scanner, slotCopies, importLock, threads);
     this.diskDiscarder = diskDiscarder;
+    threads.startThread(
+        "compaction-limiter", new CompactionLimiter(database, threads)::runCheckLoop);
     unwrittenRows.startWriters(threads);
     threads.startThread(
         "cache-pages",

@@ -2,13 +2,17 @@ package dev.currant.storage.rows;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.Versions;
+import dev.currant.storage.io.DiskSpace;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -17,6 +21,7 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -47,14 +52,20 @@ public final class RowDatabase implements AutoCloseable {
     void runOperation() throws RocksDBException, IOException;
   }
 
+  private interface Opener {
+    RocksDB openHandle(Options options, String path) throws RocksDBException;
+  }
+
   /** Adds writes to a batch. */
   interface BatchFiller {
     void fillBatch(WriteBatch batch) throws RocksDBException;
   }
 
+  private static final String TABLE_SUFFIX = ".sst";
   private static final String LEVEL_0_FILES_PROPERTY = "rocksdb.num-files-at-level0";
 
   private final Path directory;
+  private final DiskSpace diskSpace;
   private final RocksSettings settings;
   private final RocksDB database;
   private final Consumer<IOException> failureListener;
@@ -64,10 +75,12 @@ public final class RowDatabase implements AutoCloseable {
 
   private RowDatabase(
       Path directory,
+      DiskSpace diskSpace,
       RocksSettings settings,
       RocksDB database,
       Consumer<IOException> failureListener) {
     this.directory = directory;
+    this.diskSpace = diskSpace;
     this.settings = settings;
     this.database = database;
     this.failureListener = failureListener;
@@ -80,21 +93,77 @@ public final class RowDatabase implements AutoCloseable {
    */
   public static RowDatabase openDatabase(
       Path directory, boolean directIo, Consumer<IOException> failureListener) throws IOException {
-    if (!Files.exists(directory.resolve("CURRENT"))
-        && !DurableFiles.listFiles(directory, ".sst").isEmpty()) {
-      // RocksDB would create an empty database and delete the table files.
-      throw new CorruptDatabaseException(directory + " has table files but no CURRENT file");
-    }
     DurableFiles.createDirectory(directory);
+    return openDatabase(directory, DiskSpace.findDiskSpace(directory), directIo, failureListener);
+  }
+
+  /** As the other overload, with the given measure of free space. */
+  public static RowDatabase openDatabase(
+      Path directory, DiskSpace diskSpace, boolean directIo, Consumer<IOException> failureListener)
+      throws IOException {
+    DurableFiles.createDirectory(directory);
+    return openFiles(directory, diskSpace, directIo, failureListener, RocksDB::open);
+  }
+
+  /** Opens an existing database without writing to the disk. */
+  public static RowDatabase openReadOnly(Path directory, DiskSpace diskSpace) throws IOException {
+    return openFiles(directory, diskSpace, false, _ -> {}, RocksDB::openReadOnly);
+  }
+
+  private static RowDatabase openFiles(
+      Path directory,
+      DiskSpace diskSpace,
+      boolean directIo,
+      Consumer<IOException> failureListener,
+      Opener opener)
+      throws IOException {
+    requireManifest(directory);
     RocksLibrary.loadLibrary();
     RocksSettings settings = new RocksSettings(directIo);
     try {
-      RocksDB database = RocksDB.open(settings.getOptions(), directory.toString());
-      return new RowDatabase(directory, settings, database, failureListener);
+      RocksDB database = opener.openHandle(settings.getOptions(), directory.toString());
+      return new RowDatabase(directory, diskSpace, settings, database, failureListener);
     } catch (RocksDBException error) {
       settings.close();
       throw convertError(directory, error);
     }
+  }
+
+  private static void requireManifest(Path directory) throws IOException {
+    Path pointer = directory.resolve("CURRENT");
+    if (Files.exists(pointer)) {
+      // RocksDB reports this with the text of the process's locale, and without a subcode.
+      String name = Files.readString(pointer, StandardCharsets.ISO_8859_1).strip();
+      if (DurableFiles.listFiles(directory, "/" + name).isEmpty()) {
+        throw new CorruptDatabaseException(pointer + " names no existing manifest");
+      }
+    } else if (!DurableFiles.listFiles(directory, TABLE_SUFFIX).isEmpty()) {
+      // RocksDB would create an empty database and delete the table files.
+      throw new CorruptDatabaseException(directory + " has table files but no CURRENT file");
+    }
+  }
+
+  /**
+   * Deletes the outputs of interrupted writes. RocksDB does so only at the end of an opening, which
+   * needs free space. No writer may have the database open.
+   */
+  public void deleteUnfinishedFiles() throws IOException {
+    RowWriter.deleteSortedFiles(directory);
+    Set<Path> liveNames = new HashSet<>();
+    runOperation(
+        () ->
+            database
+                .getLiveFilesMetaData()
+                .forEach(file -> liveNames.add(Path.of(file.fileName()).getFileName())));
+    for (Path path : DurableFiles.listFiles(directory, TABLE_SUFFIX)) {
+      if (!liveNames.contains(path.getFileName())) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  public DiskSpace getDiskSpace() {
+    return diskSpace;
   }
 
   /** Returns an entry with version 0 for a key that was never written. */
@@ -152,11 +221,11 @@ public final class RowDatabase implements AutoCloseable {
     }
   }
 
-  /** Returns null for each absent key. */
-  List<byte @Nullable []> readValues(List<byte[]> storedKeys) throws IOException {
-    List<byte @Nullable []> values = new ArrayList<>();
-    runOperation(() -> values.addAll(database.multiGetAsList(storedKeys)));
-    return values;
+  /** Copies the start of a value to {@code prefix}, and returns the value's length, or -1. */
+  int readValuePrefix(byte[] storedKey, byte[] prefix) throws IOException {
+    int[] length = {0};
+    runOperation(() -> length[0] = database.get(storedKey, prefix));
+    return length[0];
   }
 
   /** Returns the first keys from {@code startKey} to before {@code endKey}. */
@@ -166,13 +235,17 @@ public final class RowDatabase implements AutoCloseable {
     return keys;
   }
 
-  /** Rewrites every table file without its deleted and overwritten rows. */
-  void compactAllFiles() throws IOException {
-    compactRange(null, null);
+  /**
+   * Rewrites every table file without its deleted and overwritten rows. Returns false if {@link
+   * #runWithoutCompactions} aborted that.
+   */
+  boolean compactAllFiles() throws IOException {
+    return compactRange(null, null);
   }
 
   /** As {@link #compactAllFiles}, for the files with keys in a range. */
-  void compactRange(byte @Nullable [] startKey, byte @Nullable [] endKey) throws IOException {
+  boolean compactRange(byte @Nullable [] startKey, byte @Nullable [] endKey) throws IOException {
+    boolean[] isComplete = {false};
     runOperation(
         () -> {
           try (CompactRangeOptions options = new CompactRangeOptions()) {
@@ -181,6 +254,32 @@ public final class RowDatabase implements AutoCloseable {
                 .setBottommostLevelCompaction(
                     CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
             database.compactRange(database.getDefaultColumnFamily(), startKey, endKey, options);
+            isComplete[0] = true;
+          } catch (RocksDBException error) {
+            if (error.getStatus() == null
+                || error.getStatus().getCode() != Status.Code.Incomplete) {
+              throw error;
+            }
+          }
+        });
+    return isComplete[0];
+  }
+
+  boolean isCompacting() throws IOException {
+    return readProperty("rocksdb.num-running-compactions") > 0;
+  }
+
+  /**
+   * Aborts the running compactions, deletes their outputs, and starts none during the operation.
+   */
+  void runWithoutCompactions(Operation operation) throws IOException {
+    runOperation(
+        () -> {
+          database.abortAllCompactions();
+          try {
+            operation.runOperation();
+          } finally {
+            database.resumeAllCompactions();
           }
         });
   }
@@ -383,12 +482,11 @@ public final class RowDatabase implements AutoCloseable {
   private static IOException convertError(Path directory, RocksDBException error) {
     String message = "RocksDB failed in " + directory + ": " + error.getMessage();
     Status status = error.getStatus();
-    // A failed read and a missing manifest are I/O errors without a subcode in the Java status.
+    // A failed read is an I/O error without a subcode in the Java status.
     boolean damaged =
         (status != null && status.getCode() == Status.Code.Corruption)
             || message.contains("While pread")
-            || message.contains("While reading file sequentially")
-            || (message.contains("No such file or directory") && message.contains("MANIFEST"));
+            || message.contains("While reading file sequentially");
     return damaged ? new CorruptDatabaseException(message, error) : new IOException(message, error);
   }
 }

@@ -34,7 +34,11 @@ final class RowWriter {
 
   RowWriter(RowDatabase database) throws IOException {
     this.database = database;
-    for (Path leftover : DurableFiles.listFiles(database.getDirectory(), FILE_SUFFIX)) {
+    deleteSortedFiles(database.getDirectory());
+  }
+
+  static void deleteSortedFiles(Path directory) throws IOException {
+    for (Path leftover : DurableFiles.listFiles(directory, FILE_SUFFIX)) {
       Files.delete(leftover);
     }
   }

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -217,11 +216,11 @@ public final class TombstonePurger {
 
   private void findTombstones(List<byte[]> storedKeys, long bound, Set<byte[]> result)
       throws IOException {
-    List<byte @Nullable []> values = database.readValues(storedKeys);
-    for (int position = 0; position < values.size(); position++) {
-      byte[] value = values.get(position);
-      if (value != null && value.length == Long.BYTES && RowCodec.decodeVersion(value) <= bound) {
-        result.add(storedKeys.get(position));
+    byte[] prefix = new byte[Long.BYTES];
+    for (byte[] storedKey : storedKeys) {
+      if (database.readValuePrefix(storedKey, prefix) == Long.BYTES
+          && RowCodec.decodeVersion(prefix) <= bound) {
+        result.add(storedKey);
       }
     }
   }
@@ -245,8 +244,9 @@ public final class TombstonePurger {
     long uncompactedCount = database.readNumber(Metadata.UNCOMPACTED_PURGE_COUNT);
     if (uncompactedCount * ROWS_PER_COMPACTED_TOMBSTONE > database.estimateRowCount()) {
       LOG.info("Compacting the rows after the purge of {} tombstones", uncompactedCount);
-      database.compactAllFiles();
-      database.writeBytes(Metadata.UNCOMPACTED_PURGE_COUNT, RowDatabase.encodeLong(0));
+      if (database.compactAllFiles()) {
+        database.writeBytes(Metadata.UNCOMPACTED_PURGE_COUNT, RowDatabase.encodeLong(0));
+      }
     }
   }
 

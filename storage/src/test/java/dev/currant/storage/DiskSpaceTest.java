@@ -1,0 +1,144 @@
+package dev.currant.storage;
+
+import static dev.currant.storage.TestNode.awaitResult;
+import static dev.currant.storage.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.PurgeState;
+import dev.currant.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The limits on what the log and imports take of a disk. */
+class DiskSpaceTest {
+  private static final long MEBIBYTE = 1 << 20;
+
+  @TempDir Path root;
+  private TestShard shard;
+  private TestNode donor;
+  private TestNode receiver;
+
+  @BeforeEach
+  void createShard() throws IOException {
+    shard = new TestShard(root);
+    donor = shard.nodes.get(0);
+    receiver = shard.nodes.get(1);
+    receiver.lagging = true;
+  }
+
+  @AfterEach
+  void closeShard() {
+    shard.close();
+  }
+
+  @Test
+  void fetchesThatKeepFailingDoNotPinTheLog() throws IOException {
+    donor.logRetentionBytes = MEBIBYTE;
+    startNodes();
+    donor.saveKeys(0, 2000, 1000);
+    awaitLogSize(MEBIBYTE);
+    shard.receivableBytes.set(10_000);
+    assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0))).hasMessageContaining("was cut");
+
+    donor.saveKeys(0, 4000, 1000);
+
+    waitUntil(
+        () -> {
+          assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0)))
+              .hasMessageContaining("was cut");
+          donor.saveEntries(List.of());
+          return donor.getFigure("log_bytes") <= MEBIBYTE;
+        });
+  }
+
+  @Test
+  void logOfAnySizeYieldsToAShortDisk() throws IOException {
+    donor.diskSpace = () -> 2 * MEBIBYTE;
+    shard.startNode(0).saveKeys(0, 8000, 1000);
+
+    awaitLogSize(2 * MEBIBYTE);
+
+    assertThat(shard.startNode(0).computeDigest()).startsWith("8000:");
+  }
+
+  @Test
+  void donorThatCannotCatchUpLimitsItsLogAndStillPassesOnEveryRow() throws IOException {
+    donor.logRetentionBytes = MEBIBYTE;
+    startNodes();
+    donor.saveKeys(0, 1, 10);
+    awaitResult(receiver.fetchRows(0));
+    donor.lagging = true;
+    donor.saveKeys(0, 20_000, 1000);
+
+    awaitLogSize(16 * MEBIBYTE);
+
+    awaitResult(receiver.fetchRows(0));
+    assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest()).startsWith("20000:");
+  }
+
+  @Test
+  void spaceIsFreedBeforeTheDatabaseIsOpenedForWriting() throws IOException {
+    shard.startNode(0).saveKeys(0, 4000, 1000);
+    shard.startNode(0).saveKeys(0, 1, 10);
+    String digest = donor.computeDigest();
+    donor.close();
+    Path firstSegment =
+        DurableFiles.listFiles(donor.dataDirectory.resolve("log"), ".log").getFirst();
+    Path unfinishedTable = Files.write(donor.dataDirectory.resolve("rows/000999.sst"), new byte[1]);
+    // Fails the opening for writing, as a full disk does.
+    Path lock = donor.dataDirectory.resolve("rows/LOCK");
+    Files.delete(lock);
+    Files.createDirectory(lock);
+    donor.diskSpace = () -> 0;
+
+    assertThatThrownBy(donor::openStorage).hasMessageContaining("LOCK");
+
+    assertThat(firstSegment).doesNotExist();
+    assertThat(unfinishedTable).doesNotExist();
+    Files.delete(lock);
+    assertThat(shard.startNode(0).computeDigest()).isEqualTo(digest);
+    assertThat(donor.storage.getRecoveredState().diskComplete()).isTrue();
+  }
+
+  @Test
+  void snapshotWithoutRoomStopsEarlyAndTakesTheSpaceOfOutdatedRows() throws IOException {
+    Path outdatedDirectory = receiver.dataDirectory.resolve("outdated");
+    receiver.diskSpace = () -> Files.exists(outdatedDirectory) ? MEBIBYTE : 100 * MEBIBYTE;
+    startNodes();
+    List<Entry> entries = donor.createEntries(0, 100, 1000);
+    long bound = shard.clock.incrementAndGet();
+    donor.purgeState = new PurgeState(bound, bound, bound, bound, true);
+    donor.saveEntries(entries);
+    donor.saveEntries(List.of());
+    receiver.storage.getRowStore().discardDisk(donor.purgeState);
+    shard.startNode(1);
+
+    assertThatThrownBy(() -> awaitResult(receiver.fetchRows(0))).hasMessageContaining("free space");
+
+    waitUntil(() -> !Files.exists(outdatedDirectory));
+    awaitResult(receiver.fetchRows(0));
+    assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest());
+    assertThat(receiver.failure).isNotDone();
+  }
+
+  private void startNodes() throws IOException {
+    shard.startNode(0);
+    shard.startNode(1);
+  }
+
+  private void awaitLogSize(long maxBytes) {
+    waitUntil(
+        () -> {
+          donor.saveEntries(List.of());
+          return donor.getFigure("log_bytes") <= maxBytes;
+        });
+  }
+}
