@@ -51,6 +51,9 @@ final class PacketReceiver {
       if (header.omitsPurgeState && !peer.isReachable(nowNanos)) {
         return;
       }
+      if (parts.purgeGossip.mayHoldLostEntries(peer, header)) {
+        return;
+      }
       if (!parts.purgeGossip.receiveHeader(peer, header)) {
         stopAction.run();
         return;

@@ -152,6 +152,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public void markDiskLost() {
+    parts.recovery.markDiskLost();
+  }
+
+  @Override
   public SequencedMap<String, String> describeStatus() {
     return StatusReport.describeStatus(parts);
   }

@@ -33,6 +33,7 @@ final class DataDirectory implements AutoCloseable {
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final String DISCARD_FILE = "discard";
+  private static final String QUARANTINE_FILE = "quarantine";
   private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
       Set.of(
           LOCK_FILE,
@@ -87,8 +88,8 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Makes the next start move the rows and the log aside, and begin with {@code state}. */
-  void markForDiscard(PurgeState state) throws IOException {
-    PurgeStateFile.writeState(root.resolve(DISCARD_FILE), state, 0);
+  void markForDiscard(PurgeState state, boolean quarantines) throws IOException {
+    PurgeStateFile.writeState(root.resolve(quarantines ? QUARANTINE_FILE : DISCARD_FILE), state, 0);
   }
 
   /** Holds the rows and the log that were behind a purge, until the node has caught up. */
@@ -101,20 +102,23 @@ final class DataDirectory implements AutoCloseable {
    * one.
    */
   private void discardDataIfMarked() throws IOException {
-    if (!Files.exists(root.resolve(DISCARD_FILE))) {
+    boolean quarantines = Files.exists(root.resolve(QUARANTINE_FILE));
+    Path stateFile = root.resolve(quarantines ? QUARANTINE_FILE : DISCARD_FILE);
+    if (!Files.exists(stateFile)) {
       return;
     }
-    DurableFiles.createDirectory(getOutdatedDirectory());
     for (Path directory : List.of(getDatabaseDirectory(), getLogDirectory())) {
       Path target = getOutdatedDirectory().resolve(directory.getFileName());
-      if (Files.exists(directory) && !Files.exists(target)) {
+      if (Files.exists(directory) && quarantines) {
+        quarantineDirectory(directory);
+      } else if (Files.exists(directory) && !Files.exists(target)) {
+        DurableFiles.createDirectory(getOutdatedDirectory());
         DurableFiles.renameFile(directory, target);
       }
       DurableFiles.deleteDirectory(directory);
     }
     DurableFiles.createDirectory(getLogDirectory());
-    DurableFiles.renameFile(
-        root.resolve(DISCARD_FILE), PurgeStateFile.resolvePath(getLogDirectory()));
+    DurableFiles.renameFile(stateFile, PurgeStateFile.resolvePath(getLogDirectory()));
     DurableFiles.syncPath(root);
   }
 

@@ -49,6 +49,7 @@ public final class NodeStorage implements AutoCloseable {
 
   private final CachedRowStore rowStore;
   private final RecoveredState recoveredState;
+  private final boolean diskLost;
   private final WriteAheadLog log;
   private final PeerServices peerServices;
   private final ChangeReader changeReader;
@@ -92,6 +93,7 @@ public final class NodeStorage implements AutoCloseable {
           new LogRecovery(directory.getLogDirectory(), rowStore, marker, platform.heapBytes())
               .recoverLog(directory::quarantineDirectory);
       recoveredState = recovered.getState();
+      diskLost = recovered.isDiskLost();
       WriteAheadLog.Settings settings =
           new WriteAheadLog.Settings(
               directory.getLogDirectory(),
@@ -138,6 +140,11 @@ public final class NodeStorage implements AutoCloseable {
 
   public RecoveredState getRecoveredState() {
     return recoveredState;
+  }
+
+  /** See {@code Replica.markDiskLost}. */
+  public boolean isDiskLost() {
+    return diskLost;
   }
 
   /** Returns whether the replica stopped because the disk is behind a purge. */
@@ -243,7 +250,9 @@ public final class NodeStorage implements AutoCloseable {
 
   private void markForDiscard(DataDirectory directory, PurgeState state, FailureHandler failures) {
     try {
-      directory.markForDiscard(state);
+      boolean mayHoldLastCopies =
+          state.loss().isUnknownTo(log.getPurgeState().loss()) && log.getInstalledThrough() > 0;
+      directory.markForDiscard(state, mayHoldLastCopies);
       markedForDiscard = true;
     } catch (IOException error) {
       failures.accept(error);

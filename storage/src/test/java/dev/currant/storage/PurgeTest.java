@@ -11,10 +11,12 @@ import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -213,6 +215,24 @@ class PurgeTest {
     node.openStorage();
 
     assertThat(node.purgeState).isEqualTo(PurgeState.NONE);
+  }
+
+  @Test
+  void stateFileOfFormat1IsRead() throws IOException {
+    node.saveEntries(List.of());
+    node.close();
+    byte[] content = new byte[45];
+    ByteBuffer buffer = ByteBuffer.wrap(content);
+    buffer.putLong(4).putLong(3).putLong(2).putLong(1).put((byte) 1).putLong(2);
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, 0, buffer.position());
+    buffer.putInt((int) checksum.getValue());
+    Files.write(node.dataDirectory.resolve("log/purge-state"), content);
+
+    node.openStorage();
+
+    assertThat(node.purgeState).isEqualTo(new PurgeState(4, 3, 2, 1, true));
+    assertThat(node.storage.getRecoveredState().diskComplete()).isTrue();
   }
 
   /** Starts node 1 with the first 100 rows of node 0. It receives no later write. */

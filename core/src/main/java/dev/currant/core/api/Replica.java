@@ -55,6 +55,11 @@ public interface Replica {
   /** The operator's override: treats every disk as complete, so N-W peers are enough to recover. */
   void forceRecovery();
 
+  /**
+   * Says, before the first poll, that the disk was empty or damaged and has not caught up since.
+   */
+  void markDiskLost();
+
   /** Returns the state, counters and per-peer figures, named as {@code INFO} shows them. */
   SequencedMap<String, String> describeStatus();
 

@@ -31,7 +31,7 @@ public final class LocalReplica {
   /** The incarnation of this read replica, or 0 on a voter. */
   public long readReplicaIncarnation;
 
-  /** On a read replica, the highest clock that a voter has sent. */
+  /** The highest clock that another voter has sent. */
   private final AtomicLong highestVoterClock = new AtomicLong();
 
   /** The current interval between flushes, and between heartbeats unless the shard is idle. */
@@ -41,6 +41,7 @@ public final class LocalReplica {
   public long backlogStartNanos = Times.DISTANT_FUTURE;
 
   private volatile ReplicaState state = ReplicaState.RECOVERING;
+  private final long startClock;
   private boolean diskComplete;
   private long visibleThrough;
 
@@ -52,6 +53,7 @@ public final class LocalReplica {
     this.config = config;
     this.environment = environment;
     this.clock = new HybridClock(environment.clock(), recovered.clock());
+    this.startClock = recovered.clock() + HybridClock.RESERVATION_NANOS;
     this.leases = new LeaseGrantor(config, getNowNanos());
     this.purgeBound = new PurgeBound(recovered.purgeState());
     this.installHistory = new InstallHistory(config.purgePolicy().retentionNanos());
@@ -73,9 +75,14 @@ public final class LocalReplica {
   /** Merges a clock that a voter has reached. Thread-safe. */
   public void observeVoterClock(long voterClock) {
     clock.observeClock(voterClock);
-    if (config.isReadReplica()) {
-      highestVoterClock.accumulateAndGet(voterClock, Math::max);
-    }
+    highestVoterClock.accumulateAndGet(voterClock, Math::max);
+  }
+
+  /**
+   * Returns at least every clock that this node, in any incarnation, has had from another voter.
+   */
+  public long getHighestHeardClock() {
+    return Math.max(startClock, highestVoterClock.get());
   }
 
   /**

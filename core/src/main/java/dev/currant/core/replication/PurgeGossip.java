@@ -4,6 +4,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.purge.PurgeBound;
+import dev.currant.core.spi.LossRecord;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.wire.PacketHeader;
 import org.slf4j.Logger;
@@ -39,11 +40,12 @@ public final class PurgeGossip {
   public boolean receiveHeader(Peer peer, PacketHeader header) {
     PurgeState peerState = header.purgeState;
     if (!peerState.equals(purgeBound.getState())) {
-      if (!isBehind(peerState)) {
+      if (!isBehind(peerState) && !isExcludedBy(peerState.loss())) {
         adoptState(peerState);
       } else if (!peer.isReadReplica()) {
         // Only a voter's word counts, since a read replica could not give the rows back.
-        LOGGER.info("The disk is older than the shard's last purge, and is rebuilt from the peers");
+        LOGGER.info(
+            "The disk is older than the shard's last purge or forced recovery, and is rebuilt from the peers");
         local.environment.rowStore().discardDisk(purgeBound.getState().mergeState(peerState));
         return false;
       }
@@ -52,6 +54,14 @@ public final class PurgeGossip {
       voterMask |= 1 << peer.index;
     }
     return true;
+  }
+
+  /** Such a voter's packets count for nothing until it has compared its disk with the record. */
+  public boolean mayHoldLostEntries(Peer peer, PacketHeader header) {
+    LossRecord loss = purgeBound.getState().loss();
+    return loss.excludesVoter(peer.index)
+        && !header.omitsPurgeState
+        && loss.isUnknownTo(header.purgeState.loss());
   }
 
   public void voidVote(int voterIndex) {
@@ -79,6 +89,18 @@ public final class PurgeGossip {
       voterMask = 0;
     }
     replicator.applyPurgeState();
+  }
+
+  /** Returns whether the disk may hold a committed entry that the voters have given up. */
+  private boolean isExcludedBy(LossRecord loss) {
+    LossRecord knownLoss = purgeBound.getState().loss();
+    if (!loss.isUnknownTo(knownLoss)
+        || !(local.config.isReadReplica() || loss.excludesVoter(local.config.replicaIndex()))) {
+      return false;
+    }
+    // A lost entry has a vote from after keptClock, of which only a later clock can have told.
+    return loss.sequence() > knownLoss.sequence() + 1
+        || local.getHighestHeardClock() > loss.keptClock();
   }
 
   /** A voter had confirmed the voter clock, so an older disk is one of the W-1 that may be lost. */

@@ -8,6 +8,8 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.WallClockQuorum;
+import dev.currant.core.spi.LossRecord;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
@@ -39,6 +41,7 @@ public final class Recovery {
 
   private long lastUnprovenSyncNanos = Times.DISTANT_PAST;
   private boolean forced;
+  private boolean diskLost;
   private long caughtUpClock = NOT_CAUGHT_UP;
   private volatile long votingStartClock;
   private long earliestServingNanos = Times.DISTANT_FUTURE;
@@ -57,6 +60,11 @@ public final class Recovery {
   /** Treats every disk as complete from now on. */
   public void forceRecovery() {
     forced = true;
+  }
+
+  /** See {@code Replica.markDiskLost}. */
+  public void markDiskLost() {
+    diskLost = true;
   }
 
   public void advanceState(long nowNanos) {
@@ -93,7 +101,8 @@ public final class Recovery {
     wallClocks.adjustShardTime(nowNanos);
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
-      if (holdsEveryCommittedEntry() && holdsMovedRows()) {
+      if (holdsEveryCommittedEntry() && holdsMovedRows() && !skipsReachablePeer(nowNanos)) {
+        recordPossibleLoss();
         local.markDiskComplete();
         caughtUpClock = local.clock.advanceClock(nowNanos, 0);
         commit.requestBatch();
@@ -171,11 +180,58 @@ public final class Recovery {
    */
   private boolean holdsEveryCommittedEntry() {
     int writeQuorum = local.config.writeQuorum();
-    int unaskedCount = local.config.replicaCount() - 1 - peers.countPeers(this::isCounted);
-    int unprovenCount =
-        (local.isDiskComplete() ? 0 : 1)
-            + peers.countPeers(peer -> isCounted(peer) && !hasCompleteDisk(peer));
+    int unaskedCount = countUnaskedPeers();
+    int unprovenCount = countUnprovenDisks();
     return unaskedCount + (forced ? 0 : Math.min(unprovenCount, writeQuorum - 1)) < writeQuorum;
+  }
+
+  private int countUnaskedPeers() {
+    return local.config.replicaCount() - 1 - peers.countPeers(this::isCounted);
+  }
+
+  private int countUnprovenDisks() {
+    return (local.isDiskComplete() ? 0 : 1)
+        + peers.countPeers(peer -> isCounted(peer) && !hasCompleteDisk(peer));
+  }
+
+  private boolean reliesOnOverride() {
+    return forced && countUnaskedPeers() + countUnprovenDisks() >= local.config.writeQuorum();
+  }
+
+  /** The override gives up the entries of missing voters only. */
+  private boolean skipsReachablePeer(long nowNanos) {
+    return reliesOnOverride()
+        && peers.countPeers(peer -> !isCounted(peer) && peer.isReachable(nowNanos)) > 0;
+  }
+
+  /**
+   * Makes the members that were not asked drop what this recovery may have missed. The record is
+   * durable, and in every packet, before this replica votes. A new shard has nothing to lose.
+   */
+  private void recordPossibleLoss() {
+    int recoveringCount =
+        1
+            + peers.countPeers(
+                peer ->
+                    isCounted(peer)
+                        && !hasCompleteDisk(peer)
+                        && !peer.isReachableVoter(local.getNowNanos()));
+    boolean lostWriteQuorum =
+        diskLost && recoveringCount >= local.config.writeQuorum() && local.getVisibleThrough() > 0;
+    if (!reliesOnOverride() && !lostWriteQuorum) {
+      return;
+    }
+    int unaskedVoterMask = 0;
+    for (Peer peer : peers) {
+      unaskedVoterMask |= isCounted(peer) ? 0 : 1 << peer.index;
+    }
+    LOGGER.warn(
+        "This recovery may have given up writes; members that may still hold them are rebuilt");
+    PurgeState state = local.purgeBound.getState();
+    local.purgeBound.setState(
+        state.replaceLoss(
+            new LossRecord(
+                state.loss().sequence() + 1, unaskedVoterMask, local.getVisibleThrough())));
   }
 
   /** A disk that may be old or empty may have been among the W that held the rows of a move. */

@@ -13,11 +13,26 @@ import java.nio.ByteBuffer;
  * @param bound entries up to this version are ignored; at most {@code sealedClock}
  * @param boundCommitted whether {@code bound} is on W disks, so that reads report it and the
  *     tombstones up to it may be removed
+ * @param loss like a purge, it makes some disks outdated
  */
 public record PurgeState(
-    long sealedClock, long voterClock, long readerClock, long bound, boolean boundCommitted) {
+    long sealedClock,
+    long voterClock,
+    long readerClock,
+    long bound,
+    boolean boundCommitted,
+    LossRecord loss) {
   public static final PurgeState NONE = new PurgeState(0, 0, 0, 0, true);
-  public static final int ENCODED_BYTES = 4 * Long.BYTES + 1;
+
+  /** The size without {@link #loss}, as data directories of format 1 store it. */
+  public static final int SHORT_ENCODED_BYTES = 4 * Long.BYTES + 1;
+
+  public static final int ENCODED_BYTES = SHORT_ENCODED_BYTES + LossRecord.ENCODED_BYTES;
+
+  public PurgeState(
+      long sealedClock, long voterClock, long readerClock, long bound, boolean boundCommitted) {
+    this(sealedClock, voterClock, readerClock, bound, boundCommitted, LossRecord.NONE);
+  }
 
   public PurgeState mergeState(PurgeState other) {
     long highestBound = Math.max(bound, other.bound);
@@ -27,11 +42,16 @@ public record PurgeState(
         Math.max(readerClock, other.readerClock),
         highestBound,
         (bound == highestBound && boundCommitted)
-            || (other.bound == highestBound && other.boundCommitted));
+            || (other.bound == highestBound && other.boundCommitted),
+        loss.mergeRecord(other.loss));
   }
 
   public PurgeState replaceBound(long newBound, boolean committed) {
-    return new PurgeState(sealedClock, voterClock, readerClock, newBound, committed);
+    return new PurgeState(sealedClock, voterClock, readerClock, newBound, committed, loss);
+  }
+
+  public PurgeState replaceLoss(LossRecord newLoss) {
+    return new PurgeState(sealedClock, voterClock, readerClock, bound, boundCommitted, newLoss);
   }
 
   /**
@@ -47,11 +67,16 @@ public record PurgeState(
 
   public ByteBuffer encodeTo(ByteBuffer buffer) {
     buffer.putLong(sealedClock).putLong(voterClock).putLong(readerClock);
-    return buffer.putLong(bound).put((byte) (boundCommitted ? 1 : 0));
+    return loss.encodeTo(buffer.putLong(bound).put((byte) (boundCommitted ? 1 : 0)));
   }
 
   public static PurgeState decodeFrom(ByteBuffer buffer) {
     return new PurgeState(
-        buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.get() != 0);
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.get() != 0,
+        buffer.hasRemaining() ? LossRecord.decodeFrom(buffer) : LossRecord.NONE);
   }
 }

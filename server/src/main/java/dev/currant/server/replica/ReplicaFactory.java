@@ -76,6 +76,9 @@ final class ReplicaFactory {
                           storage.getRecoveredState(),
                           moves);
                   created.setReadReplicaIds(readReplicaIds);
+                  if (storage.isDiskLost()) {
+                    created.markDiskLost();
+                  }
                   loop.attachReplica(created);
                   return created;
                 },

@@ -42,6 +42,11 @@ public final class LogRecovery {
       return state;
     }
 
+    /** Returns whether no verified batch of the log follows a finished recovery. */
+    public boolean isDiskLost() {
+      return !scan.hasCompleteBatch();
+    }
+
     LogScan getScan() {
       return scan;
     }

@@ -24,6 +24,7 @@ final class LogScan {
   private PurgeState purgeState = PurgeState.NONE;
   private long lastClock;
   private long previousClock;
+  private boolean hasCompleteBatch;
   private @Nullable String damage;
 
   /** Reads only the headers of the first {@code skippedCount} segments. */
@@ -91,6 +92,10 @@ final class LogScan {
     return segments;
   }
 
+  boolean hasCompleteBatch() {
+    return hasCompleteBatch;
+  }
+
   LogBatchHeader getLastBatch() {
     return lastBatch;
   }
@@ -139,6 +144,7 @@ final class LogScan {
         recordDamage(segment.path() + " has a damaged record after clock " + lastClock);
       }
       lastBatch = record.getHeader();
+      hasCompleteBatch |= lastBatch.diskComplete();
       previousClock = lastClock;
       lastClock = Math.max(lastClock, lastBatch.clock());
       if (damage == null) {

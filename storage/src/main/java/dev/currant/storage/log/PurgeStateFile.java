@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -16,7 +15,7 @@ import java.util.zip.CRC32C;
  * purge again.
  */
 public final class PurgeStateFile {
-  private static final int CHECKSUM_OFFSET = PurgeState.ENCODED_BYTES + Long.BYTES;
+  private static final int TRAILER_BYTES = Long.BYTES + Integer.BYTES;
 
   private PurgeStateFile() {}
 
@@ -39,21 +38,27 @@ public final class PurgeStateFile {
       return PurgeState.NONE;
     }
     byte[] content = Files.readAllBytes(path);
-    ByteBuffer buffer = ByteBuffer.wrap(Arrays.copyOf(content, CHECKSUM_OFFSET));
-    PurgeState state = PurgeState.decodeFrom(buffer);
-    long requiredClock = buffer.getLong();
-    if (!Arrays.equals(content, encodeState(state, requiredClock))) {
+    ByteBuffer buffer = ByteBuffer.wrap(content);
+    int stateBytes = content.length - TRAILER_BYTES;
+    if ((stateBytes != PurgeState.ENCODED_BYTES && stateBytes != PurgeState.SHORT_ENCODED_BYTES)
+        || buffer.getInt(stateBytes + Long.BYTES) != computeChecksum(content)) {
       throw new CorruptDataException(path + " has a wrong checksum");
     }
-    return visibleThrough >= requiredClock ? state : PurgeState.NONE;
+    return visibleThrough >= buffer.getLong(stateBytes)
+        ? PurgeState.decodeFrom(buffer.limit(stateBytes))
+        : PurgeState.NONE;
   }
 
   private static byte[] encodeState(PurgeState state, long requiredClock) {
-    byte[] content = new byte[CHECKSUM_OFFSET + Integer.BYTES];
+    byte[] content = new byte[PurgeState.ENCODED_BYTES + TRAILER_BYTES];
     ByteBuffer buffer = state.encodeTo(ByteBuffer.wrap(content)).putLong(requiredClock);
-    CRC32C checksum = new CRC32C();
-    checksum.update(content, 0, CHECKSUM_OFFSET);
-    buffer.putInt((int) checksum.getValue());
+    buffer.putInt(computeChecksum(content));
     return content;
+  }
+
+  private static int computeChecksum(byte[] content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, 0, content.length - Integer.BYTES);
+    return (int) checksum.getValue();
   }
 }

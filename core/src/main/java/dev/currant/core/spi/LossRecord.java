@@ -1,0 +1,41 @@
+package dev.currant.core.spi;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The last recovery in a shard that may have given up committed entries: a forced one, or one after
+ * the loss of W disks. Members that it did not ask may still hold those entries.
+ *
+ * @param sequence counts such recoveries
+ * @param unaskedVoterMask one bit per voter from which it did not catch up
+ * @param keptClock it kept every entry that was committed by this clock
+ */
+public record LossRecord(int sequence, int unaskedVoterMask, long keptClock) {
+  public static final LossRecord NONE = new LossRecord(0, 0, 0);
+  static final int ENCODED_BYTES = Integer.BYTES + 1 + Long.BYTES;
+
+  public LossRecord mergeRecord(LossRecord other) {
+    if (sequence != other.sequence || equals(other)) {
+      return sequence >= other.sequence ? this : other;
+    }
+    return new LossRecord(
+        sequence, unaskedVoterMask | other.unaskedVoterMask, Math.min(keptClock, other.keptClock));
+  }
+
+  /** Returns whether this record says anything that {@code other} does not. */
+  public boolean isUnknownTo(LossRecord other) {
+    return !mergeRecord(other).equals(other);
+  }
+
+  public boolean excludesVoter(int voterIndex) {
+    return (unaskedVoterMask & (1 << voterIndex)) != 0;
+  }
+
+  ByteBuffer encodeTo(ByteBuffer buffer) {
+    return buffer.putInt(sequence).put((byte) unaskedVoterMask).putLong(keptClock);
+  }
+
+  static LossRecord decodeFrom(ByteBuffer buffer) {
+    return new LossRecord(buffer.getInt(), buffer.get(), buffer.getLong());
+  }
+}

@@ -1,0 +1,117 @@
+package dev.currant.server;
+
+import static dev.currant.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.storage.io.DurableFiles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** After a recovery that gave up a write, no member may still answer with it. */
+class LostWritesTest {
+  @TempDir Path directory;
+  @AutoClose private TestCluster cluster;
+  private String readReplicaId;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster =
+        new TestCluster(
+            directory,
+            List.of("a", "b", "c"),
+            1,
+            Map.of("repair_rows_per_second", "0", "drain_delay_ms", "0"));
+    readReplicaId = cluster.addReadReplica("a0");
+    cluster.startAllNodes();
+    cluster.startNode(readReplicaId);
+    writeValue("b0", "old");
+  }
+
+  @Test
+  void forcedRecoveryRebuildsTheReadReplicaAndTheReturningVoter() throws Exception {
+    loseBothCopiesOfAWrite();
+    forceRecovery("a0");
+    cluster.startNode("c0");
+
+    for (String nodeId : List.of("b0", readReplicaId, "c0")) {
+      assertThat(readLocalValue(nodeId)).as(nodeId).isEqualTo("old");
+    }
+    assertThat(directory.resolve("c0/rows-1.damaged")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void lossOfTwoDisksRebuildsTheReadReplica() throws Exception {
+    loseBothCopiesOfAWrite();
+    DurableFiles.deleteDirectory(directory.resolve("c0"));
+    cluster.startNode("c0");
+
+    assertThat(readLocalValue("b0")).isEqualTo("old");
+    assertThat(readLocalValue(readReplicaId)).isEqualTo("old");
+  }
+
+  @Test
+  void voterThatLeftBeforeTheLostWritesKeepsItsDisk() throws Exception {
+    cluster.stopNode("c0");
+    // Exceeds the clock reservation of c0's last batch.
+    Thread.sleep(2000);
+    cluster.waitUntilWritable("a0");
+    writeValue("a0", "new");
+    assertThat(readLocalValue("b0")).isEqualTo("new");
+    cluster.stopNode("a0");
+    DurableFiles.deleteDirectory(directory.resolve("a0"));
+    cluster.startNode("a0");
+    forceRecovery("a0");
+
+    cluster.startNode("c0");
+
+    assertThat(readLocalValue("c0")).isEqualTo("new");
+    assertThat(DurableFiles.listFiles(directory.resolve("c0"), ".damaged")).isEmpty();
+  }
+
+  /** Leaves a0 running on an empty disk, b0 running without the write, and c0 stopped. */
+  private void loseBothCopiesOfAWrite() throws Exception {
+    cluster.stopNode("b0");
+    writeValue("a0", "new");
+    assertThat(readLocalValue(readReplicaId)).isEqualTo("new");
+    cluster.stopNode("a0");
+    cluster.stopNode("c0");
+    DurableFiles.deleteDirectory(directory.resolve("a0"));
+    cluster.startNode("a0");
+    cluster.startNode("b0");
+  }
+
+  private void forceRecovery(String nodeId) throws Exception {
+    try (TestClient client = cluster.connectTo(nodeId)) {
+      waitUntil("one peer is missing", () -> client.getText("PING").contains("1 of 2 peers"));
+      assertThat(client.getText("FORCERECOVERY")).isEqualTo("OK");
+    }
+    cluster.waitUntilWritable(nodeId);
+  }
+
+  private void writeValue(String nodeId, String value) throws Exception {
+    runUntilAvailable(nodeId, "CSET", "key", value);
+  }
+
+  private Object readLocalValue(String nodeId) throws Exception {
+    return runUntilAvailable(nodeId, "CGET", "key", "QUORUM").getFirst();
+  }
+
+  private List<?> runUntilAvailable(String nodeId, String command, String key, String argument)
+      throws Exception {
+    Object[] reply = new Object[1];
+    try (TestClient client = cluster.connectTo(nodeId)) {
+      waitUntil(
+          nodeId + " answers " + command,
+          () -> {
+            reply[0] = client.getList("TAG", "1", command, key, argument, "LOCAL").getLast();
+            return reply[0] instanceof List;
+          });
+    }
+    return (List<?>) reply[0];
+  }
+}
