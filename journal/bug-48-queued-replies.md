@@ -21,7 +21,7 @@ Found by the model tester for RESP and stock clients.
 | A reply while it is encoded | **Was 64 MiB for each of up to 16 I/O threads.** Now charged from 2 MiB on. |
 | The tables of `KeyOrder`, `ReplyQueue` and `ValueWindow` | **Kept their largest size for the connection's life.** Now replaced when empty. |
 | Forwarded values on their way | 8 MiB and a few replies per thread, since [bug 59](bug-59-forwarded-large-values.md) |
-| The timer of a write that waited for a round trip, as with a forged token | **Stayed until the deadline of up to 60 s.** Now dropped within about 0.5 s of the stamp. |
+| The timer of a write that waited for a round trip, as with a forged token | **Stayed until the deadline of up to 60 s.** Now dropped within about 0.5 s of the outcome. |
 | Writes in the replica; waiting reads; worker tasks | 2 x 64 MiB; 65,536 per thread; 256 |
 | Parsed arguments | 32 commands per thread |
 | Client names, library names, TLS state | A fixed size, times `max_connections` |

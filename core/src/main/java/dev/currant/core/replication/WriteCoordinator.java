@@ -273,7 +273,7 @@ public final class WriteCoordinator {
   private void stampAfterRoundTrip(WriteRequest write) {
     unstampedWrites.add(write);
     addToUnstampedCount(write, 1);
-    local.timers.scheduleAction(write.deadlineNanos, write::refuseUnlessReplicating);
+    write.scheduleRefusal(local.timers, local.getNowNanos());
   }
 
   private void addToUnstampedCount(WriteRequest write, int delta) {

@@ -6,6 +6,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.core.time.TimerQueue;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
 import java.nio.ByteBuffer;
@@ -127,6 +128,12 @@ final class WriteRequest {
               ? "the bulk write waited for half its deadline"
               : "writes arrive faster than they are replicated");
     }
+  }
+
+  /** The timer is dropped soon after the outcome, since no memory limit covers a finished write. */
+  void scheduleRefusal(TimerQueue timers, long nowNanos) {
+    timers.scheduleTimeout(
+        deadlineNanos, nowNanos, () -> callback == null, this::refuseUnlessReplicating);
   }
 
   void refuseUnlessReplicating() {

@@ -10,6 +10,8 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.core.time.TimerQueue;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,18 @@ class WriteAdmissionTest {
 
     assertThat(write.content).isNull();
     assertThat(write.getRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void finishedWriteLeavesNoTimerUntilItsDeadline() {
+    TimerQueue timers = new TimerQueue();
+    WriteRequest write = createBulkWrite("write", false, 60 * SECOND);
+    write.scheduleRefusal(timers, 0);
+    write.reportSuccess(8);
+
+    timers.runDueActions(SECOND);
+
+    assertThat(timers.getNextDueNanos()).isEqualTo(Times.DISTANT_FUTURE);
   }
 
   private WriteRequest createBulkWrite(String name, boolean isBatch, long timeoutNanos) {
