@@ -20,13 +20,8 @@ void main(String[] arguments) {
             .disconnectedBehavior(DisconnectedBehavior.REJECT_COMMANDS)
             .build());
     var connection = client.connect();
-    // Lettuce rejects commands until its connection to the key's node is active.
-    for (int attempt = 0; attempt < 1000; attempt++) {
-      var read = connection.async().get("resent").toCompletableFuture();
-      if (read.handle((_, failure) -> failure == null).join()) {
-        break;
-      }
-      LockSupport.parkNanos(10_000_000);
+    for (var node : connection.getPartitions()) {
+      connection.getConnection(node.getUri().getHost(), node.getUri().getPort());
     }
     connection.sync().set("resent", "CSET");
   }
