@@ -1,0 +1,46 @@
+"""Bug 6: a SET that its client timed out without closing replaces a later, acknowledged SET.
+
+Node c0 is paused for 170 ms, which is below the 300 ms after which it refuses queued writes.
+--control closes the connection at the timeout.
+"""
+import signal
+import time
+
+from history_script import execute_until_success, run_script
+
+MAX_TRIAL_COUNT = 20
+PAUSE_SECONDS = 0.17
+CLIENT_TIMEOUT_SECONDS = 0.04
+
+
+def run_trial(cluster, key, is_control):
+    """Returns whether the timed-out write replaced an acknowledged one."""
+    first, second = cluster.connect_node("c0"), cluster.connect_node("a0")
+    execute_until_success(first, "SET", key, "initial")
+    cluster.signal_node("c0", signal.SIGSTOP)
+    resume_time = time.monotonic() + PAUSE_SECONDS
+    try:
+        time.sleep(0.02)
+        first.send_command("SET", key, "abandoned")
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
+        if is_control:
+            first.close_socket()
+        second.send_command("SET", key, "acknowledged")
+        time.sleep(max(0, resume_time - time.monotonic()))
+    finally:
+        cluster.signal_node("c0", signal.SIGCONT)
+    reply = second.read_reply()
+    time.sleep(1)
+    value = execute_until_success(second, "CGET", key, "QUORUM")[0]
+    print(f"key={key} second_reply={reply} final_value={value}")
+    return reply == "OK" and value == "abandoned"
+
+
+def run_trials(cluster, is_control):
+    for index in range(MAX_TRIAL_COUNT):
+        if run_trial(cluster, f"price:{index}", is_control):
+            return 1, index + 1
+    return 0, MAX_TRIAL_COUNT
+
+
+run_script(run_trials)
