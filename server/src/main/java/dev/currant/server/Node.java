@@ -59,6 +59,7 @@ public final class Node implements AutoCloseable {
   private final ReplicaSupervisor supervisor;
   private final Forwarder forwarder;
   private final ClientRedirector redirector = new ClientRedirector();
+  private final HandbackFence handbackFence = new HandbackFence();
   private final ReconnectWait reconnectWait;
   private final Channel portReservation;
   private final List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
@@ -76,7 +77,10 @@ public final class Node implements AutoCloseable {
     membership = new Membership(config);
     reconnectWait = new ReconnectWait(config.getSettings().getPath(Setting.DATA_DIRECTORY));
     resources =
-        new ClientResources(config.getClientMemoryBytes(), ConnectionLimit.computeLimit(config));
+        new ClientResources(
+            config.getClientMemoryBytes(),
+            ConnectionLimit.computeLimit(config),
+            () -> handbackFence.recordAbsence(System.nanoTime()));
     try {
       ClusterSecret secret = credentials.clusterSecret();
       tls =
@@ -253,7 +257,7 @@ public final class Node implements AutoCloseable {
             credentials,
             supervisor,
             forwarder,
-            new HandbackFence(),
+            handbackFence,
             redirector,
             reconnectWait,
             resources,

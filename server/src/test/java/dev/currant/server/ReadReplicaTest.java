@@ -112,7 +112,9 @@ class ReadReplicaTest {
     cluster.startNode("b0");
     waitUntilReady("a0.v2");
     runCommand("a0.v2", "CSET", key, "second");
-    assertThat(runCommand(READ_REPLICA, "CGET", key, "LOCAL")).startsWith("second");
+    try (TestClient client = cluster.connectTo(READ_REPLICA)) {
+      assertThat(castList(runTagged(client, "CGET", key, "LOCAL", "QUORUM"))).startsWith("second");
+    }
   }
 
   @Test

@@ -211,7 +211,10 @@ public final class CommandExecutor {
     switch (type) {
       case TAG -> throw new CommandException("TAG cannot be nested");
       case PING -> nodeCommands.executePing();
-      case HEALTH -> nodeCommands.executeHealth(session, settings.tagged);
+      case HEALTH -> {
+        session.connection.recordHealthProbe();
+        nodeCommands.executeHealth(session, settings.tagged);
+      }
       case CONFIG -> nodeCommands.executeConfig();
       case CLUSTER -> {
         return clusterCommands.executeCluster(session);

@@ -82,6 +82,7 @@ public final class ClientListener implements AutoCloseable {
       Worker worker = workers.get(nextWorkerIndex);
       ClientResources resources = worker.thread().resources;
       if (resources.connectionCount.get() >= resources.maxConnectionCount) {
+        resources.refusalListener.run();
         resources.rejectedConnectionCount.increment();
         // On this thread, so that refused sockets hold no descriptors in another one's queue.
         var _ = context.channel().eventLoop().register(channel);
@@ -119,6 +120,7 @@ public final class ClientListener implements AutoCloseable {
     /** Pauses after a failure such as too many open files, which would otherwise repeat at once. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      workers.getFirst().thread().resources.refusalListener.run();
       LOG.warn("cannot accept a client connection: {}", cause.toString());
       context.channel().config().setAutoRead(false);
       var _ =

@@ -27,6 +27,9 @@ public final class ClientResources {
   /** Large values that are on their way from other nodes. */
   final MemoryBudget forwardedValueBudget = new MemoryBudget(MAX_FORWARDED_VALUE_BYTES);
 
+  /** Runs before a connection that may be another node's is refused or closed. */
+  final Runnable refusalListener;
+
   public final int maxConnectionCount;
   public final AtomicInteger connectionCount = new AtomicInteger();
   public final AtomicLong lastConnectionId = new AtomicLong();
@@ -36,7 +39,8 @@ public final class ClientResources {
 
   private volatile long nextWarningNanos = System.nanoTime();
 
-  public ClientResources(long memoryBytes, int maxConnectionCount) {
+  public ClientResources(long memoryBytes, int maxConnectionCount, Runnable refusalListener) {
+    this.refusalListener = refusalListener;
     this.bufferBudget = new MemoryBudget(memoryBytes / 2);
     this.requestBudget = new MemoryBudget(memoryBytes / 2);
     this.maxConnectionCount = maxConnectionCount;

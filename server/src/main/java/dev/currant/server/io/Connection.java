@@ -47,6 +47,7 @@ public final class Connection {
   private boolean ignoringInput;
   private boolean closingWhenIdle;
   private boolean hasLaterInput;
+  private boolean hasProbedHealth;
   private long receivedBytes;
   private long bulkBytesBeforeRead;
   private long lastReadNanos;
@@ -99,6 +100,11 @@ public final class Connection {
   /** Returns whether received bytes follow the command that is being executed. */
   public boolean hasLaterInput() {
     return hasLaterInput;
+  }
+
+  /** Notes that the client may be a forwarding node, which takes a disconnection for an outage. */
+  public void recordHealthProbe() {
+    hasProbedHealth = true;
   }
 
   public boolean isOpen() {
@@ -213,6 +219,7 @@ public final class Connection {
 
   /** Discards the remaining input, so that the client gets to read the replies and the error. */
   private void refusePipeline() {
+    reportClose();
     thread.resources.recordEviction(channel.remoteAddress());
     backlog.consumeBytes(backlog.getEnd());
     writer.writeError(
@@ -406,7 +413,14 @@ public final class Connection {
   private void evictConnection() {
     if (channel.isActive()) {
       thread.resources.recordEviction(channel.remoteAddress());
+      reportClose();
       closeImmediately();
+    }
+  }
+
+  private void reportClose() {
+    if (hasProbedHealth) {
+      thread.resources.refusalListener.run();
     }
   }
 

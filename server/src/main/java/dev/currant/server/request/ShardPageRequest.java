@@ -62,7 +62,7 @@ abstract class ShardPageRequest extends BarrierReply {
               @Override
               public void onSuccess(Long sessionClock) {
                 // Not before the gate: a scan of one shard takes its slots from this copy.
-                if (dispatcher.defersToVoter(settings) && mayForward()) {
+                if (dispatcher.defersToVoter(settings) && (settings.local || mayForward())) {
                   refuseSlot();
                 } else {
                   readLocalPage(replica);
