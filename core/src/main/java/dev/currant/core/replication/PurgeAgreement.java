@@ -7,6 +7,7 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.spi.PurgeState;
+import dev.currant.core.time.SlidingMinimum;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PurgeStep;
@@ -40,6 +41,11 @@ public final class PurgeAgreement {
   private long requestEndNanos;
   private long purgedBound;
 
+  /** A step of the shard's clock makes no tombstone older, so the retention leaves it out. */
+  private SlidingMinimum shardOffsets;
+
+  private long lowestShardOffsetNanos;
+
   // The proposer's state.
   private final long[] retentionNanosByVoter;
   private long nextRoundNanos = Times.DISTANT_PAST;
@@ -58,6 +64,8 @@ public final class PurgeAgreement {
     this.policy = local.config.purgePolicy();
     this.retentionNanosByVoter = new long[local.config.replicaCount()];
     Arrays.fill(retentionNanosByVoter, policy.retentionNanos());
+    this.shardOffsets = new SlidingMinimum(policy.retentionNanos());
+    this.lowestShardOffsetNanos = local.clock.getShardOffsetNanos();
     this.isProposer = local.config.replicaIndex() == PROPOSER_INDEX;
   }
 
@@ -66,6 +74,12 @@ public final class PurgeAgreement {
     if (local.getState() == ReplicaState.SERVING) {
       servingStartClock = Math.min(servingStartClock, local.clock.getLastClock());
     }
+    long shardOffsetNanos = local.clock.getShardOffsetNanos();
+    // The step at a start is the downtime.
+    lowestShardOffsetNanos =
+        local.getState() == ReplicaState.SERVING
+            ? shardOffsets.addSample(shardOffsetNanos, nowNanos)
+            : shardOffsetNanos;
     gossip.countVotes();
     purgeTombstonesIfDue();
     if (request != null && (nowNanos >= requestEndNanos || isBlocked())) {
@@ -155,7 +169,8 @@ public final class PurgeAgreement {
   }
 
   private long computeCandidate() {
-    return Versions.computePurgeBound(local.clock.getLastClock() - getLongestRetentionNanos());
+    long clock = Math.min(local.clock.getLastClock(), local.getNowNanos() + lowestShardOffsetNanos);
+    return Versions.computePurgeBound(clock - getLongestRetentionNanos());
   }
 
   private long getLongestRetentionNanos() {
@@ -244,6 +259,8 @@ public final class PurgeAgreement {
       boolean isCandidateTooRecent = step.clock() > getLongestRetentionNanos();
       retentionNanosByVoter[voterIndex] = step.clock();
       if (isCandidateTooRecent) {
+        shardOffsets = new SlidingMinimum(step.clock());
+        shardOffsets.addSample(lowestShardOffsetNanos, nowNanos);
         abandonRound();
         return;
       }

@@ -2,6 +2,7 @@ package dev.currant.server.replica;
 
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.time.HybridClock;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.security.ClusterSecret;
@@ -10,6 +11,7 @@ import dev.currant.storage.DirectoryRefusedException;
 import dev.currant.storage.NodeStorage;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private volatile @Nullable ReplicaInstance instance;
   private volatile String outageReason = "opening the data directory";
   private volatile int restartCount;
+
+  /** When the previous incarnation had ended, at the latest. Owned by the supervisor's thread. */
+  private long predecessorEndNanos =
+      System.nanoTime()
+          - TimeUnit.MILLISECONDS.toNanos(ManagementFactory.getRuntimeMXBean().getUptime());
+
   private volatile Supplier<@Nullable String> waitReasons = () -> null;
 
   /** Binds the peer datagram port. */
@@ -114,9 +122,16 @@ public final class ReplicaSupervisor implements AutoCloseable {
   @Override
   public void close() {
     closeRequested.countDown();
-    try {
-      thread.join();
-    } catch (InterruptedException exception) {
+    // The storage must be closed on return, also for a caller that was interrupted.
+    boolean interrupted = false;
+    while (thread.isAlive()) {
+      try {
+        thread.join();
+      } catch (InterruptedException exception) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
       Thread.currentThread().interrupt();
     }
     links.socket.close();
@@ -197,6 +212,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
             config.getStorageOptions(),
             config.getNodeIdentity(),
             cause -> failure.compareAndSet(null, cause))) {
+      // A replica resumes past its predecessor's reservation, and its peers follow that clock.
+      if (awaitClose(
+          TimeUnit.NANOSECONDS.toMillis(
+              predecessorEndNanos + HybridClock.RESERVATION_NANOS - System.nanoTime()))) {
+        return true;
+      }
       try {
         ReplicaInstance started = factory.startReplica(storage, loop);
         started.applyTopology(links.getLatestConfig());
@@ -206,6 +227,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         return closeRequested.getCount() == 0;
       } finally {
         retireReplica(loop);
+        predecessorEndNanos = System.nanoTime();
       }
     }
   }

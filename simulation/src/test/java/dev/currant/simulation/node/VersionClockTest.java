@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.PurgePolicy;
 import dev.currant.simulation.scenario.Scenario;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,22 @@ class VersionClockTest {
     shard.runFor(10_000);
 
     assertClocksNearTrueTime(shard);
+  }
+
+  /** With two voters the shard has the lower wall clock's time, and steps when that is repaired. */
+  @Test
+  void stepOfTheVersionClockDoesNotShortenTheRetention() {
+    Scenario pair = new Scenario(1, 2, 2);
+    pair.setRoundTripsMillis(70);
+    pair.wallSkewNanos[1] = -3600 * SECOND;
+    pair.purgePolicy = new PurgePolicy(true, 10 * SECOND);
+    ScriptedShard shard = new ScriptedShard(pair);
+    long version = shard.writeKey(0, null);
+    shard.getNode(1).getClock().stepWallClock(3600 * SECOND);
+
+    shard.runFor(9000);
+    assertThat(shard.getReplica(0).getPurgeBound()).isLessThan(version);
+    shard.runUntil(() -> shard.getReplica(0).getPurgeBound() >= version);
   }
 
   @Test
