@@ -192,6 +192,9 @@ final class KeyCommands {
           case SET, MSET -> WriteRequest.Format.STATUS;
           default -> WriteRequest.Format.EXISTING_COUNT;
         };
+    if (format == WriteRequest.Format.EXISTING_COUNT) {
+      dispatcher.prepareRead(settings, session.readOnly);
+    }
     WriteRequest request =
         new WriteRequest(
             session.connection.getReplies(), dispatcher, session.keyOrder, settings, format);

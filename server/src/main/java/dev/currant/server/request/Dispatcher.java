@@ -149,9 +149,7 @@ public final class Dispatcher {
     // A forwarding node adds QUORUM when it takes a read away from its region's voter.
     if (settings.monotonic
         && ((settings.tagged && settings.options.quorum)
-            || (isReadReplica
-                ? settings.local
-                : handbackFence.requiresQuorum(settings.arrivalNanos)))) {
+            || (!isReadReplica && handbackFence.requiresQuorum(settings.arrivalNanos)))) {
       settings.options.quorum = true;
       settings.options.awaitsOwnWrites = true;
     }
@@ -159,7 +157,8 @@ public final class Dispatcher {
 
   /** Returns whether a read goes to the region's voter although this node has a copy. */
   public boolean defersToVoter(RequestSettings settings) {
-    return isReadReplica && settings.monotonic && !settings.local;
+    boolean isTakeover = settings.local && settings.tagged && settings.options.quorum;
+    return isReadReplica && settings.monotonic && !isTakeover;
   }
 
   /** Makes {@code token} cover all that was read from or written through {@code replica}. */
@@ -221,6 +220,11 @@ public final class Dispatcher {
     if (!ownsSlot(slot)) {
       return "node %s does not store slot %d; in this region, node %s does"
           .formatted(nodeId, slot, forwarder.getRouting().getRegionVoterId(getShardIndex(slot)));
+    }
+    LocalReplicaView replica = getServingView();
+    if (isReadReplica && replica != null && replica.slots().canRead(slot)) {
+      return "node %s is a read replica, and answers only tagged or READONLY reads"
+          .formatted(nodeId);
     }
     return serving
         ? "node %s has no copy of slot %d yet".formatted(nodeId, slot)

@@ -247,7 +247,7 @@ final class RemoteCalls {
             kind,
             deadlineNanos,
             reply -> ioExecutor.execute(() -> deliverReply(reply, callback)));
-    request.monotonic = settings.monotonic;
+    request.monotonic = settings.monotonic && (kind == Kind.READ || kind == Kind.PAGE);
     request.keyHash = keyHash;
     unansweredCount++;
     forwarder.forwardRequest(shardIndex, request);

@@ -1,0 +1,63 @@
+package dev.currant.server;
+
+import static dev.currant.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Another node may answer a plain read only while the voter answers by quorum. */
+final class TakeoverTest {
+  @AutoClose private TestCluster cluster;
+  @AutoClose private TestClient voter;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, List.of("a"), 1, Map.of("max_connections", "8"));
+    cluster.addReadReplica("a0");
+    voter = cluster.startAllNodes().connectTo("a0");
+    waitUntil("the fence opens", () -> readKey().contains("watermark"));
+  }
+
+  @Test
+  void voterAnswersByQuorumAfterItRefusesAConnection() throws Exception {
+    List<TestClient> clients = new ArrayList<>();
+    try {
+      while (voter.getInfo().get("rejected_connections").equals("0")) {
+        clients.add(cluster.connectTo("a0"));
+      }
+      assertThat(readKey()).contains("quorum");
+    } finally {
+      for (TestClient client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void readReplicaAnswersNoPlainReadWhileTheVoterIsPresent() throws Exception {
+    cluster.startNode("a0-r1");
+    try (TestClient client = cluster.connectTo("a0-r1")) {
+      waitUntil("the read replica is ready", () -> client.getText("PING").equals("PONG"));
+      waitUntil("it deletes", () -> client.runCommand("DEL", "key").equals(0L));
+      assertThat(client.getInfo())
+          .containsEntry("reads_watermark", "0")
+          .containsEntry("reads_quorum", "0");
+      assertThat(client.runCommand("CGET", "key", "LOCAL")).asString().startsWith("-UNAVAILABLE");
+      assertThat(client.runCommand("CSCAN", "0", "LOCAL", "DEADLINE", "20000"))
+          .asString()
+          .startsWith("-UNAVAILABLE");
+    }
+  }
+
+  private List<Object> readKey() throws IOException {
+    return voter.getList("CGET", "key", "DEADLINE", "20000");
+  }
+}
