@@ -122,6 +122,19 @@ final class NodeReplacementTest {
   }
 
   @Test
+  void membersAreNotStoredInAForeignDirectory() throws Exception {
+    cluster.replaceNode("c0", "c0.v8");
+    var config = cluster.createConfig("a0");
+    Path dataDirectory = Files.createDirectories(config.getStorageOptions().dataDirectory());
+    Files.writeString(dataDirectory.resolve("identity"), "format_version=2\ncluster_id=other\n");
+
+    assertThatThrownBy(() -> Membership.recoverConfig(config))
+        .hasMessageContaining("cluster_id other");
+
+    assertThat(dataDirectory.resolve("members.json")).doesNotExist();
+  }
+
+  @Test
   void digestIsConfirmedOnlyWhileTheReplacementsAreEqual() throws Exception {
     cluster.startAllNodes();
     String oldDigest = TopologyExchange.computeDigest(cluster.createConfig("a0").getTopology());

@@ -49,7 +49,7 @@ final class DataDirectory implements AutoCloseable {
   DataDirectory(Path root, NodeIdentity identity) throws IOException {
     this.root = root;
     if (Files.exists(root) && !Files.isDirectory(root)) {
-      throw createRefusal("is not a directory");
+      throw createRefusal(root, "is not a directory");
     }
     DurableFiles.createDirectory(root);
     if (!hasIdentity(root)) {
@@ -141,7 +141,7 @@ final class DataDirectory implements AutoCloseable {
   private void requireEmpty() throws IOException {
     for (Path path : DurableFiles.listFiles(root, "")) {
       if (!NAMES_IN_EMPTY_DIRECTORY.contains(String.valueOf(path.getFileName()))) {
-        throw createRefusal("has no identity file but is not empty: it holds " + path);
+        throw createRefusal(root, "has no identity file but is not empty: it holds " + path);
       }
     }
   }
@@ -154,11 +154,11 @@ final class DataDirectory implements AutoCloseable {
       acquired = false;
     }
     if (!acquired) {
-      throw createRefusal("is in use by another node");
+      throw createRefusal(root, "is in use by another node");
     }
   }
 
-  private void verifyOrWriteIdentity(NodeIdentity identity) throws IOException {
+  private static Map<String, String> describeIdentity(NodeIdentity identity) {
     Map<String, String> expected = new LinkedHashMap<>();
     expected.put(FORMAT_FIELD, FORMAT_VERSION);
     expected.put("cluster_id", identity.clusterId());
@@ -166,27 +166,37 @@ final class DataDirectory implements AutoCloseable {
     expected.put("replica_count", Integer.toString(identity.replicaCount()));
     expected.put("write_quorum", Integer.toString(identity.writeQuorum()));
     expected.put("slot_map_hash", Long.toHexString(identity.slotMapHash()));
-    Path path = root.resolve(IDENTITY_FILE);
-    if (!Files.exists(path)) {
-      expected.forEach(storedIdentity::setProperty);
+    return expected;
+  }
+
+  private void verifyOrWriteIdentity(NodeIdentity identity) throws IOException {
+    if (hasIdentity(root)) {
+      storedIdentity.putAll(verifyIdentity(root, identity));
+    } else {
+      describeIdentity(identity).forEach(storedIdentity::setProperty);
       writeIdentity();
-      return;
     }
-    try (InputStream input = Files.newInputStream(path)) {
+  }
+
+  static Properties verifyIdentity(Path root, NodeIdentity identity) throws IOException {
+    Properties storedIdentity = new Properties();
+    try (InputStream input = Files.newInputStream(root.resolve(IDENTITY_FILE))) {
       storedIdentity.load(input);
     } catch (IllegalArgumentException error) {
-      throw createRefusal("has a malformed identity file: " + error.getMessage());
+      throw createRefusal(root, "has a malformed identity file: " + error.getMessage());
     }
-    for (Map.Entry<String, String> field : expected.entrySet()) {
+    for (Map.Entry<String, String> field : describeIdentity(identity).entrySet()) {
       String storedValue = storedIdentity.getProperty(field.getKey(), "(none)");
       boolean isUpgrade =
           field.getKey().equals(FORMAT_FIELD) && storedValue.equals(PREVIOUS_FORMAT_VERSION);
       if (!storedValue.equals(field.getValue()) && !isUpgrade) {
         throw createRefusal(
+            root,
             "has %s %s, but this node has %s"
                 .formatted(field.getKey(), storedValue, field.getValue()));
       }
     }
+    return storedIdentity;
   }
 
   /** Makes earlier releases refuse the directory, since they ignore some of its files. */
@@ -202,7 +212,7 @@ final class DataDirectory implements AutoCloseable {
     DurableFiles.writeFileAtomically(root.resolve(IDENTITY_FILE), content.toByteArray());
   }
 
-  private DirectoryRefusedException createRefusal(String reason) {
+  private static DirectoryRefusedException createRefusal(Path root, String reason) {
     return new DirectoryRefusedException("data_directory " + root + " " + reason);
   }
 }

@@ -213,6 +213,14 @@ public final class NodeStorage implements AutoCloseable {
     return !DataDirectory.hasIdentity(dataDirectory);
   }
 
+  /** Throws {@link DirectoryRefusedException} if {@code dataDirectory} is another node's. */
+  public static void requireOwnDirectory(Path dataDirectory, NodeIdentity identity)
+      throws IOException {
+    if (!isNewDirectory(dataDirectory)) {
+      DataDirectory.verifyIdentity(dataDirectory, identity);
+    }
+  }
+
   public ChangeReader getChangeReader() {
     return changeReader;
   }

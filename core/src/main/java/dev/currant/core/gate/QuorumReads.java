@@ -133,7 +133,8 @@ public final class QuorumReads {
     // A value too large for a reply arrives in the stream, and a later attempt finds it.
     InFlightEntry inFlight = table.findEntry(record.version());
     if (inFlight != null) {
-      inFlight.awaitVisibility(() -> recordAnswer(read, peer.index));
+      inFlight.awaitVisibility(
+          () -> recordAnswer(read, peer.index), () -> !sentById.containsKey(read.id));
     }
   }
 

@@ -186,7 +186,7 @@ public final class ReadCoordinator {
             read.grantPermit(permit);
           }
         };
-    entries.forEach(inFlight -> inFlight.awaitVisibility(countDown));
+    entries.forEach(inFlight -> inFlight.awaitVisibility(countDown, read::isDone));
     countDown.run();
   }
 

@@ -10,10 +10,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replication state of one recent or pending entry or batch. Owned by the replica thread. */
 public final class InFlightEntry {
+  private static final int MIN_PRUNING_COUNT = 16;
+
+  private record Waiter(Runnable action, BooleanSupplier isAbandoned) {}
+
   final long version;
   final long arrivalNanos;
 
@@ -77,7 +82,8 @@ public final class InFlightEntry {
   /** The client's request, on the coordinator only, until it has an outcome. */
   @Nullable PendingWrite write;
 
-  private @Nullable List<Runnable> visibilityWaiters;
+  private @Nullable List<Waiter> visibilityWaiters;
+  private int nextPruningCount = MIN_PRUNING_COUNT;
 
   InFlightEntry(Payload payload, long arrivalNanos) {
     this.version = payload.getVersion();
@@ -91,6 +97,11 @@ public final class InFlightEntry {
 
   /** Runs {@code action} once the entry is visible, which may be at once. */
   public void awaitVisibility(Runnable action) {
+    awaitVisibility(action, () -> false);
+  }
+
+  /** As the other overload, but may forget {@code action} once {@code isAbandoned} is true. */
+  public void awaitVisibility(Runnable action, BooleanSupplier isAbandoned) {
     if (visible) {
       action.run();
       return;
@@ -98,7 +109,11 @@ public final class InFlightEntry {
     if (visibilityWaiters == null) {
       visibilityWaiters = new ArrayList<>();
     }
-    visibilityWaiters.add(action);
+    if (visibilityWaiters.size() >= nextPruningCount) {
+      visibilityWaiters.removeIf(waiter -> waiter.isAbandoned.getAsBoolean());
+      nextPruningCount = Math.max(MIN_PRUNING_COUNT, 2 * visibilityWaiters.size());
+    }
+    visibilityWaiters.add(new Waiter(action, isAbandoned));
   }
 
   /** Describes the pending row of {@code key}, with a vote that never matures by itself. */
@@ -140,10 +155,10 @@ public final class InFlightEntry {
   }
 
   void runVisibilityWaiters() {
-    List<Runnable> waiters = visibilityWaiters;
+    List<Waiter> waiters = visibilityWaiters;
     visibilityWaiters = null;
     if (waiters != null) {
-      waiters.forEach(Runnable::run);
+      waiters.forEach(waiter -> waiter.action.run());
     }
   }
 }

@@ -228,7 +228,7 @@ final class KeyCommands {
   }
 
   private PendingReply createChangesRequest(ClientSession session) {
-    boolean isFormerOwner = false;
+    ChangesRequest.Source source = ChangesRequest.Source.ANY;
     ChangeCursor cursor;
     try {
       cursor = dispatcher.parseChangeCursor(new String(arguments.copyBytes(1), US_ASCII));
@@ -242,7 +242,10 @@ final class KeyCommands {
         rowLimit = arguments.parseInteger(index + 1, "COUNT", 1, Long.MAX_VALUE);
         index += 2;
       } else if (arguments.matchesName(index, "FORMEROWNER")) {
-        isFormerOwner = true;
+        source = ChangesRequest.Source.FORMER_OWNER_LOG;
+        index++;
+      } else if (arguments.matchesName(index, "LOGONLY")) {
+        source = ChangesRequest.Source.OWNER_LOG;
         index++;
       } else {
         index = optionParser.parseOption(session, index, "COUNT, ");
@@ -257,7 +260,7 @@ final class KeyCommands {
         settings,
         cursor,
         (int) Math.min(rowLimit, MAX_SCAN_ROW_COUNT),
-        isFormerOwner);
+        source);
   }
 
   private PendingReply createScan(ClientSession session, boolean withToken) {

@@ -138,6 +138,8 @@ public final class Membership {
   }
 
   private static void storeTopology(Topology topology, NodeConfig config) throws IOException {
+    NodeStorage.requireOwnDirectory(
+        config.getStorageOptions().dataDirectory(), config.getNodeIdentity());
     DurableFiles.createDirectory(config.getStorageOptions().dataDirectory());
     DurableFiles.writeFileAtomically(
         getTopologyFile(config), TopologyFile.formatTopology(topology).getBytes(UTF_8));

@@ -22,9 +22,17 @@ import java.util.concurrent.TimeoutException;
 
 /** One page of {@code CHANGES}, from the cursor's current slot range. Owned by one I/O thread. */
 public final class ChangesRequest extends ShardPageRequest {
-  /** Whether the range's owner asks for the keys that this shard logged before the handoff. */
-  private final boolean isFormerOwner;
+  /** What a node may answer from. Only nodes ask each other for a particular one. */
+  public enum Source {
+    ANY,
+    /** A member whose own log is too recent asks for that of a peer. */
+    OWNER_LOG,
+    /** The range's owner asks for the keys that this shard logged before the handoff. */
+    FORMER_OWNER_LOG
+  }
 
+  private final boolean isFormerOwner;
+  private final boolean isLogOnly;
   private final int rowLimit;
   private ChangeCursor cursor;
   private boolean isExpiredLocally;
@@ -36,11 +44,12 @@ public final class ChangesRequest extends ShardPageRequest {
       RequestSettings settings,
       ChangeCursor cursor,
       int rowLimit,
-      boolean isFormerOwner) {
+      Source source) {
     super(queue, dispatcher, blockingTasks, settings, cursor.getCurrentRange().firstSlot());
     this.cursor = cursor;
     this.rowLimit = rowLimit;
-    this.isFormerOwner = isFormerOwner;
+    this.isFormerOwner = source == Source.FORMER_OWNER_LOG;
+    this.isLogOnly = source == Source.OWNER_LOG;
   }
 
   @Override
@@ -92,6 +101,12 @@ public final class ChangesRequest extends ShardPageRequest {
     MovedChanges moved = new MovedChanges(replica, cursor.getCurrentRange(), span.epoch());
     if (range.epoch() > span.epoch()) {
       refuseSlot();
+    } else if (range.epoch() == span.epoch() && moved.isScanning()) {
+      scanMovedRows(moved, span);
+    } else if (range.epoch() == span.epoch()
+        && !isLogOnly
+        && replica.instance().storage().getChangeReader().wasRebuiltAfter(range.position())) {
+      readPeerLog(moved, span);
     } else if (range.epoch() == span.epoch() || range.position().equals(ChangePosition.NOW)) {
       readSpan(replica, span, () -> readPage(replica), page -> completeLogPage(page, span.epoch()));
     } else if (!moved.isScanning() && map.hasPreviousOwner(slot, range.epoch())) {
@@ -107,6 +122,24 @@ public final class ChangesRequest extends ShardPageRequest {
         span,
         () -> moved.scanRows(rowLimit),
         page -> page.ifPresentOrElse(this::completeMovedPage, this::handleExpiry));
+  }
+
+  /** If every member was rebuilt after the cursor, only their rows have the changes. */
+  private void readPeerLog(MovedChanges moved, SlotSpan span) {
+    addCommand(dispatcher.getRemoteCalls(), rowLimit);
+    dispatcher.getRemoteCalls().addArgument("LOGONLY");
+    sendCommand(
+        dispatcher.getShardIndex(slot),
+        this::completeForwardedPage,
+        (code, detail) -> handleLogError(moved, span, code, detail));
+  }
+
+  private void handleLogError(MovedChanges moved, SlotSpan span, ErrorCode code, String detail) {
+    if (code == ErrorCode.UNAVAILABLE || detail.equals(ErrorDetails.CURSOR_EXPIRED)) {
+      scanMovedRows(moved, span);
+    } else {
+      completeError(code, detail);
+    }
   }
 
   private void readFormerLog(MovedChanges moved, SlotSpan span, int formerShard, int keyLimit) {
@@ -126,13 +159,7 @@ public final class ChangesRequest extends ShardPageRequest {
                       this::completeMovedPage,
                       () -> readFormerLog(moved, span, formerShard, logged.rows().size() / 2)));
         },
-        (code, detail) -> {
-          if (code == ErrorCode.UNAVAILABLE || detail.equals(ErrorDetails.CURSOR_EXPIRED)) {
-            scanMovedRows(moved, span);
-          } else {
-            completeError(code, detail);
-          }
-        });
+        (code, detail) -> handleLogError(moved, span, code, detail));
   }
 
   /** Runs on a worker thread. */

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Reads the changes of a range that has moved to this shard since its position, up to the handoff.
- * Its methods run on a worker thread. See journal/changes-feed.md.
+ * Without a move since, it scans the rows of a range whose logs were all replaced. Its methods run
+ * on a worker thread. See journal/changes-feed.md.
  *
  * @param epoch that of the move to this shard
  */
@@ -51,7 +52,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
         new Page(
             rows,
             position.sinceClock() >= getHandoffClock()
-                ? createRangeAtHandoff()
+                ? createRangeAt(getHandoffClock())
                 : range.withPosition(range.epoch(), position.withEndClock(OPEN_END_CLOCK))));
   }
 
@@ -64,6 +65,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
     // After another move, the log of the owner in between is not read.
     long scannedEnd = isScanning() && position.entryCount() == epoch ? position.batchClock() : 0;
     long end = RowCodec.getSlotPosition(range.endSlot());
+    long coveredClock = findCoveredClock();
     List<Entry> rows = new ArrayList<>();
     long next =
         replica
@@ -84,11 +86,13 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
       return Optional.empty();
     }
     ChangePosition scanned =
-        new ChangePosition(position.sinceClock(), SCAN_LOG_ID, next, 0, epoch, OPEN_END_CLOCK);
+        new ChangePosition(position.sinceClock(), SCAN_LOG_ID, next, 0, epoch, coveredClock);
     return Optional.of(
         new Page(
             rows,
-            next == end ? createRangeAtHandoff() : range.withPosition(range.epoch(), scanned)));
+            next == end
+                ? createRangeAt(coveredClock)
+                : range.withPosition(range.epoch(), scanned)));
   }
 
   /** Gives a key without a value the version that a read reports. */
@@ -102,9 +106,19 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
         : row;
   }
 
-  private Range createRangeAtHandoff() {
-    return range.withPosition(
-        epoch, new ChangePosition(getHandoffClock(), 0, 0, 0, 0, OPEN_END_CLOCK));
+  /** Returns the clock from which the log continues after a scan. Call it before reading rows. */
+  private long findCoveredClock() {
+    if (range.epoch() != epoch) {
+      return getHandoffClock();
+    }
+    long installedThrough = replica.instance().storage().getChangeReader().getInstalledThrough();
+    return isScanning()
+        ? Math.min(range.position().endClock(), installedThrough)
+        : installedThrough;
+  }
+
+  private Range createRangeAt(long sinceClock) {
+    return range.withPosition(epoch, new ChangePosition(sinceClock, 0, 0, 0, 0, OPEN_END_CLOCK));
   }
 
   private long getHandoffClock() {

@@ -68,6 +68,21 @@ public final class ChangeReader {
     return new Page(List.copyOf(builder.rowsByKey.values()), builder.position);
   }
 
+  /** Returns whether a snapshot or damage, and not the retention, keeps the log from a position. */
+  public boolean wasRebuiltAfter(ChangePosition position) {
+    LogReplay replay = log.openReplay();
+    long sinceClock = position.sinceClock();
+    return sinceClock >= log.getPurgeState().bound()
+        && (sinceClock < replay.getDeletedThrough()
+            ? !replay.isTrimmed()
+            : sinceClock < importProgress.getMinimumClock());
+  }
+
+  /** Returns a clock by which the rows include every committed entry. */
+  public long getInstalledThrough() {
+    return Math.max(log.getInstalledThrough(), importProgress.getMinimumClock());
+  }
+
   /** Returns the current row or tombstone of a key, as a page has it. Waits for the disk. */
   public Entry peekRow(byte[] key) throws IOException {
     return rowStore.peekRow(key);

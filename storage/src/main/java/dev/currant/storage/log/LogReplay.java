@@ -51,9 +51,12 @@ public final class LogReplay {
   /** Returns the clock after which the log has every committed entry that this disk may claim. */
   public long getFloorClock() {
     // A log that was replaced after damage starts later than any snapshot of this disk reaches.
-    return view.segments().getFirst().segment().sequence() == 0
-        ? Math.min(getDeletedThrough(), getVisibleThrough())
-        : getDeletedThrough();
+    return isTrimmed() ? getDeletedThrough() : Math.min(getDeletedThrough(), getVisibleThrough());
+  }
+
+  /** Returns whether the retention has deleted a segment of this log. */
+  boolean isTrimmed() {
+    return view.segments().getFirst().segment().sequence() > 0;
   }
 
   /** Returns an upper bound on the size of the batches after {@code clock}. */

@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +22,7 @@ final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
   private static final int CONNECTIONS_PER_PEER = 4;
 
   private static final int MAX_QUEUED_BATCH_COUNT = 4_096;
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   /** The replica has stopped waiting for a batch of this age. */
   private static final long MAX_QUEUE_NANOS = 2_000_000_000L;
@@ -31,13 +32,14 @@ final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
 
   private static final long RETRY_DELAY_NANOS = 100_000_000;
 
-  private record Transfer(long stagingId, RowBatch rows, long queuedNanos) {}
+  /** {@code startOffset} is the size of the earlier transfers since the queue was last empty. */
+  private record Transfer(long stagingId, RowBatch rows, long queuedNanos, long startOffset) {}
 
   private final StorageThreads threads;
   private final OpenConnections connections;
 
   /** Guarded by this. */
-  private final Map<Integer, BlockingQueue<Transfer>> queueByPeer = new HashMap<>();
+  private final Map<Integer, BlockingDeque<Transfer>> queueByPeer = new HashMap<>();
 
   TcpRowBatchTransport(PeerNetwork network, StorageThreads threads) {
     this.threads = threads;
@@ -47,25 +49,28 @@ final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
 
   @Override
   public synchronized void sendBatch(int replicaIndex, long stagingId, RowBatch rows) {
-    var _ =
-        queueByPeer
-            .computeIfAbsent(replicaIndex, this::startSenders)
-            .offer(new Transfer(stagingId, rows, System.nanoTime()));
+    BlockingDeque<Transfer> queue = queueByPeer.computeIfAbsent(replicaIndex, this::startSenders);
+    Transfer first = queue.peekFirst();
+    Transfer last = queue.peekLast();
+    long offset = last == null ? 0 : last.startOffset + last.rows.getSizeBytes();
+    if (first == null || offset - first.startOffset < MAX_QUEUED_BYTES) {
+      var _ = queue.offer(new Transfer(stagingId, rows, System.nanoTime(), offset));
+    }
   }
 
   /** Call it after the threads were asked to stop. */
   @Override
   public synchronized void close() {
     connections.close();
-    Transfer wakeUp = new Transfer(0, new RowBatch(0), 0);
-    for (BlockingQueue<Transfer> queue : queueByPeer.values()) {
+    Transfer wakeUp = new Transfer(0, new RowBatch(0), 0, 0);
+    for (BlockingDeque<Transfer> queue : queueByPeer.values()) {
       queue.clear();
       queue.addAll(Collections.nCopies(CONNECTIONS_PER_PEER, wakeUp));
     }
   }
 
-  private BlockingQueue<Transfer> startSenders(int replicaIndex) {
-    BlockingQueue<Transfer> queue = new LinkedBlockingQueue<>(MAX_QUEUED_BATCH_COUNT);
+  private BlockingDeque<Transfer> startSenders(int replicaIndex) {
+    BlockingDeque<Transfer> queue = new LinkedBlockingDeque<>(MAX_QUEUED_BATCH_COUNT);
     for (int count = 0; count < CONNECTIONS_PER_PEER; count++) {
       threads.startThread("batch-sender", () -> new Sender(replicaIndex).sendTransfers(queue));
     }
@@ -88,7 +93,7 @@ final class TcpRowBatchTransport implements RowBatchTransport, AutoCloseable {
       this.replicaIndex = replicaIndex;
     }
 
-    void sendTransfers(BlockingQueue<Transfer> queue) throws IOException {
+    void sendTransfers(BlockingDeque<Transfer> queue) throws IOException {
       try {
         while (!threads.isStopping()) {
           sendTransfer(queue.take());
