@@ -5,7 +5,8 @@
 **Cause.** As [K30](bug-30-forced-recovery.md). The others' `visibleThrough` had passed the lost commits, so only anti-entropy spread them.
 
 **Fix.** The `LossRecord` names the voter. The others ignore its packets until it has seen the record. It keeps its disk if it left before the record's clock, which is the usual case after a lost region; otherwise it is rebuilt.
-Since that sets a copy aside, a forced recovery now still waits for every peer that it hears.
+Since that sets a copy aside, a forced recovery now still waits for every peer that it hears, and for W-1 peers, without which it cannot serve anyway.
+The first version lacked the second condition: with two regions, forcing an empty node set aside the only copy (`forcedRecoveryThatCannotServeGivesNothingUp`).
 
 Merging the voter's rows back would lose less. It was rejected because nobody may serve them before a quorum has them, and their number has no limit. They stay in `*.damaged`.
 

@@ -73,6 +73,28 @@ class LostWritesTest {
     assertThat(DurableFiles.listFiles(directory.resolve("c0"), ".damaged")).isEmpty();
   }
 
+  @Test
+  void forcedRecoveryThatCannotServeGivesNothingUp() throws Exception {
+    cluster.close();
+    cluster =
+        new TestCluster(
+            directory.resolve("pair"), List.of("a", "b"), 1, Map.of("repair_rows_per_second", "0"));
+    cluster.startAllNodes();
+    writeValue("a0", "new");
+    cluster.stopNode("a0");
+    cluster.stopNode("b0");
+    DurableFiles.deleteDirectory(directory.resolve("pair/a0"));
+    cluster.startNode("a0");
+    try (TestClient client = cluster.connectTo("a0")) {
+      waitUntil("the override is accepted", () -> client.getText("FORCERECOVERY").equals("OK"));
+    }
+
+    cluster.startNode("b0");
+
+    assertThat(readLocalValue("a0")).isEqualTo("new");
+    assertThat(readLocalValue("b0")).isEqualTo("new");
+  }
+
   /** Leaves a0 running on an empty disk, b0 running without the write, and c0 stopped. */
   private void loseBothCopiesOfAWrite() throws Exception {
     cluster.stopNode("b0");

@@ -101,7 +101,7 @@ public final class Recovery {
     wallClocks.adjustShardTime(nowNanos);
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
-      if (holdsEveryCommittedEntry() && holdsMovedRows() && !skipsReachablePeer(nowNanos)) {
+      if (holdsEveryCommittedEntry() && holdsMovedRows() && !skipsPeerNeedlessly(nowNanos)) {
         recordPossibleLoss();
         local.markDiskComplete();
         caughtUpClock = local.clock.advanceClock(nowNanos, 0);
@@ -198,10 +198,11 @@ public final class Recovery {
     return forced && countUnaskedPeers() + countUnprovenDisks() >= local.config.writeQuorum();
   }
 
-  /** The override gives up the entries of missing voters only. */
-  private boolean skipsReachablePeer(long nowNanos) {
+  /** The override gives up entries only of missing voters, and only if a write quorum remains. */
+  private boolean skipsPeerNeedlessly(long nowNanos) {
     return reliesOnOverride()
-        && peers.countPeers(peer -> !isCounted(peer) && peer.isReachable(nowNanos)) > 0;
+        && (peers.countPeers(this::isCounted) < local.config.getWriteQuorumPeerCount()
+            || peers.countPeers(peer -> !isCounted(peer) && peer.isReachable(nowNanos)) > 0);
   }
 
   /**
