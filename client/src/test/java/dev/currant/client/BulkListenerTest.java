@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.client.FakeNode.Command;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -33,11 +34,15 @@ final class BulkListenerTest {
     Command firstBatch = node.takeCommand();
     node.handler =
         command -> {
-          if (command.arguments.contains("first")) {
-            command.replyError("ERR scripted");
-          } else {
-            command.replyItems(8, FakeNode.encodeBulk("0000000000000008"));
-          }
+          // A repeated row may share a request with first attempts.
+          String[] items = new String[Integer.parseInt(command.arguments.get(1))];
+          Arrays.setAll(
+              items,
+              index ->
+                  command.arguments.get(3 + 2 * index).equals("first")
+                      ? "-ERR scripted\r\n"
+                      : FakeNode.encodeBulk("0000000000000008"));
+          command.replyItems(8, items);
         };
     node.handler.accept(firstBatch);
     writer.flushRows();
