@@ -26,6 +26,8 @@ These were rejected by reasoning, and not built.
 **What remains.** The read and the resend are not atomic, and a leaderless store has no conditional write. A live write between them loses to the resend. The row had not
 appeared before the read, so this is the order of any concurrent write. Only if an absent voter alone holds the first attempt, and returns within that
 interval, can a client see the row, write its key, and still lose. To keep the interval short, each batch of 2,048 resends is confirmed before the next is read.
+`reproductions/resend_races_with_live_write.py` writes a third of the reserved keys while they are settled: 435 and 394 of 21,200 writes lost to a resend, and 0 of 30,000 that preceded the run.
+No change of the importer can close the interval. A version check at the coordinator would shrink it to the writes that are unacknowledged at the stamp. That is a new kind of write, and was not built.
 
 **Tests.** `ImporterTest`: `keepsLiveWriteAlthoughLaterRowsGotHigherVersions`, `rerunKeepsLiveWriteThatEqualsAnEarlierRowOfItsKey` and
 `rerunWritesNothingBeforeTheInterruptedAttemptsExpire`. The tester's case now undoes 0 of 1,414 changes. The promise check kills the import's node a second time,
@@ -33,3 +35,6 @@ since its first kill now falls into the wait.
 
 **Cost.** By design, 20 s at each resumption and after each `UNKNOWN`, and an empty pipeline at each segment's end. The checkpoint has a new format. An old one has no
 usable bound, and gets an error (`CheckpointFileTest.refusesTheCheckpointOfAnEarlierRelease`).
+
+2 million rows of 16 + 50 bytes into one shard took 8.0, 7.6, 7.1 and 6.9 s, against 8.5 (cold nodes), 4.9, 5.4 and 4.9 s with the tool of 9bc03b84. The runs alternated on
+a shared machine at a load average of 29 to 32. Segments, the digest of bug 20 and the header check of bug 39 were not timed apart.
