@@ -16,24 +16,40 @@ Before each attempt of a write without `BEFORE`, `AbandonmentDetector` reads the
 After a reset, or a FIN that came at least 20 ms after the last data, the write is refused. A half-close directly after the last command still works.
 This needs no detection of the pause, so it holds for one of any length. It needs Linux.
 
+The kernel takes a TLS `close_notify` for data, which the first version of the fix missed. With TLS, any FIN counts once the command may have waited for 20 ms.
+
+For a client that stays connected, only a bound on the wait helps. An instrumented build recorded the socket wait of each `SET` from 60 connections to three cold nodes, for 60 s on a busy machine:
+
+| Writes that a bound would refuse | 20 ms | 40 ms | 100 ms | 150 ms |
+| --- | --- | --- | --- | --- |
+| Of 52,054, on many cores | 0 | 0 | 0 | 0 |
+| Of 44,601, all on two shared cores | 523 | 116 | 35 | 19 |
+
+So an untagged write is now refused once it has waited for 100 ms in its socket while its thread did not run. The bound of 20 ms would miss 99% availability without any fault, and 40 ms would use up a quarter of that margin.
+
 | Rejected by reasoning | Why |
 | --- | --- |
-| A shorter bound on the wait | It has to be below the client's timeout, which the node does not know. At 40 ms, every scheduling delay would fail writes, and so would a slot's handoff, which is promised to make them wait for half a second. |
+| Extend the bound up to the stamp | Writes are promised to wait for backpressure, for earlier commands on their key, and for half a second in a slot's handoff. |
 | Refuse after any FIN | It breaks half-closing clients. |
 | Stamp the write with its arrival time | Watermarks and the purge bound have promised that no such version follows. |
 
 ## What remains
 
-The write still wins if its client gives up without closing, if the network delays both the write and the close, or if the node had already passed it to a replica, which then has until its deadline.
-A TLS client's `close_notify` counts as data, so its close looks like a half-close.
+The write still wins in these cases:
+
+- Its client gives up without closing, and the write waits for under 100 ms. The limit is 300 ms if it is tagged or the client keeps sending, since the kernel times only the last segment.
+- With TLS, the timeout and the close both fall in a pause of under 55 ms, which the thread cannot tell from idleness.
+- The network delays both the write and the close.
+- The node has already passed it to a replica, which then has until its deadline.
 
 The general case has no fix. Take two runs: in one, `SET k 1` is delayed in the network while its client writes 2 elsewhere; in the other, it is sent after that write was acknowledged.
 Every node receives the same bytes at the same times. The second run requires that 1 wins, so it wins in the first. Only the client knows the difference, and `BEFORE` is how it says so.
 
 ## Test
 
-`NodeFaultTest.writeWhoseClientTimedOutAndClosedIsDropped`.
+`NodeFaultTest.writeWhoseClientTimedOutAndClosedIsDropped` and `writeOfAConnectedClientIsRefusedAfterAShortStall`; `ClientTlsTest.writeWhoseClientTimedOutAndSentCloseNotifyIsRefused`.
 
 ## Cost
 
 By reasoning, at most one `getsockopt` per 0.1 ms for a connection that writes without `BEFORE`. A client that half-closes late gets `UNAVAILABLE` for writes that still wait.
+On two shared cores, the bound costs at most the 0.08% of writes in the table.

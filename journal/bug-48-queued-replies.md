@@ -14,6 +14,9 @@ Found by the model tester for RESP and stock clients.
 
 ## What else a client can grow
 
+A node with a heap of 512 MiB and 16 I/O threads survived eleven loads of 20 to 8,000 connections, and released all charged memory afterwards.
+They sent local, queued and forwarded `MGET`s of 31 MiB, large `ECHO`s and `MSET`s, unread scans, long pipelines, incomplete inline commands, `COMMAND` and `CLIENT LIST`.
+
 | Memory | Limit |
 | --- | --- |
 | Unexecuted input | `client_memory_mb`, since [bug 49](bug-49-incomplete-commands.md) |

@@ -1,6 +1,6 @@
 """Bug 6: a SET that its client timed out without closing replaces a later, acknowledged SET.
 
-Node c0 is paused for 170 ms, which is below the 300 ms after which it refuses queued writes.
+Node c0 is paused, and the write waits for 85 ms, which is below the 100 ms after which it is refused.
 --control closes the connection at the timeout.
 """
 import signal
@@ -9,7 +9,7 @@ import time
 from history_script import execute_until_success, run_script
 
 MAX_TRIAL_COUNT = 20
-PAUSE_SECONDS = 0.17
+PAUSE_SECONDS = 0.105
 CLIENT_TIMEOUT_SECONDS = 0.04
 
 

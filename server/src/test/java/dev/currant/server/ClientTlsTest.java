@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -72,6 +73,31 @@ final class ClientTlsTest {
     socket.setSSLParameters(parameters);
     try (TestClient client = new TestClient(socket)) {
       assertThatThrownBy(() -> client.runCommand("GET", "k")).isInstanceOf(SSLException.class);
+    }
+  }
+
+  @Test
+  void writeWhoseClientTimedOutAndSentCloseNotifyIsRefused() throws Exception {
+    String key = cluster.findKey("abandoned", 0);
+    try (TestClient client = new TestClient(openTlsSocket())) {
+      authenticateClient(client, "client");
+      TestCluster.waitUntil("a0 writes", () -> client.getText("SET", key, "before").equals("OK"));
+      CompletableFuture<Void> stallEnd =
+          NodeFaultTest.stallIoThreads(cluster.getNode("a0").getIoThreads());
+      try {
+        client.sendCommand("SET", key, "abandoned");
+        Thread.sleep(60);
+        client.shutDownOutput();
+      } finally {
+        stallEnd.complete(null);
+      }
+      assertThat((String) client.readReply()).startsWith("-UNAVAILABLE");
+    }
+    // On a busy machine, the stall may have been long enough to refuse the next test's writes.
+    try (TestClient client = cluster.connectTo("a0")) {
+      authenticateClient(client, "client");
+      TestCluster.waitUntil(
+          "writes resume", () -> client.getText("SET", key, "after").equals("OK"));
     }
   }
 

@@ -182,6 +182,19 @@ final class NodeFaultTest {
   }
 
   @Test
+  void writeOfAConnectedClientIsRefusedAfterAShortStall() throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 1, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a0")) {
+      waitUntil("a0 writes", () -> client.getText("SET", "key", "before").equals("OK"));
+      CompletableFuture<Void> stallEnd = stallIoThreads(cluster.getNode("a0").getIoThreads());
+      client.sendCommand("SET", "key", "late");
+      stallEnd.completeOnTimeout(null, 130, TimeUnit.MILLISECONDS).join();
+      assertThat((String) client.readReply()).startsWith("-UNAVAILABLE");
+    }
+  }
+
+  @Test
   void drainDelayAppliesWithoutAnOpenConnection() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, List.of("a"), 1, Map.of())) {
       Node node = cluster.startNode("a0");
@@ -257,7 +270,7 @@ final class NodeFaultTest {
   }
 
   /** Blocks the threads until the returned future is completed. */
-  private static CompletableFuture<Void> stallIoThreads(List<IoThread> threads) throws Exception {
+  static CompletableFuture<Void> stallIoThreads(List<IoThread> threads) throws Exception {
     CompletableFuture<Void> stallEnd = new CompletableFuture<>();
     CountDownLatch stalled = new CountDownLatch(threads.size());
     for (IoThread thread : threads) {

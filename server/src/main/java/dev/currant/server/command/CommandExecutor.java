@@ -195,6 +195,12 @@ public final class CommandExecutor {
         && (draining || session.redirectQuota.hasRedirected())) {
       throw new CommandException(ErrorCode.UNAVAILABLE, "the node is shutting down");
     }
+    if (type.access == CommandType.Access.WRITE
+        && !settings.tagged
+        && session.connection.getAbandonmentDetector().isInputDelayed()) {
+      throw new CommandException(
+          ErrorCode.UNAVAILABLE, "the node was paused, and the write waited meanwhile");
+    }
     return type;
   }
 

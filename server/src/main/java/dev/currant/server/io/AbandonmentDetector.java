@@ -3,6 +3,7 @@ package dev.currant.server.io;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a client that has timed out and closed its socket from one that half-closed it directly
@@ -16,16 +17,52 @@ public final class AbandonmentDetector {
   /** Two ticks of the coarsest kernel clock. */
   private static final long MIN_CLIENT_TIMEOUT_MILLIS = 20;
 
+  /** A client that stays connected may have timed out after this wait. */
+  private static final long MAX_PAUSED_WAIT_NANOS = 100_000_000;
+
   /** The writes of a pipeline share one system call. */
   private static final long CHECK_INTERVAL_NANOS = 100_000;
 
   private final Channel channel;
   private long lastCheckNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
+  private long inputNanos;
+  private long gapBeforeInputNanos;
+  private long resumeNanos = lastCheckNanos - MAX_PAUSED_WAIT_NANOS;
+  private boolean inputDelayed;
+  private boolean encrypted;
   private boolean inputEnded;
   private boolean abandoned;
 
   AbandonmentDetector(Channel channel) {
     this.channel = channel;
+  }
+
+  void expectEncryptedInput() {
+    encrypted = true;
+  }
+
+  /** Notes a read of command bytes, which followed {@code gapNanos} without a poll. */
+  void observeInput(long nowNanos, long gapNanos) {
+    inputNanos = nowNanos;
+    gapBeforeInputNanos = gapNanos;
+    inputDelayed =
+        Math.min(gapNanos, nowNanos - resumeNanos) >= MAX_PAUSED_WAIT_NANOS
+            && channel.isActive()
+            && channel instanceof EpollSocketChannel socket
+            && TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
+                >= MAX_PAUSED_WAIT_NANOS;
+  }
+
+  /** Notes the end of backpressure, which must slow a pipeline down without failing it. */
+  void observeResume(long nowNanos) {
+    resumeNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether the current input waited too long in the socket while the thread was paused.
+   */
+  public boolean isInputDelayed() {
+    return inputDelayed;
   }
 
   /** Returns whether the client no longer waits for its replies. */
@@ -45,8 +82,20 @@ public final class AbandonmentDetector {
         abandoned |= info.state() != TCP_ESTABLISHED;
       } else if (!inputEnded) {
         inputEnded = true;
-        abandoned = info.lastDataRecv() - info.lastAckRecv() >= MIN_CLIENT_TIMEOUT_MILLIS;
+        abandoned = measureSilenceMillis(info) >= MIN_CLIENT_TIMEOUT_MILLIS;
       }
     }
+  }
+
+  /**
+   * Returns the time from the last command to the FIN. The kernel takes {@code close_notify} for
+   * data, so with TLS this is the longest that the command may have waited.
+   */
+  private long measureSilenceMillis(EpollTcpInfo info) {
+    if (!encrypted) {
+      return info.lastDataRecv() - info.lastAckRecv();
+    }
+    long waitNanos = System.nanoTime() - inputNanos + gapBeforeInputNanos;
+    return Math.max(info.lastDataRecv(), TimeUnit.NANOSECONDS.toMillis(waitNanos));
   }
 }

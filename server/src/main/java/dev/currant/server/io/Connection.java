@@ -240,6 +240,9 @@ public final class Connection {
   /** Takes the first {@code length} bytes of the thread's input buffer. */
   void receiveInput(int length) {
     receivedBytes += length;
+    StallDetector stallDetector = thread.getStallDetector();
+    stallDetector.countStalls(lastReadNanos);
+    abandonmentDetector.observeInput(lastReadNanos, stallDetector.getRecentGapNanos());
     quantum.beginQuantum();
     if (backlog.isEmpty()) {
       int position = executeCommands(thread.inputBuffer, 0, length, lastReadNanos);
@@ -367,6 +370,7 @@ public final class Connection {
       channel.config().setAutoRead(!nowPaused);
       if (!nowPaused) {
         stalledInput.markBacklogExecuted();
+        abandonmentDetector.observeResume(lastReadNanos);
         lastProgressNanos = lastReadNanos;
       }
     }

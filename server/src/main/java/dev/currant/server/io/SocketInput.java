@@ -36,6 +36,7 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
   /** Decrypted input hides the size of socket reads, so the caller reports them from now on. */
   void expectEncryptedInput() {
     encrypted = true;
+    connection.getAbandonmentDetector().expectEncryptedInput();
   }
 
   boolean acceptsDirectInput() {

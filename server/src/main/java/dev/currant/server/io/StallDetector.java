@@ -16,9 +16,14 @@ public final class StallDetector {
   private static final long MIN_REFUSAL_NANOS = 100_000_000;
   private static final long RECENT_STALL_NANOS = 1_000_000_000;
 
+  /** An idle thread runs at every tick, so only a longer gap shows that it could not run. */
+  private static final long MIN_GAP_NANOS = TICK_NANOS + 5_000_000;
+
   private final Runnable stallListener;
   private long stallEndNanos;
   private long lastActiveNanos;
+  private long gapNanos;
+  private int gapTickCount;
   private long stallCount;
   private int settlingTickCount;
 
@@ -29,6 +34,10 @@ public final class StallDetector {
 
   /** Records that the thread is running, and returns the number of stalls up to now. */
   public long countStalls(long nowNanos) {
+    if (nowNanos - lastActiveNanos > MIN_GAP_NANOS) {
+      gapNanos = Math.max(getRecentGapNanos(), nowNanos - lastActiveNanos);
+      gapTickCount = 2;
+    }
     if (nowNanos - lastActiveNanos > STALL_NANOS) {
       stallCount++;
       stallEndNanos = nowNanos;
@@ -39,6 +48,11 @@ public final class StallDetector {
     return stallCount;
   }
 
+  /** Returns the longest gap in the thread's activity that unread input may date from, or 0. */
+  long getRecentGapNanos() {
+    return gapTickCount > 0 ? gapNanos : 0;
+  }
+
   long getStallCount() {
     return stallCount;
   }
@@ -46,6 +60,7 @@ public final class StallDetector {
   void observeTick(long nowNanos) {
     countStalls(nowNanos);
     settlingTickCount = Math.max(0, settlingTickCount - 1);
+    gapTickCount = Math.max(0, gapTickCount - 1);
   }
 
   /** Returns whether the count exceeds {@code earlierCount}, and rose within the last second. */
