@@ -14,7 +14,7 @@ Two simpler designs were rejected on paper. Failing every refused write makes a 
 [Bug 102](bug-102-idle-link-reorders-writes.md) and [bug 103](bug-103-returning-slot-reorders-writes.md) are the same mistake after the write is forwarded.
 
 ## Test
-`HandoffQueueTest`. The tester's script passes.
+`HandoffQueueTest`. The tester's script passes. The test fails with the wait disabled.
 
 ## Cost
 Reasoned: a deferred write also waits for the earlier writes of its slot, and each I/O thread has 64 KiB of counters.

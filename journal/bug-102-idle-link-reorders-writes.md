@@ -10,7 +10,8 @@ The link's clock sample was outdated, so the first writes carried a `BEFORE` tha
 An ordered write is not sent again once another of its key has started, and gets `UNAVAILABLE` while an abandoned one of its key can still be stamped. To avoid the refusals, it waits for a probe reply if the last is over 10 s old.
 
 ## Test
-`ForwarderTest.expiredOrderedWriteIsNotSentAgainAfterALaterOneOfItsKey` and `orderedWriteDoesNotOvertakeAnAbandonedOneOfItsKey`.
+`ForwarderTest.expiredOrderedWriteIsNotSentAgainAfterALaterOneOfItsKey` and `orderedWriteDoesNotOvertakeAnAbandonedOneOfItsKey`. Both fail without their check. The tester's script lost no write in five runs; 176, 298 and three times all 300 pairs were acknowledged.
+The two failures that were examined were `UNAVAILABLE` for a first write whose `BEFORE` had passed.
 
 ## Cost
 Reasoned: one local round trip on an idle link. After a lost connection, a key's ordered writes through that node fail until the lost write's deadline.

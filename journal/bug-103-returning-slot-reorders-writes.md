@@ -11,7 +11,7 @@ The node forwarded write 1, became the slot's owner again, and stamped write 2 b
 The client likewise waits for its earlier writes if a slot has moved away and back, and fetches the topology from a known address when a lookup fails.
 
 ## Test
-`HandoffQueueTest.writeOfAReturnedSlotWaitsForTheForwardedWritesOfItsConnection` and `TopologyFetcherTest`.
+`HandoffQueueTest.writeOfAReturnedSlotWaitsForTheForwardedWritesOfItsConnection` and `TopologyFetcherTest`. Both fail without their change. The tester's script passes, but with the lookup fixed it may no longer reach the node's part.
 
 ## Cost
 Reasoned: a hash table entry per forwarded slot and connection.

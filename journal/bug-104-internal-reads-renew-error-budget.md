@@ -10,7 +10,7 @@ A stale estimate leaves the budget after 200,000 to 400,000 answers. The reads b
 None of these three kinds counts any more (`renewsErrorBudget`). Counting too few answers is always safe. A hedged read still counts at both nodes, but each is in the client's window.
 
 ## Test
-`EstimateAuditTest.onlyReadsOfClientsMoveStaleEstimatesOutOfTheWindow`.
+`EstimateAuditTest.onlyReadsOfClientsMoveStaleEstimatesOutOfTheWindow`. It fails without the check in `ReadScorer`. In the tester's script, twelve rounds spend 33 stale reads of 33; before, three spent 53.
 
 ## Cost
 Reasoned: a node that gets only `MGET`s of several keys, or pipelined forwarded reads, never regains a spent share, and its reads wait for watermarks.

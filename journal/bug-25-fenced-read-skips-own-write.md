@@ -11,7 +11,7 @@ At W = N no peer is asked. By reading, W < N has the same hole if the peer that 
 These reads set `awaitsOwnWrites`, and wait like a session that may have seen every pending entry. A plain read that falls back to another region's voter now carries `MONOTONIC` beside `QUORUM`, and waits there too. Other quorum reads do not wait, or they would block at W = N while a peer is down.
 
 ## Test
-`FencedReadTest` fails without the change in `WaitingRead`.
+`FencedReadTest` fails without the change in `WaitingRead`. Both testers' scripts pass, also with three regions.
 
 ## Cost
 Reasoned: such a read of a key with a pending write waits for its votes, and gets `DEADLINE` if they cannot arrive.
