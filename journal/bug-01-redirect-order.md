@@ -29,7 +29,7 @@ A node cannot tell such a read from one that was sent after the repeated read ha
 ## Test
 
 `ShutdownTest.redirectsOnlyTheLastReadOfAPipelineAndRefusesLaterWrites`. On real processes, redis-py 4.3 and 7.4, ioredis 6.2 and Lettuce 7.7 completed 60 to 65 pipelines each across the stop,
-without a lost write or a wrong read.
+without a lost write or a wrong read. Jedis 8.0 had neither, standalone or in cluster mode. Its cluster client had one error, but its cluster pipelines kept failing after the stop.
 
 ## Cost
 
