@@ -6,10 +6,11 @@
 
 **Cause.** The destination had already purged past the delete's version, so it removed the moved tombstone at once. The cursor was above that bound, and did not expire.
 
-**Fix.** The destination reports its bound during the move. The source adds to the slots' reader clock the last time at which it installed an entry up to that bound. A reader before that time, for which the source's log is gone, gets the expiry error.
+**Fix.** A destination removes no tombstone until its bound has passed the handoff. Every cursor from before the move has expired by then. A shard that has purged before starts a round for that purpose.
 
-**Not covered, and not tried.** The slots move twice while the reader is away, and only the second destination has purged past the delete.
+**Failed attempt.** The source passed on the last time at which it had installed an entry up to the destination's bound (7550588e). That time is never before the voter's start.
+The model tester of these fixes showed that it brought bug 60 back, and that one restart expired a cursor at 16 of 3,600 s. Bug 60's script had not been rerun.
 
-**Test.** `MissedMoveTest.lateDeleteBelowThePurgeBoundOfTheDestinationIsNoSilentGap`.
+**Test.** `MissedMoveTest.lateDeleteBelowThePurgeBoundOfTheDestinationIsNoSilentGap`. `cursorSurvivesARestartAndAShrinkAfterAPurge` fails with the first attempt.
 
-**Cost.** Reasoned: a restart or catch-up of the proposing voter counts as such an installation. A cursor from before it can therefore expire early, if the reader also stays away until the source's log is gone.
+**Cost.** As for [bug 60](bug-60-cursor-expires-after-two-moves.md): tombstones stay for up to one more retention after a move.

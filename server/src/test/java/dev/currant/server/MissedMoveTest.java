@@ -67,7 +67,8 @@ final class MissedMoveTest {
     cluster.startAllNodes();
     for (String nodeId : nodeIds) {
       waitUntil(
-          "the start is recorded", () -> Files.exists(directory.resolve(nodeId + ".started")));
+          "the start is recorded",
+          () -> Files.exists(directory.resolve("." + nodeId + ".started")));
     }
     wipeNode("a0");
     startServingNode("a0");
@@ -82,7 +83,7 @@ final class MissedMoveTest {
     assertThat(getText("b0", "CSET", KEY, "value")).startsWith("-UNAVAILABLE");
     assertThat(directory.resolve("b0/identity")).doesNotExist();
     cluster.stopNode("a0");
-    Files.delete(directory.resolve("a0.started"));
+    Files.delete(directory.resolve(".a0.started"));
     startServingNode("a0");
   }
 
@@ -186,6 +187,28 @@ final class MissedMoveTest {
 
     assertThatThrownBy(() -> readChanges("a0", cursor, new HashMap<>()))
         .hasMessageContaining(ErrorDetails.CURSOR_EXPIRED);
+  }
+
+  @Test
+  void cursorSurvivesARestartAndAShrinkAfterAPurge() throws Exception {
+    settings.put("tombstone_retention_s", "1");
+    startCluster(List.of("a"));
+    waitUntil("the purge", () -> !getField("a0", "purged_tombstones").equals("0"));
+    settings.clear();
+    cluster.stopNode("a0");
+    wipeNode("a1");
+    startServingNode("a0");
+    startServingNode("a1");
+    String cursor = readChanges("a0", "NOW", new HashMap<>());
+    runRequest("a1", "CSET", KEY, "value");
+    cluster.stopNode("a1");
+    startServingNode("a1");
+    moveSlots(1, 0, "a0", "a1");
+    applyStep(1, List.of(), "a0");
+
+    Map<Object, Object> versionsByKey = new HashMap<>();
+    readChanges("a0", cursor, versionsByKey);
+    assertThat(versionsByKey).containsKey(KEY);
   }
 
   @Test

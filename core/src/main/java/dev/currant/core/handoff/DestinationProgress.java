@@ -24,7 +24,6 @@ final class DestinationProgress {
   private final Map<Integer, Report> reportsByMember = new TreeMap<>();
   private long quorumFollowingNanos = Times.DISTANT_FUTURE;
   private boolean readable;
-  private long purgeBound;
 
   /** The destination's, once a member has reported it. */
   private int writeQuorum = Integer.MAX_VALUE;
@@ -38,11 +37,6 @@ final class DestinationProgress {
     reportsByMember.put(status.memberId(), new Report(status, nowNanos));
     readable |= status.readable();
     writeQuorum = status.writeQuorum();
-    purgeBound = Math.max(purgeBound, status.purgeBound());
-  }
-
-  long getPurgeBound() {
-    return purgeBound;
   }
 
   boolean isReadable() {

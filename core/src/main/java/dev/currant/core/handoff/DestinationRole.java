@@ -58,7 +58,6 @@ final class DestinationRole implements MoveRole {
             move.epoch(),
             local.config.replicaIndex(),
             local.config.writeQuorum(),
-            local.purgeBound.getState().sealedClock(),
             copy.isFollowing(nowNanos),
             copy.getCompleteAttempt(),
             view.known.getEpoch() == move.epoch() && writer.hasPropagated(view.known, nowNanos),

@@ -142,22 +142,13 @@ final class SourceRole implements MoveRole {
             || sealedNanos > timeoutNanos * 3 / 4)) {
       MoveState withPurges =
           state.addPurges(
-              new PurgeHistory(local.purgeBound.getCommittedBound(), computeReaderClock()));
+              new PurgeHistory(
+                  local.purgeBound.getCommittedBound(), local.purgeBound.getState().readerClock()));
       return proposeOutcome(withPurges, local.clock.advanceClock(nowNanos, 0), nowNanos);
     }
     return sealedNanos > timeoutNanos || finalRows.isBlocked(nowNanos)
         ? proposeOutcome(state, 0, nowNanos)
         : null;
-  }
-
-  /** The destination removes the tombstones up to its own bound, however late they committed. */
-  private long computeReaderClock() {
-    long readerClock = local.purgeBound.getState().readerClock();
-    long bound = destination.getPurgeBound();
-    return bound <= local.purgeBound.getCommittedBound()
-        ? readerClock
-        : Math.max(
-            readerClock, local.installHistory.findLastInstallClock(bound, local.getSessionClock()));
   }
 
   private ControlValue proposeOutcome(MoveState base, long handoffClock, long nowNanos) {

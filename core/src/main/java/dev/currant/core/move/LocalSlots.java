@@ -151,13 +151,9 @@ public final class LocalSlots implements SlotAccess {
         .selectSlots(owner -> owner.owned() && owner.purges().bound() > bound);
   }
 
-  /** Returns whether a move whose handoff is after {@code clock} brought an owned slot. */
+  /** See {@link SlotManifest#hasHandoffAfter}. */
   public boolean hasHandoffAfter(long clock) {
-    return view.committed.fenceClock() > clock
-        && !view.committed
-            .ownership()
-            .selectSlots(owner -> owner.owned() && owner.handoffClock() > clock)
-            .isEmpty();
+    return view.manifest.hasHandoffAfter(clock);
   }
 
   /** Adopts the copies that other threads have completed. */

@@ -21,7 +21,6 @@ public sealed interface MoveMessage {
    * From a destination member.
    *
    * @param writeQuorum the destination's, which may differ from the source's
-   * @param purgeBound the highest that the destination may apply to the moved tombstones
    * @param following whether it lacks only the latest changes
    * @param completeAttempt the last attempt whose final rows are on its disk, or 0
    * @param readable whether {@link MovePhase#READABLE} was acknowledged
@@ -31,7 +30,6 @@ public sealed interface MoveMessage {
       int epoch,
       int memberId,
       int writeQuorum,
-      long purgeBound,
       boolean following,
       int completeAttempt,
       boolean readable,
@@ -54,7 +52,6 @@ public sealed interface MoveMessage {
         output.writeInt(status.epoch());
         output.writeInt(status.memberId());
         output.writeInt(status.writeQuorum());
-        output.writeLong(status.purgeBound());
         output.writeBoolean(status.following());
         output.writeInt(status.completeAttempt());
         output.writeBoolean(status.readable());
@@ -70,7 +67,6 @@ public sealed interface MoveMessage {
             input.getInt(),
             input.getInt(),
             input.getInt(),
-            input.getLong(),
             input.get() != 0,
             input.getInt(),
             input.get() != 0,

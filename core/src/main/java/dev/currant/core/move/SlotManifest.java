@@ -59,6 +59,16 @@ public final class SlotManifest {
     return hasSlotsInTransit;
   }
 
+  /** Returns whether a move whose handoff is after {@code clock} brought an owned slot. */
+  public boolean hasHandoffAfter(long clock) {
+    return state != null
+        && state.fenceClock() > clock
+        && !state
+            .ownership()
+            .selectSlots(owner -> owner.owned() && owner.handoffClock() > clock)
+            .isEmpty();
+  }
+
   public List<Entry> getControlRows() {
     return controlRows;
   }

@@ -192,7 +192,9 @@ public final class PurgeAgreement {
     PurgeState state = purgeBound.getState();
     if (state.boundCommitted()
         && candidate > state.sealedClock()
-        && (getOverdueNanos() > 0 || !local.slots.selectSlotsPurgedBeyond(state.bound()).isEmpty())
+        && (getOverdueNanos() > 0
+            || (state.bound() > 0 && local.slots.hasHandoffAfter(state.bound()))
+            || !local.slots.selectSlotsPurgedBeyond(state.bound()).isEmpty())
         && findBlockingReason(candidate, nowNanos) == null) {
       setRequest(new PurgeStep(PurgeStep.Phase.SEAL, candidate, 0), nowNanos);
     } else {

@@ -25,7 +25,7 @@ final class StartRecord {
   StartRecord(NodeConfig config) {
     Path directory = config.getStorageOptions().dataDirectory().toAbsolutePath().normalize();
     NodeIdentity identity = config.getNodeIdentity();
-    file = directory.resolveSibling(directory.getFileName() + ".started");
+    file = directory.resolveSibling("." + directory.getFileName() + ".started");
     content =
         "%s %s %x\n"
             .formatted(identity.clusterId(), identity.nodeId(), identity.slotMapHash())

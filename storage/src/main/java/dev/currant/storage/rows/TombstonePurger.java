@@ -112,6 +112,11 @@ public final class TombstonePurger {
     return slotCopies.getManifest().hasSlotsInTransit();
   }
 
+  /** A bound from before a handoff does not show how recently a moved delete was committed. */
+  private boolean mayRemove(long bound) {
+    return !isBlocked() && !slotCopies.getManifest().hasHandoffAfter(bound);
+  }
+
   void requestPurge(PurgeState state) {
     requestedState = state;
   }
@@ -138,7 +143,9 @@ public final class TombstonePurger {
       PurgeState state = requestedState;
       if (state.bound() > finishedBound && !isBlocked()) {
         purging = true;
-        if (applyState(state, checkpointer) && removeTombstones(state.bound())) {
+        if (applyState(state, checkpointer)
+            && mayRemove(state.bound())
+            && removeTombstones(state.bound())) {
           compactIfDue();
           finishedBound = state.bound();
         }
@@ -197,7 +204,7 @@ public final class TombstonePurger {
       // A RocksDB delete would also erase a newer version that is merged after the lookup.
       database.getDeletionLock().lock();
       try {
-        if (isBlocked()) {
+        if (!mayRemove(bound)) {
           return false;
         }
         findTombstones(storedKeys, bound, removedKeys);
