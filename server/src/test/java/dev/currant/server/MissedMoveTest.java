@@ -299,6 +299,21 @@ final class MissedMoveTest {
   }
 
   @Test
+  void forcedReplacementKeepsTheRowsOfSlotsThatLeftAndReturned() throws Exception {
+    startCluster(THREE_REGIONS);
+    moveSlots(1, 0, "a0", "b0", "c0", "a1", "b1", "c1");
+    runRequest("a0", "CSET", KEY, "value");
+    cluster.stopNode("a0");
+    moveSlots(0, 1, "b0", "c0", "a1", "b1", "c1");
+    moveSlots(1, 0, "b0", "c0", "a1", "b1", "c1");
+    replacePeersOfA0();
+
+    for (String nodeId : List.of("a0", "b0.v2", "c0.v2")) {
+      assertThat(runRequest(nodeId, "CGET", KEY, "LOCAL").getFirst()).isEqualTo("value");
+    }
+  }
+
+  @Test
   void slotsMoveBetweenShardsWithDifferentWriteQuorums() throws Exception {
     cluster = new TestCluster(directory, THREE_REGIONS, 2, settings);
     for (Topology.Node node : cluster.getTopology().nodes()) {

@@ -34,7 +34,7 @@ public final class CompletedMoves {
 
   /**
    * Returns {@code state} with the moves that it lacks, or null if it lacks none. A slot that one
-   * of them brought is empty, unless it was already readable.
+   * of them brought is empty, unless it was readable in {@code state}.
    *
    * @param maxEpoch below that of the shard's active move
    */
@@ -56,8 +56,19 @@ public final class CompletedMoves {
                 .computeReadOwnership()
                 .combineWith(
                     ownership,
-                    (last, next) -> isMissed(last, next) ? next.addPurges(last.purges()) : last));
+                    (last, next) -> isMissed(last, next) ? applyMove(last, next) : last));
     return applied.isAfter(state) ? applied : null;
+  }
+
+  private static SlotOwnership applyMove(SlotOwnership last, SlotOwnership completed) {
+    return last.owned() && completed.owned()
+        ? new SlotOwnership(
+            true,
+            completed.epoch(),
+            CopyMark.encodeRetainingAttempt(last.epoch()),
+            last.handoffClock(),
+            last.purges())
+        : completed.addPurges(last.purges());
   }
 
   private static boolean isMissed(SlotOwnership last, SlotOwnership completed) {

@@ -33,16 +33,28 @@ record CopyMark(int epoch, boolean settled, int attempt) {
       return this;
     }
     int keptAttempt = isCompleteFor(ownership) ? attempt : INCOMPLETE;
-    if (ownership.attempt() == LOST) {
-      keptAttempt = LOST;
+    if (ownership.attempt() == LOST || isRetainedBy(ownership.attempt())) {
+      keptAttempt = ownership.attempt();
     }
     return new CopyMark(ownership.epoch(), true, ownership.owned() ? keptAttempt : RELEASED);
   }
 
   /** Returns whether the rows that the disk had under {@code earlier} must be deleted. */
   boolean discardsRowsOf(CopyMark earlier) {
-    return epoch != earlier.epoch
+    return (epoch != earlier.epoch && !earlier.isRetainedBy(attempt))
         || (settled && !earlier.settled && (attempt == INCOMPLETE || attempt == LOST));
+  }
+
+  /**
+   * Returns the attempt of a lost move whose slot had left by a lost move too. Its complete copies
+   * are those from {@code formerEpoch}.
+   */
+  static int encodeRetainingAttempt(int formerEpoch) {
+    return LOST - 1 - formerEpoch;
+  }
+
+  private boolean isRetainedBy(int nextAttempt) {
+    return nextAttempt == encodeRetainingAttempt(epoch) && (epoch == 0 || attempt > INCOMPLETE);
   }
 
   /** Returns whether rows are still arriving, or are not yet this shard's. */
