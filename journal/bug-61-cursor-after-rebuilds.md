@@ -9,6 +9,8 @@ in the log from the clock at which the scan began. The server decides this becau
 
 Leaving out the rows with versions below the cursor would be wrong: an entry can be committed long after its stamp.
 
+**Failed attempt.** The first version also relayed the peer's page for a `LOCAL` request, which `ChangesEndToEndTest` caught. Such a request is still refused while a peer has the log.
+
 **Test.** `RebuiltLogChangesTest`.
 
 **Cost** (reasoned). That one pass repeats every key of the shard.

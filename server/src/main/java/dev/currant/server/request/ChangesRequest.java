@@ -126,11 +126,13 @@ public final class ChangesRequest extends ShardPageRequest {
 
   /** If every member was rebuilt after the cursor, only their rows have the changes. */
   private void readPeerLog(MovedChanges moved, SlotSpan span) {
-    addCommand(dispatcher.getRemoteCalls(), rowLimit);
+    // The sender of a LOCAL request finds that peer itself.
+    boolean forwards = mayForward();
+    addCommand(dispatcher.getRemoteCalls(), forwards ? rowLimit : 1);
     dispatcher.getRemoteCalls().addArgument("LOGONLY");
     sendCommand(
         dispatcher.getShardIndex(slot),
-        this::completeForwardedPage,
+        forwards ? this::completeForwardedPage : _ -> handleExpiry(),
         (code, detail) -> handleLogError(moved, span, code, detail));
   }
 
