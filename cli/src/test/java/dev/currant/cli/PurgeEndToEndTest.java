@@ -142,6 +142,7 @@ class PurgeEndToEndTest {
     waitUntil(
         () -> {
           try (Jedis jedis = new Jedis(HostAndPort.from(node.getAddress(node.region())))) {
+            jedis.readonly();
             return reply.addAll(
                 (List<?>)
                     SafeEncoder.encodeObject(
