@@ -8,6 +8,8 @@
 Since that sets a copy aside, a forced recovery now still waits for every peer that it hears, and for W-1 peers, without which it cannot serve anyway.
 The first version lacked the second condition: with two regions, forcing an empty node set aside the only copy (`forcedRecoveryThatCannotServeGivesNothingUp`).
 
+The first version caused [bug 117](bug-117-unheard-forced-recovery.md).
+
 Merging the voter's rows back would lose less. It was rejected because nobody may serve them before a quorum has them, and their number has no limit. They stay in `*.damaged`.
 
 **Tests.** `LostWritesTest`: `forcedRecoveryRebuildsTheReadReplicaAndTheReturningVoter`, `voterThatLeftBeforeTheLostWritesKeepsItsDisk`.

@@ -14,4 +14,4 @@ Raising the purge's reader clock instead was rejected: before the voters serve i
 
 **Test.** `LostWritesTest`.
 
-**Cost** (reasoned). 13 bytes in packets and in `purge-state`; the old form is still read. A running read replica is rebuilt after every `FORCERECOVERY` that was needed, even if nothing was lost, and forwards meanwhile.
+**Cost** (reasoned). 21 bytes in packets and in `purge-state`; the old form is still read. A running read replica is rebuilt after every `FORCERECOVERY` that was needed, even if nothing was lost, and forwards meanwhile.

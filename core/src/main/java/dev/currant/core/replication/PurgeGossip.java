@@ -98,6 +98,12 @@ public final class PurgeGossip {
         || !(local.config.isReadReplica() || loss.excludesVoter(local.config.replicaIndex()))) {
       return false;
     }
+    // This voter has since worked with asked ones that did not know of the record. They have caught
+    // up
+    // from it, and it may hold the last copy of a write that was acknowledged after the recovery.
+    if (!local.config.isReadReplica() && local.getVisibleThrough() > loss.cutoffClock()) {
+      return false;
+    }
     // A lost entry has a vote from after keptClock, of which only a later clock can have told.
     return loss.sequence() > knownLoss.sequence() + 1
         || local.getHighestHeardClock() > loss.keptClock();

@@ -42,6 +42,12 @@ public final class Recovery {
   private long lastUnprovenSyncNanos = Times.DISTANT_PAST;
   private boolean forced;
   private boolean diskLost;
+
+  /** Since when this replica has caught up from enough peers, and the clock at that time. */
+  private long cutoffNanos = Times.DISTANT_FUTURE;
+
+  private long cutoffClock;
+
   private long caughtUpClock = NOT_CAUGHT_UP;
   private volatile long votingStartClock;
   private long earliestServingNanos = Times.DISTANT_FUTURE;
@@ -101,7 +107,9 @@ public final class Recovery {
     wallClocks.adjustShardTime(nowNanos);
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
-      if (holdsEveryCommittedEntry() && holdsMovedRows() && !skipsPeerNeedlessly(nowNanos)) {
+      if (!holdsEveryCommittedEntry() || !holdsMovedRows() || skipsPeerNeedlessly(nowNanos)) {
+        cutoffNanos = Times.DISTANT_FUTURE;
+      } else if (confirmCutoff(nowNanos)) {
         recordPossibleLoss();
         local.markDiskComplete();
         caughtUpClock = local.clock.advanceClock(nowNanos, 0);
@@ -198,6 +206,23 @@ public final class Recovery {
     return forced && countUnaskedPeers() + countUnprovenDisks() >= local.config.writeQuorum();
   }
 
+  /**
+   * A stream that was synchronized long ago may lack what its sender and a missing voter did since.
+   */
+  private boolean confirmCutoff(long nowNanos) {
+    if (cutoffNanos == Times.DISTANT_FUTURE) {
+      cutoffNanos = nowNanos;
+      cutoffClock = local.clock.advanceClock(nowNanos, 0);
+    }
+    return !reliesOnOverride()
+        || peers.countPeers(peer -> isCounted(peer) && !hasEchoAfter(peer, cutoffNanos)) == 0;
+  }
+
+  private static boolean hasEchoAfter(Peer peer, long timeNanos) {
+    Watermark watermark = peer.getIncoming().getWatermark();
+    return watermark != null && watermark.echoNanos() > timeNanos;
+  }
+
   /** The override gives up entries only of missing voters, and only if a write quorum remains. */
   private boolean skipsPeerNeedlessly(long nowNanos) {
     return reliesOnOverride()
@@ -232,7 +257,10 @@ public final class Recovery {
     local.purgeBound.setState(
         state.replaceLoss(
             new LossRecord(
-                state.loss().sequence() + 1, unaskedVoterMask, local.getVisibleThrough())));
+                state.loss().sequence() + 1,
+                unaskedVoterMask,
+                local.getVisibleThrough(),
+                cutoffClock)));
   }
 
   /** A disk that may be old or empty may have been among the W that held the rows of a move. */

@@ -9,17 +9,21 @@ import java.nio.ByteBuffer;
  * @param sequence counts such recoveries
  * @param unaskedVoterMask one bit per voter from which it did not catch up
  * @param keptClock it kept every entry that was committed by this clock
+ * @param cutoffClock it has every vote that the asked voters cast by this clock
  */
-public record LossRecord(int sequence, int unaskedVoterMask, long keptClock) {
-  public static final LossRecord NONE = new LossRecord(0, 0, 0);
-  static final int ENCODED_BYTES = Integer.BYTES + 1 + Long.BYTES;
+public record LossRecord(int sequence, int unaskedVoterMask, long keptClock, long cutoffClock) {
+  public static final LossRecord NONE = new LossRecord(0, 0, 0, 0);
+  static final int ENCODED_BYTES = Integer.BYTES + 1 + 2 * Long.BYTES;
 
   public LossRecord mergeRecord(LossRecord other) {
     if (sequence != other.sequence || equals(other)) {
       return sequence >= other.sequence ? this : other;
     }
     return new LossRecord(
-        sequence, unaskedVoterMask | other.unaskedVoterMask, Math.min(keptClock, other.keptClock));
+        sequence,
+        unaskedVoterMask | other.unaskedVoterMask,
+        Math.min(keptClock, other.keptClock),
+        Math.min(cutoffClock, other.cutoffClock));
   }
 
   /** Returns whether this record says anything that {@code other} does not. */
@@ -32,10 +36,14 @@ public record LossRecord(int sequence, int unaskedVoterMask, long keptClock) {
   }
 
   ByteBuffer encodeTo(ByteBuffer buffer) {
-    return buffer.putInt(sequence).put((byte) unaskedVoterMask).putLong(keptClock);
+    return buffer
+        .putInt(sequence)
+        .put((byte) unaskedVoterMask)
+        .putLong(keptClock)
+        .putLong(cutoffClock);
   }
 
   static LossRecord decodeFrom(ByteBuffer buffer) {
-    return new LossRecord(buffer.getInt(), buffer.get(), buffer.getLong());
+    return new LossRecord(buffer.getInt(), buffer.get(), buffer.getLong(), buffer.getLong());
   }
 }
