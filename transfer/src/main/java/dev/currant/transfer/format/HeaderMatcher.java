@@ -53,7 +53,7 @@ final class HeaderMatcher {
       String name =
           Cells.stripSpaces(text.startsWith("\ufeff") ? text.substring(1).replace("\"", "") : text);
       nameCount += name.isEmpty() ? 0 : 1;
-      repeatsKeyName |= index == keyIndex && name.equals(header.names().get(keyIndex));
+      repeatsKeyName |= index == keyIndex && name.equalsIgnoreCase(header.names().get(keyIndex));
       Integer column = columnsByName.get(name);
       if (column != null && !columns.contains(column)) {
         columns.add(column);
@@ -65,7 +65,9 @@ final class HeaderMatcher {
           : Match.REORDERED_COLUMNS;
     }
     if (!columns.contains(keyIndex)) {
-      return 2 * columns.size() > columnsByName.size() ? Match.OTHER_COLUMNS : Match.NONE;
+      return columns.size() > 1 && 2 * columns.size() >= columnsByName.size()
+          ? Match.OTHER_COLUMNS
+          : Match.NONE;
     }
     // If the first record could be the header, the line before it may be a title.
     return columns.size() > 1 || (requiresOnlyKey && (repeatsKeyName || recordCount == 1))

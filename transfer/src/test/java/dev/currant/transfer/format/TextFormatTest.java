@@ -426,6 +426,7 @@ class TextFormatTest {
         "price,ID,quantity",
         "sku,stock,price",
         "id,stock",
+        "ID,quantity,cost",
         "id,size,price,stock"
       })
   void stopsAtAppendedHeaderWithOtherColumns(String header) {
@@ -439,8 +440,19 @@ class TextFormatTest {
   }
 
   @Test
+  void stopsAtAppendedHeaderWithHalfOfTheNames() {
+    assertThatThrownBy(
+            () ->
+                readText(
+                    FileFormat.CSV,
+                    "id,price,stock,name\na,5,9,x\nitem,stock,price,title\n",
+                    ID_OPTIONS))
+        .hasMessageStartingWith("line 3: this may be a header");
+  }
+
+  @Test
   void readsCellsThatEqualAColumnName() throws IOException {
-    assertThat(readText(FileFormat.CSV, "id,state\n1,IL\n2,ID\nID,x\n3,state\n", ID_OPTIONS))
+    assertThat(readText(FileFormat.CSV, "id,state\n1,IL\n2,ID\nIL,x\n3,state\n", ID_OPTIONS))
         .hasSize(4);
     assertThat(readText(FileFormat.CSV, "key,value\nkey,1\n", DEFAULT_OPTIONS))
         .containsExactly("key=1");
