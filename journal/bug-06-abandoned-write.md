@@ -33,6 +33,8 @@ So an untagged write is now refused once it has waited for 100 ms in its socket 
 | Refuse after any FIN | It breaks half-closing clients. |
 | Stamp the write with its arrival time | Watermarks and the purge bound have promised that no such version follows. |
 
+The model tester of the fix showed that a `QUIT`, or another caller's command, just before the close made it look like a half-close. After a pause of 100 ms, every close now counts as a timeout.
+
 ## What remains
 
 The write still wins in these cases:

@@ -10,6 +10,9 @@ Found by the model tester for RESP and stock clients.
 waits for `ForwardedValueWindow`, which admits 8 MiB for the whole node, and one reply for each thread. It waits before the value is charged and before its default deadline restarts.
 A queue in the forwarder would come after both, and would turn the wait into `BUSY` and `DEADLINE`.
 
+**The first version deadlocked,** as the model tester of the fix showed without a fault. A reply kept its share of the window until it was complete. A pipelined `GET` cannot complete before an earlier `MGET` of its key,
+which waited for that share. The share now ends when the values have arrived (`fetchedValueDoesNotKeepAnEarlierReadFromFetching`).
+
 **Test.** `ClientMemoryTest.connectionPoolGetsEveryForwardedLargeValue`.
 
 **Cost.** By reasoning: on a busy thread, a forwarded value of over 4 KiB takes two round trips also as a connection's only read. A node fetches about 8 MiB of such values per round trip.

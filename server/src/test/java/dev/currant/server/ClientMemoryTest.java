@@ -105,6 +105,29 @@ final class ClientMemoryTest {
     }
   }
 
+  /** The last read has its value, but cannot complete before the earlier read of its key. */
+  @Test
+  void fetchedValueDoesNotKeepAnEarlierReadFromFetching() throws Exception {
+    String largeKey = writeLargeValue(1);
+    String localKey = cluster.findKey("local", 0);
+    TestClient client = openClient();
+    CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
+    cluster.getNode("a0").getSupervisor().getReplicaThread().execute(pauseEnd::join);
+    try {
+      client.sendText(
+          "CSET %s v DEADLINE 60000 LOCAL\r\nMGET %s%s\r\nGET %s\r\n"
+              .formatted(localKey, localKey, (" " + largeKey).repeat(9), largeKey));
+      // Meanwhile, the GET makes its two round trips on the same link.
+      for (int index = 0; index < 5; index++) {
+        monitor.runCommand("GET", largeKey);
+      }
+    } finally {
+      pauseEnd.complete(null);
+    }
+
+    assertThat(client.readReplies(3).getLast()).isEqualTo(LARGE_VALUE);
+  }
+
   private String writeLargeValue(int shardIndex) throws Exception {
     String key = cluster.findKey("large", shardIndex);
     waitUntil("the value is saved", () -> monitor.getText("SET", key, LARGE_VALUE).equals("OK"));

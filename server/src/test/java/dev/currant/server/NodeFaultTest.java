@@ -20,6 +20,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class NodeFaultTest {
   private static final List<String> REGIONS = List.of("a", "b", "c");
@@ -163,8 +165,10 @@ final class NodeFaultTest {
   }
 
   /** The stall is too short for the node to refuse every write that waited through it. */
-  @Test
-  void writeWhoseClientTimedOutAndClosedIsDropped() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"50, false", "150, true"})
+  void writeWhoseClientTimedOutAndClosedIsDropped(int timeoutMillis, boolean sendsQuit)
+      throws Exception {
     try (TestCluster cluster =
             new TestCluster(directory, List.of("a"), 1, Map.of()).startAllNodes();
         TestClient client = cluster.connectTo("a0")) {
@@ -173,7 +177,10 @@ final class NodeFaultTest {
         waitUntil("a0 writes", () -> timedOut.getText("SET", "key", "before").equals("OK"));
         stallEnd = stallIoThreads(cluster.getNode("a0").getIoThreads());
         timedOut.sendCommand("SET", "key", "abandoned");
-        Thread.sleep(50);
+        Thread.sleep(timeoutMillis);
+        if (sendsQuit) {
+          timedOut.sendCommand("QUIT");
+        }
       }
       stallEnd.complete(null);
       waitUntil("the connection ends", () -> client.getInfo().get("connected_clients").equals("1"));

@@ -82,7 +82,10 @@ public final class AbandonmentDetector {
         abandoned |= info.state() != TCP_ESTABLISHED;
       } else if (!inputEnded) {
         inputEnded = true;
-        abandoned = measureSilenceMillis(info) >= MIN_CLIENT_TIMEOUT_MILLIS;
+        // After a pause, a later command such as QUIT can hide how long a write has waited.
+        abandoned =
+            measureSilenceMillis(info) >= MIN_CLIENT_TIMEOUT_MILLIS
+                || gapBeforeInputNanos >= MAX_PAUSED_WAIT_NANOS;
       }
     }
   }

@@ -86,6 +86,11 @@ public abstract class PendingReply {
     queue.awaitValueWindow(this);
   }
 
+  /** Must not wait for the reply's completion, which can depend on an earlier reply's fetch. */
+  protected final void endValueFetch() {
+    queue.endValueFetch(this);
+  }
+
   /** Returns the total length of the values that {@link #fetchValues} would fetch. */
   protected long getOmittedValueBytes() {
     return 0;

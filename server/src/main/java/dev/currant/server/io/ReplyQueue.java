@@ -237,6 +237,10 @@ public final class ReplyQueue {
     flushRequester.run();
   }
 
+  void endValueFetch(PendingReply reply) {
+    valueWindow.endFetch(reply);
+  }
+
   boolean hasOmittedValues() {
     return valueWindow.hasWaitingReplies();
   }
@@ -252,7 +256,6 @@ public final class ReplyQueue {
 
   void completeReply(PendingReply reply) {
     reply.complete = true;
-    valueWindow.endFetch(reply);
     if (reply.tagged) {
       completedTaggedReplies.add(reply);
       if (!reply.isRead() && cadence.shouldDeferReply(reply.queuedNanos, System.nanoTime())) {

@@ -26,7 +26,6 @@ final class ValueWindow {
   }
 
   void addReply(PendingReply reply) {
-    endFetch(reply);
     releaseReply(reply);
     waitingReplies.add(reply);
   }

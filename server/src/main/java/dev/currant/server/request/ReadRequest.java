@@ -83,8 +83,11 @@ public final class ReadRequest extends KeyRequest {
       readsWithoutValues.add(operation);
     }
     // A request that still waited at the gate would keep others out of the window.
-    if (--unansweredCount == 0 && !readsWithoutValues.isEmpty()) {
-      awaitValueWindow();
+    if (--unansweredCount == 0) {
+      endValueFetch();
+      if (!readsWithoutValues.isEmpty()) {
+        awaitValueWindow();
+      }
     }
     return deferred;
   }
