@@ -7,12 +7,13 @@ peer packet. `SET` got `OK` and lost to an earlier write, and a read at confiden
 The stamp and the horizon both extrapolate the peers' clocks with the local one.
 
 ## Writes: fixed
-An acknowledgement needs the peers anyway, so `StampVerifier` checks the stamp afterwards. Each of N-W peers must give one of two proofs:
+An acknowledgement needs the peers anyway, so `StampVerifier` checks the stamp afterwards. Each of N-W peers must give one of three proofs:
 
 - **Its clock.** The arrival time of a packet that was sent after the stamp shows that the peer's clock had not passed the stamp.
+- **Its offset.** That has not changed since 500 ms before the stamp, so any stop was the peer's too. This serves when the peer that set the stamp has fallen silent.
 - **Its stream.** The stream is applied up to a point after the stamp, and has brought no higher version of the key.
 
-Both usually arrive with the vote. Without them the write gets `UNKNOWN` at its deadline: in the tester's script, 5 of 5 times. A batch has many keys, so it is stamped only after a
+A proof usually arrives with the vote. It is taken at once: checked only at the acknowledgement, a slew during the hold failed 1 to 3% of a scripted run's requests. Without one the write gets `UNKNOWN` at its deadline: in the tester's script, 5 of 5 times. A batch has many keys, so it is stamped only after a
 round trip, which its staging usually includes.
 
 | option | verdict |
@@ -30,8 +31,10 @@ request arrived. That is `QUORUM`, which the 10 ms budget rules out as a default
 
 `CLOCK` makes the inputs differ, and `QUORUM` needs no clock. The stale answers end at the first fresh packet, or when the horizon passes.
 
+For writes, one case is left by reasoning: two voters are suspended for the same length within a few milliseconds, one shortly after the other, and neither hears the third afterwards.
+
 ## Tests
-`VersionOrderTest.writeStampedByAStoppedClockIsAcknowledgedOnlyIfItWins` and `writeOverLinksThatJustBecameSlowIsAcknowledged`
+`VersionOrderTest.writeStampedByAStoppedClockIsAcknowledgedOnlyIfItWins` and `writeOverLinksThatJustBecameSlowIsAcknowledged`. `reproductions/read_after_suspend_is_stale.py` shows the reads.
 
 ## Cost
 Reasoned: a hash table operation per write and per received row. When all links out of a node suddenly become slower, its writes of about one round trip can get `UNKNOWN` if another region

@@ -5,11 +5,13 @@ After a lead of 1,240 s, a tombstone was purged after 23 of 300 s.
 
 | trigger | lead | cause | fix |
 | --- | --- | --- | --- |
-| A 10 s suspend beside a one-way cut | 1,240 s | A replica followed a peer by an outdated estimate of its clock, and the error went around the three nodes again and again. | It follows only the time at which each packet was sent. |
+| A 10 s suspend beside a one-way cut | 1,240 s | A replica followed a peer by an outdated estimate of its clock, and the error went around the three nodes again and again. | It follows the time at which each packet was sent. An estimate is used only while the shard leads the wall clocks, and never on top of another. |
 | Skewed wall clocks on asymmetric links | Up to 1.3 s per second, in the simulation | The same cycle, with wrong midpoints. Seeds outside the timing assumption showed it once [stamps were verified](bug-10-stopped-clock-without-clock-option.md). | The same |
 | One `EIO`, or any restart within a second | 0.8 s | A replica resumes 1 s past its last flush. | The node waits until that second has passed since its last replica ended, or since its process started. |
 | NTP slews one clock forward | 1 s | The shard follows its fastest monotonic clock. | A replica deducts what its clock gains on the majority's, down to their wall time. |
 | A restart with a wall clock 200 ms ahead | 0.2 s | The local wall clock was preferred within a round trip, and an unmeasured one counted as 250 ms. | An unmeasured one counts as 0. The start-up step is repeated once the links are measured. |
+
+Without any estimate, followers of a leading shard lagged by a one-way delay, and their writes [waited for that](bug-05-unknown-write-order.md). On 400 ms round trips, 204 writes of a scripted run missed their deadline.
 
 A faster slew back would have repaired every lead, and was not built: clients extrapolate the shard's clock for `BEFORE`, and rely on its rate. Capping what a replica
 follows would break version order.
@@ -24,5 +26,4 @@ A step can still be legitimate, as when slots arrive from a shard that leads. So
 `VersionClockTest` and `ReopeningClockTest`
 
 ## Cost
-Reasoned: a reopening takes at least 1 s, during which the node forwards. While a shard leads the wall clocks, a follower lags by its one-way delay instead of by `clock_error_ms`,
-and the leader's writes [wait for that](bug-05-unknown-write-order.md).
+Reasoned: a reopening takes at least 1 s, during which the node forwards. A status is 8 bytes longer.

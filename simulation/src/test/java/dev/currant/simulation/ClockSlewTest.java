@@ -37,6 +37,32 @@ class ClockSlewTest {
         .forEach(seed -> checkScenario(seed, ackHold, nodeIndex, slewPpm));
   }
 
+  /** The reader hears only the coordinator, whose slew starts as its last packet is sent. */
+  @ParameterizedTest
+  @CsvSource({"62, 0", "200, 0", "62, -83333"})
+  void slewThatNoPacketShowsGivesNoStaleRead(int roundTripMillis, int readerSlewPpm) {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(12, 70, roundTripMillis);
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    scenario.holdMarginNanos = 60 * MILLISECOND;
+    scenario.keyCount = 20;
+    scenario.confidences = List.of(1.0);
+    scenario.clientsSendClock = false;
+    scenario.trafficPhases.add(new TrafficPhase(0, 8 * SECOND, 500, 1500, 0, 20, 0, 0, 1));
+    scenario.faults.add(new Fault(FaultKind.LINK_CUT, 2 * SECOND, 6 * SECOND, 0, FAR_NODE, 0));
+    for (long startNanos = 3 * SECOND; startNanos < SLEW_END_NANOS; startNanos += SECOND) {
+      scenario.faults.add(new Fault(FaultKind.CLOCK_SLEW, startNanos, SECOND / 5, 1, 1, 83_333));
+      scenario.faults.add(
+          new Fault(FaultKind.CLOCK_SLEW, startNanos, SECOND / 5, FAR_NODE, 0, readerSlewPpm));
+      scenario.faults.add(new Fault(FaultKind.ONE_WAY_CUT, startNanos, SECOND / 5, 1, FAR_NODE, 0));
+    }
+
+    SimulationResult result = Simulation.runScenario(scenario, null);
+
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.acknowledgedWriteCount()).isGreaterThan(3000);
+  }
+
   private static void checkScenario(long seed, AckHold ackHold, int nodeIndex, int slewPpm) {
     Scenario scenario = new Scenario(seed, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);

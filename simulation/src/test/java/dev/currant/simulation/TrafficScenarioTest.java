@@ -42,6 +42,16 @@ class TrafficScenarioTest {
     return result;
   }
 
+  /** One seed can have almost no stale read by chance. */
+  private static double findWorstBudgetShare(
+      TrafficScenario scenario, AckHold ackHold, int warmUpSeconds) {
+    return LongStream.rangeClosed(1, 3)
+        .mapToObj(seed -> runAndCheck(scenario, ackHold, warmUpSeconds, seed))
+        .mapToDouble(result -> result.report().findWorstBudgetShare())
+        .max()
+        .orElseThrow();
+  }
+
   @Test
   void defaultHoldKeepsTheSaleKeyFast() {
     TrafficResult result = runAndCheck(TrafficScenario.SALE, AckHold.ALWAYS, 1);
@@ -62,20 +72,15 @@ class TrafficScenarioTest {
 
   @Test
   void suddenFollowersStopEstimatesWithinTheBudget() {
-    TrafficResult result = runAndCheck(TrafficScenario.FOLLOWERS_1000, AckHold.OFF, 10);
-
-    assertThat(result.report().findWorstBudgetShare()).isBetween(0.05, 1.0);
+    assertThat(findWorstBudgetShare(TrafficScenario.FOLLOWERS_1000, AckHold.OFF, 10))
+        .isBetween(0.05, 1.0);
   }
 
   /** No news of the burst can arrive in time. The far node has a third of the budget. */
   @Test
   void burstJustPastTheHorizonSpendsAtMostOneShare() {
     double worstBudgetShare =
-        LongStream.rangeClosed(1, 3)
-            .mapToObj(seed -> runAndCheck(TrafficScenario.BURST_AT_STALL, AckHold.ALWAYS, 20, seed))
-            .mapToDouble(result -> result.report().findWorstBudgetShare())
-            .max()
-            .orElseThrow();
+        findWorstBudgetShare(TrafficScenario.BURST_AT_STALL, AckHold.ALWAYS, 20);
 
     assertThat(worstBudgetShare).isBetween(0.1, 1 / 3.0);
   }

@@ -16,11 +16,11 @@ import dev.currant.core.wire.PeerStatus;
  * Owned by the replica thread. See journal/read-replicas.md.
  */
 public final class ReadReplicaHold {
-  /**
-   * The most that leases add to the hold. Half of it applies while a voter is unreachable, as every
-   * write may then need the farthest vote.
-   */
+  /** The most that leases add to the hold. */
   private static final long MAX_LEASE_HOLD_NANOS = 12 * Times.MILLISECOND;
+
+  /** The same while a voter is unreachable, as every write may then need the farthest vote. */
+  private static final long MAX_DEGRADED_LEASE_HOLD_NANOS = 5 * Times.MILLISECOND;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -65,7 +65,8 @@ public final class ReadReplicaHold {
   long limitRequestedHold(PeerStatus status, long nowNanos) {
     return Math.min(
         status.requestedHoldNanos(),
-        status.readReplicaDelayNanos() + MAX_LEASE_HOLD_NANOS / (isDegraded(nowNanos) ? 2 : 1));
+        status.readReplicaDelayNanos()
+            + (isDegraded(nowNanos) ? MAX_DEGRADED_LEASE_HOLD_NANOS : MAX_LEASE_HOLD_NANOS));
   }
 
   private boolean isDegraded(long nowNanos) {
@@ -99,9 +100,9 @@ public final class ReadReplicaHold {
             Math.max(relayNanos, peer.getRoundTripNanos() / 2 + status.readReplicaDelayNanos());
       }
     }
+    // The read replica's delay includes a heartbeat, which covers the peer's flush.
     return relayNanos == Times.DISTANT_PAST
         ? Times.DISTANT_PAST
-        : nowNanos
-            + Math.min(local.config.maxHoldNanos(), relayNanos + local.getMaxReplyDelayNanos());
+        : nowNanos + Math.min(local.config.maxHoldNanos(), relayNanos + local.batchIntervalNanos);
   }
 }

@@ -34,6 +34,7 @@ public final class LeaseGrantor {
   private static final long[] NO_HASHES = {};
 
   private final long leaseNanos;
+  private final boolean isVoter;
   private final ChangeRing ring;
   private volatile boolean requested;
   private long lastRequestNanos = Times.DISTANT_PAST;
@@ -43,6 +44,7 @@ public final class LeaseGrantor {
     this.leaseNanos = Math.min(MAX_LEASE_NANOS, MIN_LEASE_NANOS + config.heartbeatNanos());
     int capacity =
         Math.clamp(config.streamBufferBytes() / STREAM_BUFFER_BYTES_PER_HASH, 1, MAX_RING_CAPACITY);
+    this.isVoter = !config.isReadReplica();
     this.ring = new ChangeRing(Integer.highestOneBit(capacity));
     this.leaseEndNanos = startNanos + MAX_LEASE_NANOS;
   }
@@ -113,8 +115,9 @@ public final class LeaseGrantor {
     cursor.grantor = this;
     cursor.ringPosition = snapshot.ringPosition();
     long remainingNanos = Math.max(0, snapshot.endNanos() - startNanos);
-    // NTP can make this clock a twelfth faster, and the client's a twelfth slower.
-    long durationNanos = remainingNanos - remainingNanos / 6;
+    // NTP can make the client's clock a twelfth slower, and this one, which times the local votes,
+    // a twelfth faster.
+    long durationNanos = remainingNanos - remainingNanos / (isVoter ? 6 : 12);
     return new LeaseGrant(
         changedHashes != null,
         durationNanos,

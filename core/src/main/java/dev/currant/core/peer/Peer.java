@@ -155,11 +155,21 @@ public final class Peer {
                 : Math.min(roundTripNanos, nowNanos - newStatus.echoNanos()),
             0,
             MAX_ROUND_TRIP_NANOS);
-    // Only a causal bound keeps the replicas from pushing each other's clocks ahead without end.
+
     if (!isReadReplica()) {
-      local.clock.raiseShardOffset(newStatus.shardOffsetNanos() + header.sendNanos - nowNanos);
+      followShardTime(newStatus, header.sendNanos - nowNanos, nowNanos);
     }
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
+  }
+
+  /** No estimate builds on another, or their errors would push the clocks ahead without end. */
+  private void followShardTime(PeerStatus newStatus, long sample, long nowNanos) {
+    local.clock.raiseShardOffset(newStatus.causalOffsetNanos() + sample);
+    local.clock.raiseEstimatedOffset(newStatus.shardOffsetNanos() + sample);
+    if (local.clock.isAheadOfWallClocks() && clock.hasOffset(nowNanos)) {
+      local.clock.raiseEstimatedOffset(
+          newStatus.causalOffsetNanos() + clock.getLowestOffsetAtSample(sample, nowNanos));
+    }
   }
 
   public PeerStatus createStatus(
@@ -176,6 +186,7 @@ public final class Peer {
         hasReads,
         pausesBulk,
         local.clock.getShardOffsetNanos(),
+        local.clock.getCausalOffsetNanos(),
         lowestShardOffsetNanos,
         local.clock.getWallOffsetNanos(),
         newestSendNanos,
@@ -288,6 +299,22 @@ public final class Peer {
         : DISTANT_PAST;
   }
 
+  /**
+   * Returns the earliest local time at which a promise until {@code peerNanos} ends. No packet
+   * shows a slew of the peer's clock after the newest was sent, or of the local one after that
+   * arrived.
+   */
+  public long convertPromiseEnd(long peerNanos, long nowNanos) {
+    if (!canConvertPromises(nowNanos)) {
+      return DISTANT_PAST;
+    }
+    long endNanos =
+        convertToEarliest(peerNanos, nowNanos)
+            - clock.computeUnseenSlewNanos(peerNanos - newestSendNanos, nowNanos);
+    long newestArrivalNanos = newestSendNanos - newestSample;
+    return endNanos - Times.computeMaxSlew(Math.max(0, endNanos - newestArrivalNanos));
+  }
+
   /** Returns the latest local time that {@code peerNanos} can be. */
   public long convertToLatest(long peerNanos, long nowNanos) {
     long remainingNanos = Math.max(0, peerNanos - newestSendNanos);
@@ -322,6 +349,7 @@ public final class Peer {
       // The peer has extended its hold by the extra interval already.
       long lateNanos = reached.sendNanos() - previous.sendNanos() - local.config.heartbeatNanos();
       ageNanos -= Math.max(0, Math.min(lateNanos, previous.extensionNanos()));
+      ageNanos += clock.computeUnseenSlewNanos(ageNanos + Times.computeMaxSlew(ageNanos), nowNanos);
       long maxAgeNanos =
           clock.getShortestPacketAge(nowNanos) + local.config.heartbeatNanos() + MAX_QUEUEING_NANOS;
       watermarkAge.addSample(Math.min(ageNanos, maxAgeNanos));
@@ -354,7 +382,7 @@ public final class Peer {
     Watermark watermark = getConvertibleWatermark();
     return watermark == null
         ? DISTANT_PAST
-        : convertToEarliest(watermark.promise().safeUntilNanos(), nowNanos);
+        : convertPromiseEnd(watermark.promise().safeUntilNanos(), nowNanos);
   }
 
   /** As {@link #getSafeUntilNanos}, for the keys whose hold was requested by {@code sequence}. */
@@ -362,7 +390,7 @@ public final class Peer {
     Watermark watermark = getConvertibleWatermark();
     return watermark == null || watermark.promise().holdSequence() < sequence
         ? getSafeUntilNanos(nowNanos)
-        : convertToEarliest(watermark.promise().heldSafeUntilNanos(), nowNanos);
+        : convertPromiseEnd(watermark.promise().heldSafeUntilNanos(), nowNanos);
   }
 
   /** Returns null while no stream is open. */

@@ -10,6 +10,7 @@ import dev.currant.core.wire.EntryRecord;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,17 +32,17 @@ public final class ReadReplicaGates {
             Comparator.comparingLong(FirstVote::firmNanos)
                 .thenComparingLong(vote -> vote.inFlight.version));
 
-    /** The stream whose times {@link #offsetNanos} converts, or null if there is none. */
+    /** The stream whose times {@link #timeConverter} converts, or null if there is none. */
     @Nullable IncomingStream stream;
 
     long validSincePeerNanos;
-    long offsetNanos;
+    LongUnaryOperator timeConverter = _ -> DISTANT_PAST;
     long latestFirmNanos = DISTANT_PAST;
     long oneVoteNanos = DISTANT_PAST;
     long twoVotesNanos = DISTANT_PAST;
 
     long computeGateNanos(FirstVote vote) {
-      return Math.clamp(vote.firmNanos - offsetNanos, oneVoteNanos, twoVotesNanos);
+      return Math.clamp(timeConverter.applyAsLong(vote.firmNanos), oneVoteNanos, twoVotesNanos);
     }
 
     boolean isCurrent(Peer voter) {
@@ -94,7 +95,9 @@ public final class ReadReplicaGates {
       inFlight.firstVote = new FirstVote(voter.index, record.firmNanos(), inFlight);
       gates.votes.add(inFlight.firstVote);
       gates.latestFirmNanos =
-          Math.max(gates.latestFirmNanos, record.firmNanos() - gates.offsetNanos);
+          Math.max(
+              gates.latestFirmNanos,
+              voter.convertToEarliest(record.firmNanos(), inFlight.arrivalNanos));
       voteCount++;
     }
   }
@@ -137,6 +140,6 @@ public final class ReadReplicaGates {
     }
     gates.stream = convertible ? voter.getIncoming() : null;
     gates.validSincePeerNanos = voter.clock.getValidSincePeerNanos();
-    gates.offsetNanos = convertible ? voter.clock.getHighestPromiseOffset(nowNanos) : 0;
+    gates.timeConverter = firmNanos -> voter.convertPromiseEnd(firmNanos, nowNanos);
   }
 }

@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -21,12 +22,15 @@ public final class StampVerifier {
   /** Keeps the scans of a long queue to a small share of the thread's time. */
   private static final long SCAN_INTERVAL_NANOS_PER_WRITE = 1_000;
 
+  /** For this long a stamp whose echoes prove nothing delays the check of later ones. */
+  private static final long MAX_EARLY_CHECK_NANOS = 20 * Times.MILLISECOND;
+
   private static final class WatchedKey {
     int stampCount;
     long highestReceivedVersion;
   }
 
-  /** The stamp of one write, until that has an outcome. */
+  /** The stamp of one write. */
   final class UnverifiedStamp {
     private final WriteRequest request;
     private final long version;
@@ -43,7 +47,9 @@ public final class StampVerifier {
       key.stampCount++;
     }
 
-    void releaseKey() {
+    /** Call it once the stamp is verified or its write has an outcome. */
+    void releaseStamp() {
+      request.unverifiedStamp = null;
       if (--key.stampCount == 0) {
         keysByHash.remove(keyHash);
       }
@@ -53,6 +59,9 @@ public final class StampVerifier {
   private final LocalReplica local;
   private final PeerSet peers;
   private final Long2ObjectOpenHashMap<WatchedKey> keysByHash = new Long2ObjectOpenHashMap<>();
+
+  /** Checked at their first echoes, since a later slew or delay would spoil the proof. */
+  private final ArrayDeque<UnverifiedStamp> recentStamps = new ArrayDeque<>();
 
   /** The stamps of the writes that lack nothing else. */
   private final ArrayDeque<UnverifiedStamp> waitingStamps = new ArrayDeque<>();
@@ -66,7 +75,9 @@ public final class StampVerifier {
   }
 
   void recordStamp(WriteRequest request, Payload row, long nowNanos) {
-    request.unverifiedStamp = new UnverifiedStamp(request, row, nowNanos);
+    UnverifiedStamp stamp = new UnverifiedStamp(request, row, nowNanos);
+    request.unverifiedStamp = stamp;
+    recentStamps.add(stamp);
   }
 
   /** Call it for every payload that arrives from a peer. */
@@ -96,6 +107,7 @@ public final class StampVerifier {
   }
 
   void pollWrites(long nowNanos) {
+    verifyRecentStamps(nowNanos);
     if (!waitingStamps.isEmpty() && nowNanos >= nextScanNanos) {
       waitingStamps.removeIf(stamp -> tryFinishWrite(stamp, nowNanos));
       nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS_PER_WRITE * waitingStamps.size();
@@ -107,8 +119,22 @@ public final class StampVerifier {
     waitingStamps.clear();
   }
 
+  private void verifyRecentStamps(long nowNanos) {
+    while (!recentStamps.isEmpty()) {
+      UnverifiedStamp stamp = recentStamps.element();
+      if (stamp.request.unverifiedStamp != null) {
+        if (isVerified(stamp, nowNanos)) {
+          stamp.releaseStamp();
+        } else if (stamp.stampNanos + MAX_EARLY_CHECK_NANOS > peers.getQuorumEchoNanos()) {
+          return;
+        }
+      }
+      recentStamps.remove();
+    }
+  }
+
   private boolean tryFinishWrite(UnverifiedStamp stamp, long nowNanos) {
-    if (isVerified(stamp, nowNanos)) {
+    if (stamp.request.unverifiedStamp == null || isVerified(stamp, nowNanos)) {
       stamp.request.reportSuccess(stamp.version);
     } else if (nowNanos >= stamp.request.deadlineNanos) {
       stamp.request.reportUnknown("the peers did not confirm the clock that stamped the write");
@@ -120,7 +146,10 @@ public final class StampVerifier {
 
   private boolean isVerified(UnverifiedStamp stamp, long nowNanos) {
     return peers.countPeers(
-            peer -> isProvenByStream(stamp, peer) || isProvenByClock(stamp, peer, nowNanos))
+            peer ->
+                isProvenByStream(stamp, peer)
+                    || isProvenByClock(stamp, peer, nowNanos)
+                    || isProvenByOffset(stamp, peer, nowNanos))
         >= local.config.getRequiredPeerCount();
   }
 
@@ -131,6 +160,20 @@ public final class StampVerifier {
         && watermark.echoNanos() > stamp.stampNanos
         && stamp.stampNanos > clockProofRequiredUntilNanos
         && stamp.key.highestReceivedVersion <= stamp.version;
+  }
+
+  /**
+   * The offset has not changed since the statuses on which the stamp rests. So any stop was the
+   * peer's too, and it cast no vote meanwhile.
+   */
+  private static boolean isProvenByOffset(UnverifiedStamp stamp, Peer peer, long nowNanos) {
+    PeerStatus status = peer.getStatus();
+    return status != null
+        && status.lowestShardOffsetNanos() != PeerStatus.UNKNOWN_OFFSET
+        && peer.clock.hasOffset(nowNanos)
+        && peer.clock.getConfirmedNanos() > stamp.stampNanos
+        && peer.clock.getValidSincePeerNanos() - peer.clock.getLowestOffset(nowNanos)
+            < stamp.stampNanos - VoteHold.ORDER_HORIZON_NANOS;
   }
 
   /** A later packet's arrival shows that the peer's shard time had not passed the stamp. */

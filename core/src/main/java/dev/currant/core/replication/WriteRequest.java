@@ -166,8 +166,7 @@ final class WriteRequest {
     if (receiver != null) {
       admittedBytes.addAndGet(-getMemoryBytes());
       if (unverifiedStamp != null) {
-        unverifiedStamp.releaseKey();
-        unverifiedStamp = null;
+        unverifiedStamp.releaseStamp();
       }
     }
     return receiver;

@@ -29,6 +29,10 @@ public final class HybridClock {
   private final Clock source;
   private final AtomicLong lastClock;
   private final AtomicLong shardOffsetNanos;
+
+  /** The shard offset without the steps of {@link #raiseEstimatedOffset}. */
+  private long causalOffsetNanos;
+
   private long lastSlewNanos;
   private long targetOffsetNanos = NO_TARGET;
   private long gainedNanos;
@@ -41,6 +45,7 @@ public final class HybridClock {
     this.lastClock =
         new AtomicLong(Math.max(durableClock, Versions.FIRST_LIVE_VERSION) + RESERVATION_NANOS);
     this.shardOffsetNanos = new AtomicLong(lastClock.get() - lastSlewNanos);
+    this.causalOffsetNanos = shardOffsetNanos.get();
   }
 
   /** Returns a clock above all earlier ones and above {@code floor}, with the low bits clear. */
@@ -76,7 +81,22 @@ public final class HybridClock {
     return wallOffsetNanos;
   }
 
+  public long getCausalOffsetNanos() {
+    return causalOffsetNanos;
+  }
+
+  /** Returns whether the wall clocks cannot keep the replicas' shard times together. */
+  public boolean isAheadOfWallClocks() {
+    return targetOffsetNanos != NO_TARGET && causalOffsetNanos - targetOffsetNanos > MAX_GAIN_NANOS;
+  }
+
   public void raiseShardOffset(long offsetNanos) {
+    causalOffsetNanos = Math.max(causalOffsetNanos, offsetNanos);
+    raiseEstimatedOffset(offsetNanos);
+  }
+
+  /** Raises the shard offset to a value that may include the error of a clock measurement. */
+  public void raiseEstimatedOffset(long offsetNanos) {
     shardOffsetNanos.accumulateAndGet(offsetNanos, Math::max);
   }
 
@@ -108,10 +128,10 @@ public final class HybridClock {
     long errorNanos = targetOffsetNanos - shardOffsetNanos.get();
     long deductionNanos = Math.min(gainedNanos, 2 * Times.computeMaxSlew(elapsedNanos));
     gainedNanos = errorNanos < 0 ? gainedNanos - deductionNanos : 0;
-    shardOffsetNanos.addAndGet(
-        Math.clamp(
-            errorNanos,
-            -elapsedNanos / BACKWARD_SLEW_DIVISOR - deductionNanos,
-            elapsedNanos / FORWARD_SLEW_DIVISOR));
+    long lowestStepNanos = -elapsedNanos / BACKWARD_SLEW_DIVISOR - deductionNanos;
+    long highestStepNanos = elapsedNanos / FORWARD_SLEW_DIVISOR;
+    shardOffsetNanos.addAndGet(Math.clamp(errorNanos, lowestStepNanos, highestStepNanos));
+    causalOffsetNanos +=
+        Math.clamp(targetOffsetNanos - causalOffsetNanos, lowestStepNanos, highestStepNanos);
   }
 }

@@ -244,6 +244,23 @@ public final class PeerClock {
     return -echoSample - Math.max(0, lowestDelayNanos);
   }
 
+  /**
+   * Returns how far the peer's clock may gain beyond {@link #getHighestOffset} while it advances by
+   * {@code peerElapsedNanos}. Wall clocks that agree limit a slew to the clock error. Otherwise the
+   * link is symmetric, and its midpoint needs only half of that error.
+   */
+  public long computeUnseenSlewNanos(long peerElapsedNanos, long nowNanos) {
+    long seenGainNanos = highestSampleSinceAdoption - adoptedSample;
+    long spareNanos =
+        getHighestOffset(nowNanos)
+            - getDrift(nowNanos)
+            - seenGainNanos
+            - getMidpoint()
+            - clockErrorNanos / 2;
+    long slewNanos = Times.computeMaxGain(peerElapsedNanos);
+    return Math.max(0, slewNanos - Math.max(0, spareNanos));
+  }
+
   private void recordGain(long sample) {
     peakSample = Math.max(peakSample, sample);
     if (peakSample - sample > toleranceNanos) {

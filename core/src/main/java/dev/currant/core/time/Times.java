@@ -28,6 +28,11 @@ public final class Times {
     return elapsedNanos / 12;
   }
 
+  /** As {@link #computeMaxSlew}, for a time that the fast clock itself has measured. */
+  public static long computeMaxGain(long measuredNanos) {
+    return measuredNanos / 13;
+  }
+
   /** Returns the most that two monotonic clocks drift apart in {@code elapsedNanos}: 100 ppm. */
   public static long computeMaxDrift(long elapsedNanos) {
     return elapsedNanos / 10_000;

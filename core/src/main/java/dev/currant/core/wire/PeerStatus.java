@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
  * @param hasReads whether the sender has answered reads recently
  * @param pausesBulk whether the sender's disk needs a pause in bulk writes
  * @param shardOffsetNanos the sender's shard time minus its monotonic time
+ * @param causalOffsetNanos the part of {@code shardOffsetNanos} that rests on no estimate
  * @param lowestShardOffsetNanos the lowest {@code shardOffsetNanos} by which a coordinator may
  *     still stamp, or {@link #UNKNOWN_OFFSET}
  * @param wallOffsetNanos the sender's wall time minus its monotonic time
@@ -28,6 +29,7 @@ public record PeerStatus(
     boolean hasReads,
     boolean pausesBulk,
     long shardOffsetNanos,
+    long causalOffsetNanos,
     long lowestShardOffsetNanos,
     long wallOffsetNanos,
     long echoNanos,
@@ -56,9 +58,10 @@ public record PeerStatus(
             | (isIdle() ? IDLE : 0)
             | (heartbeatMode == HeartbeatMode.URGENT ? URGENT : 0);
     writer
-        .beginSection(Section.STATUS, 1 + 10 * Long.BYTES)
+        .beginSection(Section.STATUS, 1 + 11 * Long.BYTES)
         .put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
         .putLong(shardOffsetNanos)
+        .putLong(causalOffsetNanos)
         .putLong(lowestShardOffsetNanos)
         .putLong(wallOffsetNanos)
         .putLong(echoNanos)
@@ -79,6 +82,7 @@ public record PeerStatus(
         (flags & IDLE) != 0 ? HeartbeatMode.IDLE : activeMode,
         (flags & HAS_READS) != 0,
         (flags & PAUSES_BULK) != 0,
+        buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

@@ -144,6 +144,7 @@ final class LinkSimulation {
             0,
             0,
             0,
+            0,
             receivedHeader.sendNanos,
             0,
             receivedHeader.packetNumber,

@@ -31,6 +31,7 @@ class PacerTest {
               0,
               0,
               0,
+              0,
               echoNanos,
               0,
               millis,

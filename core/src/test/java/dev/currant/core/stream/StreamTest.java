@@ -67,6 +67,7 @@ class StreamTest {
               0,
               0,
               0,
+              0,
               nowNanos - 2 * MILLISECOND,
               0,
               0,

@@ -1,0 +1,31 @@
+# Stale reads when a slew began at a stall
+
+Known from [the clock journal](clocks-and-versions.md#ntp-slews-the-monotonic-clock), and shown on real processes by a model tester. NTP slewed b0 by 83,333 ppm while a-c was cut
+and b-c stalled: 7 of 20 stalls had stale reads at confidence 1.
+
+## Cause
+A promise ends at a time on its sender's clock. Packets show a slew only up to their sending, and the promise reaches about 42 ms beyond that, so it could end 3 ms early.
+
+## Fix
+`Peer.convertPromiseEnd` deducts the most that the peer's clock can gain after its newest packet was sent, and the most that the local clock can lose after that arrived.
+Watermarks, leases and a read replica's firm times all use it. The hold grows by as much, so reads stay local.
+
+| option | verdict |
+| --- | --- |
+| Assume a higher drift | Would hide stopped clocks. Not built. |
+| `CLOCK_MONOTONIC_RAW` | Needs a native call per read of the clock, on Linux only. Not built. |
+| Let the coordinator check its clock against its nearest peer | Fails if both slew. Not built. |
+| Charge a twelfth at each end | Write p50 beside read replicas reached 92.1 ms in the simulation, against a limit of 90. |
+| **The same, less what the clock error already covers** | A symmetric link needs only half of `clock_error_ms`, and wall clocks that agree limit the slew. 91.1 ms. |
+
+Three margins paid for the rest. A coordinator's firm time counted one heartbeat twice. While a voter is down, leases add 5 instead of 6 ms to the hold. And a read replica,
+which has no votes to time, no longer shortens its leases for its own fast clock.
+
+## What remains
+A slew also hides behind a delay that grows just as fast, until the peer's report shows it: after a round trip and up to 100 ms. No run has shown that.
+
+## Test
+`ClockSlewTest.slewThatNoPacketShowsGivesNoStaleRead`. The tester's script has 0 stale reads of 62,479, and 0 of 63,094 on a 200 ms link.
+
+## Cost
+Measured once in the simulated sale (`simulate-traffic --scenario sale`): write p50 rose from 54.4 to 57.0 ms, and with a dead voter from 78.3 to 80.0 ms. The share of slow reads stayed at 0.00%.
