@@ -119,8 +119,8 @@ public final class CachingWorkload {
   }
 
   private void injectFault(CachingClient client) {
-    // A node relies on the client's clock to detect a stop of its own.
-    boolean mayChangeClock = !scenario.stopsNodeClock();
+    // Only a node's reads rely on the client's clock to detect a stop of its own.
+    boolean mayChangeClock = !scenario.stopsNodeClock() || !scenario.isWithinTimingAssumption();
     if (mayChangeClock && context.drawBoolean(0.3)) {
       long slewPpm = context.random().nextInt(-1, 2) * MAX_SLEW_PPM;
       client.clock.changeSlew(slewPpm - slewPpmByRegion[client.regionIndex]);

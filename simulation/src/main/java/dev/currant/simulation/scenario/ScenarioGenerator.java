@@ -30,6 +30,7 @@ public final class ScenarioGenerator {
   private static final double READ_REPLICA_PROBABILITY = 0.35;
   private static final double MOVE_PROBABILITY = 0.2;
   private static final double PURGE_PROBABILITY = 0.4;
+  private static final double CLOCK_PATTERN_PROBABILITY = 0.15;
   private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5);
   private static final List<Double> CONFIDENCES = List.of(0.0, 0.9, 0.99, 0.999, 0.9999, 1.0);
   private static final List<double[]> NAMED_ROUND_TRIPS_MILLIS =
@@ -41,6 +42,7 @@ public final class ScenarioGenerator {
   private final RandomChoices choices;
   private final Scenario scenario;
   private final Focus focus;
+  private boolean hasCatalog;
 
   private ScenarioGenerator(long seed) {
     SplittableRandom random = new SplittableRandom(seed).split();
@@ -80,6 +82,15 @@ public final class ScenarioGenerator {
     }
     if (generator.choices.drawBoolean(MOVE_PROBABILITY)) {
       new MoveGenerator(generator.choices, generator.scenario).addMoves();
+    }
+    if (generator.scenario.replicaCount > 2
+        && generator.choices.drawBoolean(CLOCK_PATTERN_PROBABILITY)) {
+      new TargetedPatterns(generator.choices, generator.scenario).addClockPattern();
+    }
+    if (generator.hasCatalog && generator.choices.drawBoolean(0.5)) {
+      // At these read rates, the usual probability replaces a connection every few round trips, and
+      // few reads are estimated.
+      generator.scenario.reconnectProbability /= 100;
     }
     return generator.scenario;
   }
@@ -268,8 +279,7 @@ public final class ScenarioGenerator {
     scenario.quorumReadProbability = 0.002;
     scenario.remoteRequestProbability = choices.drawOneOf(0, 0.002);
     scenario.sessionHopProbability = 0.001;
-    // At these read rates, the usual probability would replace a connection every few round trips.
-    scenario.reconnectProbability /= 100;
+    hasCatalog = true;
   }
 
   /** Draws the traffic of a catalog, under which the estimator has enough evidence to answer. */

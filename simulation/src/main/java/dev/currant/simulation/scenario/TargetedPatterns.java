@@ -44,6 +44,86 @@ final class TargetedPatterns {
     }
   }
 
+  /** Draws a clock fault that a link fault hides. */
+  void addClockPattern() {
+    switch (choices.drawInt(0, 3)) {
+      case 0 -> addSlewAtStall();
+      case 1 -> addSimultaneousStepBeforeStall();
+      case 2 -> addSlowLinksFromCoordinator();
+      default -> addClockStopBesideOneWayCuts();
+    }
+  }
+
+  /** A reader's last packets leave just as its own clock and its peers' begin to slew. */
+  private void addSlewAtStall() {
+    int readerIndex = drawUnusedNode();
+    if (scenario.timingModel.allowsWallClockSkew()) {
+      for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
+        long partsPerMillion = choices.drawInt(-1, 1) * FaultGenerator.MAX_SLEW_PPM;
+        scenario.faults.add(
+            new Fault(FaultKind.CLOCK_SLEW, startNanos, SECOND / 4, nodeIndex, 0, partsPerMillion));
+      }
+    }
+    addStallOfRegion(readerIndex, startNanos + choices.drawLong(0, 20 * MILLISECOND));
+  }
+
+  /** The wall clocks agree throughout, as at a leap second. */
+  private void addSimultaneousStepBeforeStall() {
+    long stepNanos = choices.drawSigned(MILLISECOND, 2 * SECOND);
+    for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
+      scenario.faults.add(
+          new Fault(FaultKind.WALL_CLOCK_STEP, startNanos, SECOND, nodeIndex, 0, stepNanos));
+    }
+    addStallOfRegion(drawUnusedNode(), startNanos - choices.drawLong(0, longestRoundTripNanos / 4));
+  }
+
+  /** The coordinator stamps ahead of its peers' clocks, and many writes time out. */
+  private void addSlowLinksFromCoordinator() {
+    int coordinatorIndex = drawUnusedNode();
+    FaultKind kind =
+        scenario.timingModel.allowsAsymmetricLinks()
+            ? FaultKind.ONE_WAY_SLOW_LINK
+            : FaultKind.SLOW_LINK;
+    long delayNanos = choices.drawLogUniform(20 * MILLISECOND, 300 * MILLISECOND);
+    for (int peerIndex : otherIndexes) {
+      addLinkFault(kind, coordinatorIndex, peerIndex, 0, startNanos + SECOND, delayNanos);
+    }
+    scenario.shortTimeoutProbability = 0.1;
+  }
+
+  private void addClockStopBesideOneWayCuts() {
+    int stoppedIndex = drawUnusedNode();
+    long stopNanos = choices.drawLogUniform(20 * MILLISECOND, SECOND);
+    scenario.faults.add(
+        new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, startNanos, stopNanos, stoppedIndex));
+    for (int peerIndex : otherIndexes) {
+      long endNanos = startNanos + stopNanos + choices.drawLogUniform(MILLISECOND, SECOND);
+      addLinkFault(
+          FaultKind.ONE_WAY_CUT,
+          peerIndex,
+          stoppedIndex,
+          startNanos - scenario.delayNanos[peerIndex][stoppedIndex],
+          endNanos,
+          0);
+    }
+  }
+
+  private void addStallOfRegion(int regionIndex, long fromNanos) {
+    for (int receiverIndex = 0; receiverIndex < scenario.getNodeCount(); receiverIndex++) {
+      if (scenario.getRegion(receiverIndex) == regionIndex) {
+        for (int senderIndex : otherIndexes) {
+          addLinkFault(
+              FaultKind.ONE_WAY_CUT,
+              senderIndex,
+              receiverIndex,
+              fromNanos,
+              fromNanos + SECOND / 4,
+              0);
+        }
+      }
+    }
+  }
+
   /** A coordinator keeps the vote of a node that then loses its disk and catches up elsewhere. */
   private void addWipeHiddenFromCoordinator() {
     int coordinatorIndex = drawUnusedNode();

@@ -34,7 +34,8 @@
  * between them. One in four adds a targeted pattern instead: a wipe that a coordinator does not
  * hear of, a stopped clock beside silent, restarted or slowed peers, a stopped clock behind a
  * stalled stream, restarts of the only voter that a reader hears, or a wipe of a donor during a
- * fetch.
+ * fetch. One in seven also gets a clock fault beside a link fault: slews or a common wall clock
+ * step at a stall, slow links from a coordinator, or a stop beside one-way cuts.
  *
  * <p>One seed in five is instead built around bursts of 50 to 2,000 writes to different keys, each
  * read upon its acknowledgement. Most of these seeds use the default settings, and a quarter also
