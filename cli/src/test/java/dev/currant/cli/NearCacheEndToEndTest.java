@@ -1,6 +1,5 @@
 package dev.currant.cli;
 
-import static dev.currant.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.ClientConfig;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,10 +37,9 @@ class NearCacheEndToEndTest {
           assertThat(awaitHit(reader.createSession(), "price", version).getValueAsString())
               .isEqualTo("round " + round);
         }
-        waitUntil(
-            () ->
-                reader.getBatch(List.of("missing", "price"), OPTIONS).getResult(1).getPath()
-                    == ReadPath.LEASE);
+        awaitHit(
+            () -> reader.getBatch(List.of("missing", "price"), OPTIONS).getResult(1),
+            reader.get("price", OPTIONS).getVersion());
         assertThat(reader.get("price", OPTIONS.withConfidence(1)).getPath())
             .isNotEqualTo(ReadPath.LEASE);
         assertThat(reader.get("price", OPTIONS.withQuorum(true)).getPath())
@@ -58,11 +57,16 @@ class NearCacheEndToEndTest {
   }
 
   private static ReadResult awaitHit(Commands commands, String key, long expectedVersion) {
+    return awaitHit(() -> commands.get(key, OPTIONS), expectedVersion);
+  }
+
+  /** Never sleeps: a hit needs the lease of the preceding read, which lasts about 12 ms. */
+  private static ReadResult awaitHit(Supplier<ReadResult> read, long expectedVersion) {
     long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
     ReadResult result;
     do {
       assertThat(System.nanoTime() - deadlineNanos).as("time until a hit").isNegative();
-      result = commands.get(key, OPTIONS);
+      result = read.get();
     } while (result.getPath() != ReadPath.LEASE);
     assertThat(result.getVersion()).isEqualTo(expectedVersion);
     assertThat(result.getConfidence()).isEqualTo(1);

@@ -96,8 +96,9 @@ final class OverloadTest {
         ReplicaInstance instance = cluster.getNode("a0").getSupervisor().getInstance();
         while (!instance.replica().isOverloadedByWrites()) {
           busyClient.sendCommand("TAG", "1", "CSET", "key", value, "DEADLINE", "60000");
-          busyClient.sendCommand("PING");
-          while (!busyClient.readReply().equals("PONG")) {
+          // PING would get LOADING once the paused replica counts as unready.
+          busyClient.sendCommand("ECHO", "end");
+          while (!busyClient.readReply().equals("end")) {
             // A stall of the I/O thread has refused the write.
           }
         }

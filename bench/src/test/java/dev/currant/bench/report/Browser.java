@@ -25,7 +25,8 @@ final class Browser {
   /**
    * A page after its scripts have run.
    *
-   * @param consoleMessages includes uncaught errors and blocked requests
+   * @param consoleMessages includes uncaught errors and blocked requests, but nothing from the
+   *     browser's own pages
    */
   record Page(Document document, List<String> consoleMessages) {}
 
@@ -70,7 +71,9 @@ final class Browser {
     assertThat(process.exitValue()).as(log).isZero();
     return new Page(
         Jsoup.parse(Files.readString(domFile)),
-        log.lines().filter(line -> line.contains(":CONSOLE")).toList());
+        log.lines()
+            .filter(line -> line.contains(":CONSOLE") && !line.contains(", source: chrome://"))
+            .toList());
   }
 
   private static Path findExecutable() {
