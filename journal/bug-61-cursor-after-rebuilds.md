@@ -11,6 +11,8 @@ Leaving out the rows with versions below the cursor would be wrong: an entry can
 
 **Failed attempt.** The first version also relayed the peer's page for a `LOCAL` request, which `ChangesEndToEndTest` caught. Such a request is still refused while a peer has the log.
 
+**Remainder.** The first purge after the last rebuild [can still expire the cursor early](bug-121-rebuilt-feed-late-delete.md).
+
 **Test.** `RebuiltLogChangesTest`.
 
 **Cost** (reasoned). That one pass repeats every key of the shard.

@@ -52,6 +52,7 @@ class LostWritesTest {
 
     assertThat(readLocalValue("b0")).isEqualTo("old");
     assertThat(readLocalValue(readReplicaId)).isEqualTo("old");
+    assertThat(DurableFiles.listFiles(directory.resolve(readReplicaId), ".damaged")).isEmpty();
   }
 
   @Test

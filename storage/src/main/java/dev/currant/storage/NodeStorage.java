@@ -54,6 +54,7 @@ public final class NodeStorage implements AutoCloseable {
   private final PeerServices peerServices;
   private final ChangeReader changeReader;
   private volatile boolean markedForDiscard;
+  private volatile boolean isReadReplica;
 
   NodeStorage(
       StorageOptions options,
@@ -171,6 +172,7 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   public CatchUpSource createCatchUpSource(PeerNetwork network) {
+    isReadReplica = network.isReadReplica();
     return peerServices.createCatchUpSource(network);
   }
 
@@ -259,7 +261,9 @@ public final class NodeStorage implements AutoCloseable {
   private void markForDiscard(DataDirectory directory, PurgeState state, FailureHandler failures) {
     try {
       boolean mayHoldLastCopies =
-          state.loss().isUnknownTo(log.getPurgeState().loss()) && log.getInstalledThrough() > 0;
+          !isReadReplica
+              && state.loss().isUnknownTo(log.getPurgeState().loss())
+              && log.getInstalledThrough() > 0;
       directory.markForDiscard(state, mayHoldLastCopies);
       markedForDiscard = true;
     } catch (IOException error) {

@@ -10,6 +10,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
+import dev.currant.protocol.ChangePosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -233,6 +234,22 @@ class PurgeTest {
 
     assertThat(node.purgeState).isEqualTo(new PurgeState(4, 3, 2, 1, true));
     assertThat(node.storage.getRecoveredState().diskComplete()).isTrue();
+  }
+
+  @Test
+  void rowsReplaceNoLogForACursorBeforeTheReaderClock() throws IOException {
+    long bound = shard.clock.incrementAndGet();
+    long readerClock = shard.clock.addAndGet(10);
+    node.purgeState = new PurgeState(bound, readerClock, readerClock, bound, true);
+    node.saveKeys(0, 1, 10);
+    shard.startNode(1).storage.getRowStore().discardDisk(node.purgeState);
+    TestNode rebuilt = shard.startNode(1);
+    awaitResult(rebuilt.fetchRows(0));
+
+    var reader = rebuilt.storage.getChangeReader();
+    assertThat(reader.wasRebuiltAfter(new ChangePosition(readerClock, 0, 0, 0, 0, 0))).isTrue();
+    assertThat(reader.wasRebuiltAfter(new ChangePosition(readerClock - 1, 0, 0, 0, 0, 0)))
+        .isFalse();
   }
 
   /** Starts node 1 with the first 100 rows of node 0. It receives no later write. */

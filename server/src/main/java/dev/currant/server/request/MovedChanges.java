@@ -82,7 +82,9 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
         IntStream.range(range.firstSlot(), range.endSlot())
             .mapToLong(replica.slots()::getInheritedReaderClock)
             .reduce(replica.instance().replica().getPurgeBound(), Math::max);
-    if (position.sinceClock() < purgedClock) {
+    if (position.sinceClock() < purgedClock
+        || (range.epoch() == epoch
+            && replica.instance().storage().getChangeReader().mayLackDeletesAfter(position))) {
       return Optional.empty();
     }
     ChangePosition scanned =

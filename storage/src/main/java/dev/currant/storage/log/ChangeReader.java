@@ -1,6 +1,7 @@
 package dev.currant.storage.log;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ChangePosition;
 import dev.currant.storage.io.EntryCodec;
@@ -72,10 +73,18 @@ public final class ChangeReader {
   public boolean wasRebuiltAfter(ChangePosition position) {
     LogReplay replay = log.openReplay();
     long sinceClock = position.sinceClock();
-    return sinceClock >= log.getPurgeState().bound()
+    return !mayLackDeletesAfter(position)
         && (sinceClock < replay.getDeletedThrough()
             ? !replay.isTrimmed()
             : sinceClock < importProgress.getMinimumClock());
+  }
+
+  /**
+   * A purged delete can have been committed long after its version, but not after the reader clock.
+   */
+  public boolean mayLackDeletesAfter(ChangePosition position) {
+    PurgeState state = log.getPurgeState();
+    return position.sinceClock() < Math.max(state.bound(), state.readerClock());
   }
 
   /** Returns a clock by which the rows include every committed entry. */

@@ -23,7 +23,7 @@ public record PeerNetwork(
     this(localIndex, addresses.size(), addresses, fingerprint, sockets);
   }
 
-  boolean isReadReplica() {
+  public boolean isReadReplica() {
     return localIndex >= voterCount;
   }
 
