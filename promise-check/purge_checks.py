@@ -5,9 +5,11 @@ A lost row would read as nil with a high version, so the comparison of versions 
 
 import bisect
 import itertools
+import math
 from collections.abc import Iterator
 
-from records import History, is_purge_bound
+from records import History, Interval, is_purge_bound
+from safety_checks import is_late_backfill
 from write_index import REFUSED_OUTCOMES, WriteIndex, get_lower_bound, get_upper_bound
 
 EXPIRED_CURSOR_MESSAGE = "ERR the cursor has expired"
@@ -35,6 +37,17 @@ def check_purged_keys(history: History, index: WriteIndex) -> Iterator[str]:
                 if all(map(get_lower_bound(write).is_above, deletes)):
                     yield f"purge bound hides a value that was not deleted: {read} {write}"
                     break
+
+
+def check_backfill_refusals(history: History, phases: list[Interval]) -> Iterator[str]:
+    """Running backfills defer the first purge, so none is refused before they were suspended."""
+    suspension_ns = min(
+        (phase.start_ns for phase in phases if phase.name == "purge_after_backfills"),
+        default=math.inf,
+    )
+    for request in {*history.requests, *(write.request for write in history.writes)}:
+        if is_late_backfill(request) and request.receive_ns < suspension_ns:
+            yield f"backfill was refused although backfills were still running: {request}"
 
 
 def check_retention(history: History, index: WriteIndex, retention_ns: int) -> Iterator[str]:

@@ -92,6 +92,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "scans": safety_checks.check_scans(history, index),
         "exports and backups": safety_checks.check_exports(history, index),
         "backfills": client_checks.check_backfills(index),
+        "refused backfills": purge_checks.check_backfill_refusals(history, timeline.phases),
         "changes feed": client_checks.check_feed(history, index),
         "purged keys": purge_checks.check_purged_keys(history, index),
         "retention and cursors": purge_checks.check_retention(

@@ -1,5 +1,6 @@
 """Checks of the five promises. Each yields one message per violation."""
 
+import functools
 import itertools
 import math
 from collections import defaultdict
@@ -66,8 +67,13 @@ def check_abandoned_writes(
         if write.value_id is None and write.version is None:
             if write.request.outcome not in REFUSED_OUTCOMES:
                 unversioned_deletes[write.key].append(write)
-    deleted_keys = {w.key for w in index.writes if w.value_id is None and w.version is not None}
     final_requests = {read.request for read in final_reads}
+
+    @functools.cache
+    def is_deleted_at(key: str, bound: int) -> bool:
+        """Whether the write with the highest known version up to `bound` is a delete."""
+        writes = [w for w in index.by_key.get(key, []) if w.version and w.version <= bound]
+        return bool(writes) and max(writes, key=lambda w: w.version or 0).value_id is None
 
     def is_replaced(successor: Write, read: Read) -> bool:
         if read.version is not None and successor.version is not None:
@@ -79,7 +85,7 @@ def check_abandoned_writes(
         source = index.find_source(read)
         if source is not None:
             candidates = [source]
-        elif is_purge_bound(read) and read.key in deleted_keys:
+        elif is_purge_bound(read) and is_deleted_at(read.key, read.version):
             candidates = []
         else:
             candidates = unversioned_deletes[read.key] if read.version else []

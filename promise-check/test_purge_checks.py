@@ -4,7 +4,7 @@ import unittest
 
 import purge_checks
 import safety_checks
-from records import History, Read, Request, Write
+from records import History, Interval, Read, Request, Write
 from test_checks import build_read, build_write
 from write_index import WriteIndex
 
@@ -48,6 +48,21 @@ class PurgeCheckTest(unittest.TestCase):
         ]
         for writes in cases:
             self.assertEqual(1, count_purge_violations(*writes), writes)
+
+    def test_earlier_delete_excuses_no_abandoned_delete(self) -> None:
+        abandoned = build_write(None, None, 30, outcome="UNKNOWN", session="s", step=1)
+        successor = build_write("new", 24, 40, session="s", step=2)
+        history = History(writes=[VALUE, DELETE, abandoned, successor], reads=[PURGED_READ])
+        violations = safety_checks.check_abandoned_writes(history, WriteIndex(history), [])
+        self.assertEqual(1, len(list(violations)))
+
+    def test_running_backfill_is_not_refused(self) -> None:
+        phases = [Interval("purge_after_backfills", 10, 20)]
+        message = safety_checks.LATE_BACKFILL_MESSAGE
+        for send_ns, expected_count in ((5, 1), (25, 0)):
+            request = Request("CSET", send_ns, send_ns + 1, "ERR", message, is_backfill=True)
+            violations = purge_checks.check_backfill_refusals(History(requests=[request]), phases)
+            self.assertEqual(expected_count, len(list(violations)))
 
     def test_final_bound_may_only_rise(self) -> None:
         same_bound, higher_bound = build_read(None, BOUND, 60), build_read(None, BOUND + 8, 70)

@@ -50,7 +50,7 @@ public record Measurements(
   public Stream<RequestRow> streamWindows(RequestRow total) {
     RequestGroup group = total.group();
     return requests.stream()
-        .filter(row -> row.group().windowIndex() != RequestGroup.WHOLE_RUN)
+        .filter(row -> row.group().windowIndex() >= 0)
         .filter(
             row ->
                 row.group()

@@ -74,7 +74,7 @@ public final class HistoryChecker {
     this.assumesTiming = assumesTiming;
     this.part = part;
     durability = new DurabilityCheck(checksVersionOrder, part);
-    writtenValues = new WrittenValuesCheck(durability, part != null);
+    writtenValues = new WrittenValuesCheck(durability, part != null, checksVersionOrder);
   }
 
   /** Copies completed operations, in any order. */

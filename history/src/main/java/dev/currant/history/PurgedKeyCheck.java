@@ -1,5 +1,9 @@
 package dev.currant.history;
 
+import dev.currant.protocol.Versions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -22,6 +26,28 @@ final class PurgedKeyCheck {
   }
 
   private final Map<Integer, TreeMap<Long, Claim>> claimsByKey = new TreeMap<>();
+  private final Map<Integer, List<WriteRecord>> unknownDeletesByKey = new HashMap<>();
+
+  /** The send times of the acknowledged values that followed an UNKNOWN delete of their key. */
+  private final Map<KeyVersion, Long> sentNanosByValue = new HashMap<>();
+
+  private final boolean checksVersionOrder;
+
+  PurgedKeyCheck(boolean checksVersionOrder) {
+    this.checksVersionOrder = checksVersionOrder;
+  }
+
+  /** Call this in the order of sending. */
+  void addSentWrite(WriteRecord write) {
+    if (write.isDelete() && write.outcome() == WriteRecord.Outcome.UNKNOWN) {
+      unknownDeletesByKey.computeIfAbsent(write.keyIndex(), _ -> new ArrayList<>()).add(write);
+    } else if (checksVersionOrder
+        && write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED
+        && !Versions.isBackfill(write.version())
+        && unknownDeletesByKey.containsKey(write.keyIndex())) {
+      sentNanosByValue.put(new KeyVersion(write.keyIndex(), write.version()), write.sentNanos());
+    }
+  }
 
   void addRead(ReadRecord read) {
     claimsByKey
@@ -48,12 +74,25 @@ final class PurgedKeyCheck {
   void reportViolations(VerdictBuilder verdict, IntPredicate excusedKeys) {
     for (TreeMap<Long, Claim> claims : claimsByKey.values()) {
       for (Claim claim : claims.values()) {
-        if (claim.valueVersion > claim.deleteVersion && !excusedKeys.test(claim.read.keyIndex())) {
+        if (claim.valueVersion > claim.deleteVersion
+            && !(excusedKeys.test(claim.read.keyIndex()) && hasPossibleDelete(claim))) {
           verdict.addViolation(
               "a purge bound hides version " + claim.valueVersion + ", which no delete followed",
               claim.read);
         }
       }
     }
+  }
+
+  /** Returns whether an UNKNOWN delete can lie between the claim's value and its read. */
+  private boolean hasPossibleDelete(Claim claim) {
+    int keyIndex = claim.read.keyIndex();
+    long valueSentNanos =
+        sentNanosByValue.getOrDefault(new KeyVersion(keyIndex, claim.valueVersion), Long.MIN_VALUE);
+    return unknownDeletesByKey.getOrDefault(keyIndex, List.of()).stream()
+        .anyMatch(
+            delete ->
+                delete.sentNanos() <= claim.read.receivedNanos()
+                    && delete.receivedNanos() + delete.receiptErrorNanos() >= valueSentNanos);
   }
 }

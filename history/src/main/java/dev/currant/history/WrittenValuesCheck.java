@@ -20,7 +20,7 @@ final class WrittenValuesCheck {
 
   private final VerdictBuilder verdict = new VerdictBuilder(Promise.WRITTEN_VALUES);
   private final DurabilityCheck durability;
-  private final PurgedKeyCheck purgedKeys = new PurgedKeyCheck();
+  private final PurgedKeyCheck purgedKeys;
 
   /** By write id: the key index in the high half and a state in the low half; 0 until sent. */
   private final PagedLongArray keysAndStates = new PagedLongArray();
@@ -34,7 +34,9 @@ final class WrittenValuesCheck {
 
   private final boolean acceptsEarlierValues;
 
-  WrittenValuesCheck(DurabilityCheck durability, boolean acceptsEarlierValues) {
+  WrittenValuesCheck(
+      DurabilityCheck durability, boolean acceptsEarlierValues, boolean checksVersionOrder) {
+    this.purgedKeys = new PurgedKeyCheck(checksVersionOrder);
     this.acceptsEarlierValues = acceptsEarlierValues;
     this.durability = durability;
   }
@@ -43,6 +45,7 @@ final class WrittenValuesCheck {
     if (keysAndStates.getValue(write.writeId()) != 0) {
       throw new IllegalArgumentException("writeId is not unique: " + write);
     }
+    purgedKeys.addSentWrite(write);
     keysAndStates.setValue(write.writeId(), (long) write.keyIndex() << 32 | getState(write));
     if (write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED) {
       versions.setValue(write.writeId(), write.version());

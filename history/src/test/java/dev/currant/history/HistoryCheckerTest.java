@@ -27,6 +27,9 @@ class HistoryCheckerTest {
   private static final int KEY = 7;
   private static final int WRITER_SESSION = 1;
 
+  /** Above the range of backfills, which lose to earlier deletes. */
+  private static final long LIVE_VERSION = 1L << 62;
+
   private final OperationBuffer history = new OperationBuffer();
   private final HistoryChecker checker = new HistoryChecker(keyIndex -> keyIndex == KEY);
   private long nowNanos = 100;
@@ -72,6 +75,28 @@ class HistoryCheckerTest {
   void detectsRowHiddenByPurgeBound() {
     addFinalRead(MISSING_VALUE, 39);
     addWrite(2, true, ACKNOWLEDGED, 50);
+    assertBroken(Promise.WRITTEN_VALUES);
+  }
+
+  @Test
+  void acceptsPurgeBoundAboveUnknownDelete() {
+    addWrite(2, true, UNKNOWN, 0);
+    addCertainRead(MISSING_VALUE, 39);
+    assertBroken();
+  }
+
+  @Test
+  void unknownDeleteBeforeTheValueExcusesNoPurgeBound() {
+    addWrite(2, true, UNKNOWN, 0);
+    addWrite(3, false, ACKNOWLEDGED, LIVE_VERSION);
+    addCertainRead(MISSING_VALUE, LIVE_VERSION + 7);
+    assertBroken(Promise.WRITTEN_VALUES);
+  }
+
+  @Test
+  void unknownDeleteAfterTheReadExcusesNoPurgeBound() {
+    addCertainRead(MISSING_VALUE, 39);
+    addWrite(2, true, UNKNOWN, 0);
     assertBroken(Promise.WRITTEN_VALUES);
   }
 

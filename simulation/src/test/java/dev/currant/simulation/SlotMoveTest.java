@@ -81,6 +81,7 @@ class SlotMoveTest {
     runAndCheck();
     assertWritesTakeUnderASecond(1);
     assertMoveEndsDuringTheFaults();
+    repeatWithoutBatchFaults(1);
   }
 
   @Test
@@ -95,6 +96,7 @@ class SlotMoveTest {
     runAndCheck();
     assertWritesTakeUnderASecond(0);
     assertThat(trace).filteredOn(line -> line.endsWith("node 0: move 1 is SEALED")).hasSize(2);
+    repeatWithoutBatchFaults(0);
   }
 
   /**
@@ -133,17 +135,28 @@ class SlotMoveTest {
     runAndCheck();
   }
 
-  /**
-   * A batch can also wait for rows that the simulated transport has lost, with or without a move.
-   */
+  private void repeatWithoutBatchFaults(int firstRegionIndex) {
+    scenario.injectsBatchFaults = false;
+    trace.clear();
+    runAndCheck();
+    assertWritesTakeUnderASecond(firstRegionIndex);
+  }
+
+  /** With injected batch faults, a batch also waits for its lost rows, and only has to succeed. */
   private void assertWritesTakeUnderASecond(int firstRegionIndex) {
     List<TracedCall> writes =
         listCalls().stream()
-            .filter(call -> call.kind.equals("write") && call.regionIndex >= firstRegionIndex)
+            .filter(call -> call.kind.endsWith("write") && call.regionIndex >= firstRegionIndex)
             .toList();
     assertThat(writes.size()).isGreaterThan(300);
     assertThat(
-            writes.stream().filter(call -> !call.succeeded || call.latencyMillis >= 1000).limit(3))
+            writes.stream()
+                .filter(
+                    call ->
+                        !call.succeeded
+                            || (call.latencyMillis >= 1000
+                                && (call.kind.equals("write") || !scenario.injectsBatchFaults)))
+                .limit(3))
         .isEmpty();
   }
 

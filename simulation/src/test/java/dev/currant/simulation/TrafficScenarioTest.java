@@ -103,15 +103,14 @@ class TrafficScenarioTest {
   /** The far reads within one gap exceed the error budget, so the whole shard is held. */
   @Test
   void adaptiveHoldKeepsReadsFastBeyondTheErrorBudget() {
-    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 90);
+    TrafficResult result = runAndCheck(TrafficScenario.CALM, AckHold.ADAPTIVE, 25);
 
     assertThat(result.slowReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
   }
 
-  /** Calibration takes up to 90 s; before that, the whole shard is held at times. */
   @Test
   void adaptiveHoldAcknowledgesColdWritesEarlyAndKeepsReadsFast() {
-    TrafficResult result = runAndCheck(TrafficScenario.CALM_LOW_CONFIDENCE, AckHold.ADAPTIVE, 90);
+    TrafficResult result = runAndCheck(TrafficScenario.CALM_LOW_CONFIDENCE, AckHold.ADAPTIVE, 25);
 
     assertThat(result.slowReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
     assertThat(result.writeP50Millis()).isLessThan(20);

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
-/** Groups the requests that were scheduled after the warm-up. The analyzer's thread owns it. */
+/** Groups the requests, with those of the warm-up apart. The analyzer's thread owns it. */
 public final class RequestStatistics {
   private static final Comparator<RequestGroup> GROUP_ORDER =
       Comparator.comparing(RequestGroup::condition)
@@ -143,6 +143,16 @@ public final class RequestStatistics {
       if (sample.scheduledNanos() >= timeline.originNanos()) {
         addSample(sample, recentPeriods);
         intervals.addSample(sample);
+      } else {
+        String name = scenario.traffic().get(sample.trafficIndex()).name();
+        var group =
+            new RequestGroup(
+                name,
+                sample.isWrite(),
+                sample.regionIndex(),
+                Condition.NO_FAULT,
+                RequestGroup.WARM_UP);
+        counters.computeIfAbsent(group, _ -> new RequestCounter()).addSample(sample);
       }
     }
   }

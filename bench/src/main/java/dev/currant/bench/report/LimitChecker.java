@@ -100,13 +100,13 @@ public final class LimitChecker {
               .map(count -> new Observation("regions with read replicas", count))
               .stream()
               .toList();
-      case ERROR_PERCENT ->
-          computeErrorPercent(Set.of(Condition.NO_FAULT)).stream()
-              .mapToObj(percent -> new Observation("outside faults", percent))
-              .toList();
+      case ERROR_PERCENT -> observeErrorsOutsideFaults();
       case MIN_FAULT_SUCCESS_PERCENT ->
           computeErrorPercent(
-                  Set.of(Condition.FAULTY_NODE_KEYS, Condition.OTHER_KEYS, Condition.DEGRADED))
+                  selectRows(
+                          Set.of(
+                              Condition.FAULTY_NODE_KEYS, Condition.OTHER_KEYS, Condition.DEGRADED))
+                      .toList())
               .stream()
               .mapToObj(
                   percent -> new Observation("during faults that leave a quorum", 100 - percent))
@@ -174,10 +174,21 @@ public final class LimitChecker {
     return new Observation("worst overloaded window", 100.0 * lowest / peak);
   }
 
-  private OptionalDouble computeErrorPercent(Set<Condition> conditions) {
-    long requestCount = selectRows(conditions).mapToLong(row -> row.summary().requestCount()).sum();
-    long failedCount =
-        selectRows(conditions).mapToLong(row -> row.summary().failedRequestCount()).sum();
+  private List<Observation> observeErrorsOutsideFaults() {
+    List<Observation> observations = new ArrayList<>();
+    computeErrorPercent(selectRows(Set.of(Condition.NO_FAULT)).toList())
+        .ifPresent(percent -> observations.add(new Observation("outside faults", percent)));
+    computeErrorPercent(
+            measurements.requests().stream()
+                .filter(row -> row.group().windowIndex() == RequestGroup.WARM_UP)
+                .toList())
+        .ifPresent(percent -> observations.add(new Observation("in the warm-up", percent)));
+    return observations;
+  }
+
+  private static OptionalDouble computeErrorPercent(List<RequestRow> rows) {
+    long requestCount = rows.stream().mapToLong(row -> row.summary().requestCount()).sum();
+    long failedCount = rows.stream().mapToLong(row -> row.summary().failedRequestCount()).sum();
     return requestCount == 0
         ? OptionalDouble.empty()
         : OptionalDouble.of(100.0 * failedCount / requestCount);

@@ -59,6 +59,13 @@ class LimitCheckerTest {
   }
 
   @Test
+  void warmUpCountsForErrorsButNotForLatency() {
+    addReads(Condition.NO_FAULT, RequestGroup.WHOLE_RUN, 1, 0);
+    addReads(Condition.NO_FAULT, RequestGroup.WARM_UP, 500, 2);
+    assertThat(findMissedLimits("")).containsExactly("error_percent");
+  }
+
+  @Test
   void missesLimitsOnWhatWasNeverObserved() {
     addReads(Condition.NO_FAULT, 0, 1, 0);
     faults.add(new FaultPeriod.Summary("pause c0", 1, 2, 3, 0.1, Double.NaN));

@@ -54,6 +54,11 @@ public record MoveState(
     return ownership.selectSlots(SlotOwnership::owned);
   }
 
+  /** Returns the highest purge bound of the earlier owners of {@code slot}, or 0. */
+  public long getInheritedPurgeBound(int slot) {
+    return ownership.getValue(slot).purges().bound();
+  }
+
   public boolean isAfter(MoveState other) {
     return ORDER.compare(this, other) > 0;
   }

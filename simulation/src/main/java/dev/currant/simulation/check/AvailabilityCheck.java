@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 /**
  * Checks that refusing requests is not how the promises are kept. A request is eligible if its
  * replica and W voters, itself among them if it votes, are serving, unimpaired and fully connected
- * from one second before the request until its reply. At least 99% of the eligible requests must
- * succeed.
+ * from one second before the request until its reply, in each shard that it needs. At least 99% of
+ * the eligible requests must succeed.
  */
 public final class AvailabilityCheck {
   private static final long SETTLE_NANOS = Durations.SECOND;
@@ -25,11 +25,11 @@ public final class AvailabilityCheck {
   /** The bit masks of W voters and at most one read replica. */
   private final int[] quorumMasks;
 
-  /** By the bit mask of a set of nodes: since when it has been healthy. */
-  private final long[] quorumHealthySinceNanos;
+  /** By shard and the bit mask of a set of nodes: since when it has been healthy. */
+  private final long[][] quorumHealthySinceNanos;
 
-  /** By node: the earliest such time among its quorums. */
-  private final long[] nodeHealthySinceNanos;
+  /** By shard and node: the earliest such time among its quorums. */
+  private final long[][] nodeHealthySinceNanos;
 
   private long eligibleCount;
   private long failureCount;
@@ -45,18 +45,25 @@ public final class AvailabilityCheck {
                 mask ->
                     Integer.bitCount(mask % (1 << scenario.replicaCount)) == scenario.writeQuorum)
             .toArray();
-    this.nodeHealthySinceNanos = new long[shard.getNodes().size()];
-    this.quorumHealthySinceNanos = new long[1 << shard.getNodes().size()];
-    Arrays.fill(nodeHealthySinceNanos, UNHEALTHY);
-    Arrays.fill(quorumHealthySinceNanos, UNHEALTHY);
+    int shardCount = shard.getCluster().getShards().size();
+    this.nodeHealthySinceNanos = new long[shardCount][shard.getNodes().size()];
+    this.quorumHealthySinceNanos = new long[shardCount][1 << shard.getNodes().size()];
+    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+      Arrays.fill(nodeHealthySinceNanos[shardIndex], UNHEALTHY);
+      Arrays.fill(quorumHealthySinceNanos[shardIndex], UNHEALTHY);
+    }
   }
 
   /** Samples the nodes and links. Call it often, and after each change of a fault. */
   public void sampleHealth() {
-    int nodeCount = nodeHealthySinceNanos.length;
+    IntStream.range(0, nodeHealthySinceNanos.length).forEach(this::sampleShardHealth);
+  }
+
+  private void sampleShardHealth(int shardIndex) {
+    int nodeCount = shard.getNodes().size();
     int[] neighborMasks = new int[nodeCount];
-    Arrays.setAll(neighborMasks, this::findHealthyNeighbors);
-    Arrays.fill(nodeHealthySinceNanos, UNHEALTHY);
+    Arrays.setAll(neighborMasks, nodeIndex -> findHealthyNeighbors(shardIndex, nodeIndex));
+    Arrays.fill(nodeHealthySinceNanos[shardIndex], UNHEALTHY);
     for (int quorumMask : quorumMasks) {
       boolean isHealthy = true;
       for (int index = 0; index < nodeCount && isHealthy; index++) {
@@ -64,27 +71,30 @@ public final class AvailabilityCheck {
       }
       long sinceNanos =
           isHealthy
-              ? Math.min(quorumHealthySinceNanos[quorumMask], shard.getContext().getNowNanos())
+              ? Math.min(
+                  quorumHealthySinceNanos[shardIndex][quorumMask], shard.getContext().getNowNanos())
               : UNHEALTHY;
-      quorumHealthySinceNanos[quorumMask] = sinceNanos;
+      quorumHealthySinceNanos[shardIndex][quorumMask] = sinceNanos;
       for (int index = 0; index < nodeCount; index++) {
         if ((quorumMask >> index & 1) != 0) {
-          nodeHealthySinceNanos[index] = Math.min(nodeHealthySinceNanos[index], sinceNanos);
+          nodeHealthySinceNanos[shardIndex][index] =
+              Math.min(nodeHealthySinceNanos[shardIndex][index], sinceNanos);
         }
       }
     }
   }
 
-  public void countSuccess(int nodeIndex, long sentNanos) {
-    eligibleCount += isEligible(nodeIndex, sentNanos) ? 1 : 0;
+  /** {@code shardMask} has a bit for each shard that the request needed. */
+  public void countSuccess(int shardMask, int nodeIndex, long sentNanos) {
+    eligibleCount += isEligible(shardMask, nodeIndex, sentNanos) ? 1 : 0;
   }
 
   /** The text form of {@code request} describes the failure. */
-  public void countFailure(int nodeIndex, long sentNanos, Object request) {
-    if (isEligible(nodeIndex, sentNanos)) {
+  public void countFailure(int shardMask, int nodeIndex, long sentNanos, Object request) {
+    if (isEligible(shardMask, nodeIndex, sentNanos)) {
       sampleHealth();
     }
-    if (isEligible(nodeIndex, sentNanos)) {
+    if (isEligible(shardMask, nodeIndex, sentNanos)) {
       eligibleCount++;
       if (failureCount++ == 0) {
         firstFailure = request.toString();
@@ -109,8 +119,14 @@ public final class AvailabilityCheck {
     return failureCount;
   }
 
-  private boolean isEligible(int nodeIndex, long sentNanos) {
-    return nodeHealthySinceNanos[nodeIndex] <= sentNanos - SETTLE_NANOS;
+  private boolean isEligible(int shardMask, int nodeIndex, long sentNanos) {
+    for (int shardIndex = 0; shardIndex < nodeHealthySinceNanos.length; shardIndex++) {
+      if ((shardMask >> shardIndex & 1) != 0
+          && nodeHealthySinceNanos[shardIndex][nodeIndex] > sentNanos - SETTLE_NANOS) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Overlapping throttles add up, and can delay one flush for longer than the settle time. */
@@ -128,18 +144,14 @@ public final class AvailabilityCheck {
         || isThrottledBeyondSettleTime(process);
   }
 
-  /**
-   * Returns the mask of the nodes that a healthy node has intact links to, itself included. A node
-   * counts as healthy if it is so in every shard.
-   */
-  private int findHealthyNeighbors(int nodeIndex) {
-    if (shard.getCluster().getShards().stream()
-        .anyMatch(each -> isUnhealthy(each.getNode(nodeIndex)))) {
+  /** Returns the mask of the nodes that a healthy node has intact links to, itself included. */
+  private int findHealthyNeighbors(int shardIndex, int nodeIndex) {
+    if (isUnhealthy(shard.getCluster().getShard(shardIndex).getNode(nodeIndex))) {
       return 0;
     }
     Network network = shard.getNetwork();
     int neighborMask = 0;
-    for (int peerIndex = 0; peerIndex < nodeHealthySinceNanos.length; peerIndex++) {
+    for (int peerIndex = 0; peerIndex < shard.getNodes().size(); peerIndex++) {
       neighborMask |= network.getLink(nodeIndex, peerIndex).isIntact() ? 1 << peerIndex : 0;
     }
     return neighborMask;

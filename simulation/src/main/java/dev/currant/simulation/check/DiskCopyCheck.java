@@ -3,13 +3,13 @@ package dev.currant.simulation.check;
 import dev.currant.protocol.Versions;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.Shard;
-import java.util.ArrayList;
+import dev.currant.simulation.storage.Disk;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * Checks durability directly on the disks. A version that a client was told about must be on W
- * voters' disks, less one for each node that lost its disk and has not caught up yet.
+ * voters' disks in the shard that owns its key, less one for each node that lost its disk and has
+ * not caught up yet.
  */
 public final class DiskCopyCheck {
   private final Shard shard;
@@ -53,29 +53,36 @@ public final class DiskCopyCheck {
   }
 
   private void checkCopyCount(int keyIndex, long version, String exposure) {
-    List<String> shortages = new ArrayList<>();
-    for (Shard holder : shard.getCluster().getShards()) {
-      int holderMask = 0;
-      int lostMask = 0;
-      for (Node node : holder.getVoters()) {
-        boolean holdsVersion =
-            Versions.isPurgeBound(version)
-                ? node.getDisk().getPurgeState().bound() >= version
-                : node.getDisk().holdsVersion(keyIndex, version);
-        holderMask |= holdsVersion ? 1 << node.getIndex() : 0;
-        lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
-      }
-      if (Integer.bitCount(holderMask | lostMask) >= shard.getScenario().writeQuorum) {
-        return;
-      }
-      shortages.add(
-          "in shard %d the disks that hold it are %s and the lost ones are %s"
-              .formatted(holder.getIndex(), formatMask(holderMask), formatMask(lostMask)));
+    Shard holder = shard.getCluster().getHolder(keyIndex);
+    int holderMask = 0;
+    int lostMask = 0;
+    for (Node node : holder.getVoters()) {
+      holderMask |= holdsVersion(node.getDisk(), keyIndex, version) ? 1 << node.getIndex() : 0;
+      lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
     }
-    throw new Violation(
-        "DISK_COPIES",
-        "version %d of key %d was %s, but %s"
-            .formatted(version, keyIndex, exposure, String.join("; ", shortages)));
+    if (Integer.bitCount(holderMask | lostMask) < shard.getScenario().writeQuorum) {
+      throw new Violation(
+          "DISK_COPIES",
+          "version %d of key %d was %s, but in shard %d the disks that hold it are %s and the lost ones are %s"
+              .formatted(
+                  version,
+                  keyIndex,
+                  exposure,
+                  holder.getIndex(),
+                  formatMask(holderMask),
+                  formatMask(lostMask)));
+    }
+  }
+
+  private boolean holdsVersion(Disk disk, int keyIndex, long version) {
+    boolean isPurgeBound = Versions.isPurgeBound(version);
+    if (isPurgeBound
+        ? disk.getPurgeState().bound() >= version
+        : disk.holdsVersion(keyIndex, version)) {
+      return true;
+    }
+    return (isPurgeBound || !disk.hasRow(keyIndex))
+        && disk.getInheritedPurgeBound(shard.getKeySpace().getSlot(keyIndex)) >= version;
   }
 
   private static String formatMask(int nodeMask) {

@@ -13,6 +13,7 @@ import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -36,7 +37,9 @@ public final class AbandoningClient {
   private final Clients clients;
   private final int regionIndex;
   private final Session session;
-  private final WriteFence fence = new WriteFence();
+
+  /** By shard, since each has a clock of its own. */
+  private final List<WriteFence> fences;
 
   /** Only a process that answered its last probe gets writes. */
   private final Set<NodeProcess> healthyProcesses = new HashSet<>();
@@ -53,6 +56,7 @@ public final class AbandoningClient {
     this.context = shard.getContext();
     this.clients = clients;
     this.regionIndex = regionIndex;
+    this.fences = shard.getCluster().getShards().stream().map(_ -> new WriteFence()).toList();
     this.session =
         new Session(FIRST_ID + regionIndex, new SessionToken("simulation", scenario.replicaCount));
   }
@@ -64,15 +68,17 @@ public final class AbandoningClient {
 
   private void sendProbes() {
     long sentNanos = context.getNowNanos();
-    for (int nodeIndex = 0; nodeIndex < scenario.replicaCount; nodeIndex++) {
-      Node node = shard.getNode(nodeIndex);
-      long delayNanos = shard.getNetwork().drawDelayNanos(regionIndex, nodeIndex);
-      context.events().scheduleAfter(delayNanos, () -> answerProbe(node, sentNanos));
+    for (Shard target : shard.getCluster().getShards()) {
+      WriteFence fence = fences.get(target.getIndex());
+      for (Node node : target.getVoters()) {
+        long delayNanos = shard.getNetwork().drawDelayNanos(regionIndex, node.getIndex());
+        context.events().scheduleAfter(delayNanos, () -> answerProbe(node, fence, sentNanos));
+      }
     }
     scheduleWithin(MAX_PROBE_INTERVAL_NANOS, this::sendProbes);
   }
 
-  private void answerProbe(Node node, long sentNanos) {
+  private void answerProbe(Node node, WriteFence fence, long sentNanos) {
     NodeProcess process = node.getProcess();
     if (process == null || !node.isServing() || process.isImpaired()) {
       healthyProcesses.remove(process);
@@ -95,7 +101,9 @@ public final class AbandoningClient {
 
   private void sendWrite(int keyIndex) {
     Call call = createCall(true, keyIndex);
-    if (!healthyProcesses.contains(shard.getNode(call.nodeIndex).getProcess())) {
+    Shard target = shard.getCluster().drawPresumedOwner(keyIndex);
+    call.shardIndex = target.getIndex();
+    if (!healthyProcesses.contains(target.getNode(call.nodeIndex).getProcess())) {
       scheduleNextKey();
       return;
     }
@@ -136,6 +144,7 @@ public final class AbandoningClient {
 
   /** Adds the bounds to a write, and drops a reply that the client no longer awaits. */
   private final class Attempt extends BoundedRequest {
+    private final WriteFence fence;
     private final long expiryNanos;
     private final long stallNanos;
     private final boolean losesConnection = context.drawBoolean(0.2);
@@ -144,6 +153,7 @@ public final class AbandoningClient {
     Attempt(Call call) {
       super(call);
       long nowNanos = context.getNowNanos();
+      this.fence = fences.get(call.shardIndex);
       this.afterClock = fence.getAfterClock();
       this.expiryNanos = WriteFence.computeExpiryNanos(nowNanos, call.timeoutNanos, 0);
       this.beforeClock = fence.computeBeforeClock(nowNanos, expiryNanos);
@@ -165,7 +175,9 @@ public final class AbandoningClient {
         long reportNanos = Math.max(expiryNanos, context.getNowNanos());
         context.events().scheduleAt(reportNanos, this::abandonWrite);
       } else if (acceptReply()) {
-        if (isExemptFromAvailability(message)) {
+        // The bounds are valid for one shard only, so a write whose slot is refused is not
+        // rerouted.
+        if (message.equals(ErrorDetails.SLOT_NOT_SERVED) || isExemptFromAvailability(message)) {
           call.errorCode = code;
           clients.finishCall(call);
         } else {

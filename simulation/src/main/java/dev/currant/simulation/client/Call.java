@@ -39,10 +39,11 @@ final class Call extends RecordedCall {
   long clientClockNanos;
   long foreignSessionClock;
   int shardIndex;
+  boolean isRerouted;
 
   // The reply sets these.
   long replySessionClock;
-  private String errorMessage = "";
+  String errorMessage = "";
 
   /** Creates a call from the client of a region to the node of the same region. */
   Call(Clients clients, boolean isWrite, int keyIndex, int regionIndex) {

@@ -3,9 +3,11 @@ package dev.currant.simulation.client;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ReadPath;
 import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
+import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Request;
 import dev.currant.simulation.node.Shard;
@@ -78,6 +80,7 @@ public final class Clients {
     }
     call.errorCode = null;
     call.shardIndex = 1 - call.shardIndex;
+    call.isRerouted = true;
     context
         .events()
         .scheduleAfter(REROUTE_DELAY_NANOS + elapsedNanos / 16, () -> transmitCalls(List.of(call)));
@@ -129,21 +132,39 @@ public final class Clients {
     if (call.hasSucceeded()) {
       diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
     }
-    boolean isRefusedBackfill =
-        call.isBackfill
-            && call.errorCode == ErrorCode.ERR
-            && shard.getScenario().purgesTombstones();
     boolean isCounted =
         call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS
-            && !isRefusedBackfill
+            && !isBackfillAfterPurge(call)
             && shard.getNetwork().isConnected(call.regionIndex, call.nodeIndex);
     if (isCounted && call.hasSucceeded()) {
-      availabilityCheck.countSuccess(call.nodeIndex, call.sentNanos);
+      availabilityCheck.countSuccess(computeShardMask(call), call.nodeIndex, call.sentNanos);
     } else if (isCounted) {
-      availabilityCheck.countFailure(call.nodeIndex, call.sentNanos, call);
+      availabilityCheck.countFailure(computeShardMask(call), call.nodeIndex, call.sentNanos, call);
     }
     long delayNanos = shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex);
     context.events().scheduleAfter(delayNanos, () -> finishCall(call));
+  }
+
+  /**
+   * A call needs the shards that it was sent to, its key's owner, and both if the key is moving.
+   */
+  private int computeShardMask(Call call) {
+    return call.isRerouted || shard.getCluster().isMoving(call.keyIndex)
+        ? 0b11
+        : (1 << call.shardIndex) | (1 << shard.getCluster().getOwner(call.keyIndex).getIndex());
+  }
+
+  /** A refusal is justified only if a disk shows that an owner of the key has begun a purge. */
+  private boolean isBackfillAfterPurge(Call call) {
+    if (!call.isBackfill || !call.errorMessage.equals(ErrorDetails.BACKFILL_AFTER_PURGE)) {
+      return false;
+    }
+    int slot = shard.getKeySpace().getSlot(call.keyIndex);
+    return shard.getCluster().getShard(call.shardIndex).getVoters().stream()
+        .map(Node::getDisk)
+        .anyMatch(
+            disk ->
+                disk.getPurgeState().sealedClock() > 0 || disk.getInheritedPurgeBound(slot) > 0);
   }
 
   void finishCall(Call call) {

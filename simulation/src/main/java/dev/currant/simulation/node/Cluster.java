@@ -76,6 +76,23 @@ public final class Cluster {
             : 0);
   }
 
+  /** Returns the shard that must have a key on W disks: in a move, the source until its release. */
+  public Shard getHolder(int keyIndex) {
+    Shard owner = getOwner(keyIndex);
+    return isMoving(keyIndex) && hasReachedPhase(MovePhase.RELEASED)
+        ? getShard(1 - owner.getIndex())
+        : owner;
+  }
+
+  public boolean isMoving(int keyIndex) {
+    return activeMove != null
+        && activeMove.slots().get(getShard(0).getKeySpace().getSlot(keyIndex));
+  }
+
+  private boolean hasReachedPhase(MovePhase phase) {
+    return activeMove != null && reachedSteps.contains(new Step(activeMove.epoch(), phase));
+  }
+
   /** Returns the owner of a key in a client's slot map, which can be of any age. */
   public Shard drawPresumedOwner(int keyIndex) {
     return shards.size() > 1 && context.drawBoolean(0.5)

@@ -103,11 +103,12 @@ public final class NodeProcess {
   /** The rows can be lost or late, and can reach a later incarnation of the peer. */
   private void sendBatch(int peerIndex, long stagingId, RowBatch rows) {
     if (!shard.getNetwork().isConnected(node.getIndex(), peerIndex)
-        || context.drawBoolean(LOST_BATCH_PROBABILITY)) {
+        || (shard.getScenario().injectsBatchFaults
+            && context.drawBoolean(LOST_BATCH_PROBABILITY))) {
       return;
     }
     long delayNanos = shard.getNetwork().drawDelayNanos(node.getIndex(), peerIndex);
-    if (context.drawBoolean(LATE_BATCH_PROBABILITY)) {
+    if (shard.getScenario().injectsBatchFaults && context.drawBoolean(LATE_BATCH_PROBABILITY)) {
       delayNanos += context.drawUpTo(Durations.SECOND);
     }
     Runnable delivery =

@@ -28,8 +28,6 @@ final class MoveGenerator {
   }
 
   void addMoves() {
-    // These clients estimate the clock of one shard.
-    scenario.stalledWriteProbability = 0;
     long startNanos = choices.drawLong(0, Math.min(3 * SECOND, scenario.getTrafficEndNanos()));
     List<FaultKind> kinds = faultGenerator.drawEnabledKinds();
     int moveCount = choices.drawInt(1, MAX_MOVE_COUNT);

@@ -97,6 +97,9 @@ public final class Scenario {
   /** If positive, further clients give up on writes, and this share stalls on a new connection. */
   public double stalledWriteProbability;
 
+  /** Whether the transport loses or delays the rows of some batches on intact links. */
+  public boolean injectsBatchFaults = true;
+
   public boolean clientsSendClock = true;
 
   /** The rate of each region's client with a near cache; 0 for no such clients. */

@@ -1,5 +1,7 @@
 package dev.currant.simulation.storage;
 
+import dev.currant.core.move.ControlValue;
+import dev.currant.core.move.MoveState;
 import dev.currant.core.move.SlotManifest;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
@@ -39,6 +41,7 @@ public final class Disk {
   private final List<Entry> controlRows = new ArrayList<>();
 
   private PurgeState purgeState = PurgeState.NONE;
+  private @Nullable MoveState latestMoveState;
   private @Nullable PurgeState stateAfterDiscard;
   private boolean provenComplete;
 
@@ -56,6 +59,7 @@ public final class Disk {
     this.manifest = original.manifest;
     this.controlRows.addAll(original.controlRows);
     this.purgeState = original.purgeState;
+    this.latestMoveState = original.latestMoveState;
   }
 
   void persistBatch(LogBatch batch, Predicate<Entry> isSkippedByRecovery) {
@@ -66,11 +70,13 @@ public final class Disk {
                   batch.clock(), batch.visibleThrough(), lastBatch.clock(), getVisibleThrough()));
     }
     for (Entry entry : listEntries(batch.pendingEntries())) {
+      observeMoveState(entry);
       pendingEntries.putLast(new EntryId(entry), new LoggedEntry(entry, batch.clock()));
     }
     for (Entry entry : listEntries(batch.committedEntries())) {
       if (entry.isControl()) {
         controlRows.add(entry);
+        observeMoveState(entry);
       } else if (!isSkippedByRecovery.test(entry)) {
         committedRows.mergeRow(entry);
       }
@@ -164,8 +170,26 @@ public final class Disk {
     return purgeState;
   }
 
+  /** Returns the highest purge bound of the earlier owners of {@code slot}, or 0. */
+  public long getInheritedPurgeBound(int slot) {
+    return latestMoveState == null ? 0 : latestMoveState.getInheritedPurgeBound(slot);
+  }
+
+  private void observeMoveState(Entry entry) {
+    if (entry.isControl()
+        && ControlValue.decodeRow(entry) instanceof MoveState state
+        && (latestMoveState == null || state.isAfter(latestMoveState))) {
+      latestMoveState = state;
+    }
+  }
+
+  public boolean hasRow(int keyIndex) {
+    return committedRows.getRow(keyIndex) != null;
+  }
+
   void writeManifest(SlotManifest newManifest) {
     manifest = newManifest;
+    manifest.getControlRows().forEach(this::observeMoveState);
   }
 
   void deleteRows(BitSet slots) {
