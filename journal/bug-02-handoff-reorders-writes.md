@@ -18,3 +18,5 @@ Two simpler designs were rejected on paper. Failing every refused write makes a 
 
 ## Cost
 Reasoned: a deferred write also waits for the earlier writes of its slot, and each I/O thread has 64 KiB of counters.
+
+**A bug in the first version.** Its model tester kept a slot's ordered writes blocked for as long as plain writes overlapped there, since those kept the count above zero. They now wait behind the blocked writes (`unorderedWritesDoNotKeepASlotBlocked`).

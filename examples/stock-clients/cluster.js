@@ -5,8 +5,6 @@ const Redis = require("ioredis");
 async function runExample(port) {
   const client = new Redis.Cluster([{ host: "127.0.0.1", port }], {
     retryDelayOnFailover: 0,
-    // Without retries, nothing else reloads the slot map after a failure.
-    slotsRefreshInterval: 1000,
     redisOptions: { autoResendUnfulfilledCommands: false },
   });
   try {

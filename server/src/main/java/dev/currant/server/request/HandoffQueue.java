@@ -166,11 +166,10 @@ final class HandoffQueue {
         : null;
   }
 
+  /** Unordered writes wait behind blocked ones, or the slot's count might never reach zero. */
   private boolean isBlocked(Operation write, boolean refused) {
     return submittedCounts[write.slot] > 0
-        && write.isOrdered()
-        && (refused
-            || slotOwners.applyAsInt(write.slot) != shardIndex
+        && ((write.isOrdered() && (refused || slotOwners.applyAsInt(write.slot) != shardIndex))
             || (!blockedWrites.isEmpty() && blockedWrites.containsKey(write.slot)));
   }
 

@@ -95,6 +95,23 @@ final class HandoffQueueTest {
     assertThat(resumedWrites).containsExactly(returnedWrite, second);
   }
 
+  @Test
+  void unorderedWritesDoNotKeepASlotBlocked() {
+    inHandoff = true;
+    queue.recordSubmission(second);
+    refuseWrite(second);
+    inHandoff = false;
+    Operation unordered = createWrite(SLOT);
+    unordered.request.settings.local = false;
+    assertThat(queue.tryDeferWrite(unordered, /* refused= */ false)).isTrue();
+    runChecks();
+    assertThat(resumedWrites).isEmpty();
+
+    queue.recordOutcome(first, /* mayHaveVersion= */ true);
+    runChecks();
+    assertThat(resumedWrites).containsExactly(second, unordered);
+  }
+
   private void refuseWrite(Operation write) {
     queue.recordOutcome(write, /* mayHaveVersion= */ false);
     assertThat(queue.tryDeferWrite(write, /* refused= */ true)).isTrue();
