@@ -3,8 +3,8 @@
 All three voters are replaced in turn. The old nodes lose their data directories and start records, keep their
 settings and secrets, and start again. --control keeps the start records.
 """
-import os
 import shutil
+from pathlib import Path
 
 from operator_deployment import Deployment, print_log, run_script, wait_until
 
@@ -20,7 +20,7 @@ def run_trial(base_port, directory, is_control):
         for node_id in replaced_ids:
             shutil.rmtree(deployment.get_data_directory(node_id))
             if not is_control:
-                os.remove(deployment.get_data_directory(node_id) + ".started")
+                Path(deployment.get_data_directory(f".{node_id}.started")).unlink(missing_ok=True)
             deployment.start_node(node_id)
         wait_until(lambda: deployment.processes["east-0"].poll() or deployment.send_command("east-0", "PING") == "PONG", 40, 1)
         read_reply = deployment.send_command("east-0", "CGET", "key", "QUORUM", "DEADLINE", 5000)
