@@ -10,7 +10,7 @@ from recorder import Command, Node, Recorder, Route, apply_error
 from records import FeedPass, Read, Request
 from replies import parse_value_id, parse_version
 from resp import Argument, ErrorReply
-from workload import BULK_DEADLINE_MS, Signals, repeat_action
+from workload import BULK_DEADLINE_MS, Signals, repeat_action, wait_until_resumed
 
 
 class MigrationLoad:
@@ -50,7 +50,7 @@ class MigrationLoad:
         history, start_ns = self.recorder.history, time.monotonic_ns()
         changes: list[Read] = []
         is_initial = self._cursor == b"NOW"
-        while not self._signals.stop.is_set():
+        while await wait_until_resumed(self._signals):
             route = self._random.choice(self._routes)
             count = self._random.choice([200, 5000])
             arguments = ["CHANGES", self._cursor, "COUNT", count, *self._session_option]

@@ -15,7 +15,7 @@ from recorder import Node, Recorder, Route, apply_error
 from records import Export, Request
 from replies import parse_value_id
 from resp import Argument, ErrorReply
-from workload import Signals, repeat_action
+from workload import Signals, repeat_action, wait_until_resumed
 
 PASS_DELAYS_S = [0, 2, 5, 15]
 PAGE_ROW_COUNT = 1000
@@ -69,7 +69,7 @@ class MirrorLoad:
 
     async def _read_page(self, name: str, *arguments: Argument) -> list[Any]:
         """Returns the reply without its token. Retries at another node after any error but ERR."""
-        while not self._signals.stop.is_set():
+        while await wait_until_resumed(self._signals):
             route, send_ns = self._random.choice(self._routes), time.monotonic_ns()
             command = [name, *arguments, "COUNT", PAGE_ROW_COUNT, *self._session_option]
             reply = await call_once(route.get_endpoint(), command, timeout_s=1.5)

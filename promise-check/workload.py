@@ -46,6 +46,13 @@ class Signals(NamedTuple):
     suspend_backfills: Event
 
 
+async def wait_until_resumed(signals: Signals) -> bool:
+    """Waits while the load is suspended. Returns False once it is stopped."""
+    while signals.suspend.is_set() and not signals.stop.is_set():
+        await asyncio.sleep(0.05)
+    return not signals.stop.is_set()
+
+
 async def repeat_action(
     signals: Signals, interval_s: float, action: Callable[..., Awaitable[None]], *arguments: Any
 ) -> None:
