@@ -8,6 +8,9 @@ public final class PacketHeader {
   /** Changes with the peer protocol. Nodes with different values do not form a shard. */
   private static final byte FORMAT_VERSION = 6;
 
+  /** In the year 2225. A higher clock could overflow at the receiver, and so go backwards. */
+  private static final long MAX_CLOCK = 7L << 60;
+
   private static final int SERVING = 1;
   private static final int VOTES_FOR_PURGE_BOUND = 2;
   private static final int HAS_PURGE_STATE = 4;
@@ -88,6 +91,9 @@ public final class PacketHeader {
     packetNumber = buffer.getLong();
     sendNanos = buffer.getLong();
     clock = buffer.getLong();
+    if (clock > MAX_CLOCK) {
+      throw new IllegalArgumentException("clock " + clock + " exceeds " + MAX_CLOCK);
+    }
     clockReport = buffer.getLong();
     int flags = buffer.get();
     serving = (flags & SERVING) != 0;
