@@ -23,6 +23,12 @@ round trip, which its staging usually includes.
 | Compare with the peer's current shard offset | 20 of 571 seeds failed for availability. In the 16 that were traced, the offset had risen after the stamp; 15 of them showed [another bug](bug-36-version-clock-lead.md). |
 | **Compare with its lowest recent offset, which no mature vote exceeds** | 2,000 seeds pass, now with version order checked for such clients. |
 
+A second model tester broke the first fix in two ways:
+
+- **A peer's later suspend** made the echo of a much later packet look timely, and the write was lost in 6 of 6 trials. The peer had taken its own stop for a faster link, since its queued packets
+  revealed it gradually. The lowest offset now serves only for packets sent within 30 ms of the stamp; for later ones, the peer's shard offset must not have stepped.
+- **Writes of other keys** were acknowledged with versions 1.2 s too low. The stream now proves nothing once the local shard offset has stepped by 20 ms since the stamp.
+
 ## Reads: no fix short of a round trip
 Take two runs in which a node has just applied a watermark that reaches 5 ms ahead, and a `GET` arrives 1 ms later by its clock. In the first nothing else happens. In the second the
 machine is suspended in between with all its clocks, no packet is delivered, and the other two voters acknowledge a write of the key. The node's memory, clocks and input are the same in both,
@@ -31,7 +37,8 @@ request arrived. That is `QUORUM`, which the 10 ms budget rules out as a default
 
 `CLOCK` makes the inputs differ, and `QUORUM` needs no clock. The stale answers end at the first fresh packet, or when the horizon passes.
 
-For writes, one case is left by reasoning: two voters are suspended for the same length within a few milliseconds, one shortly after the other, and neither hears the third afterwards.
+For writes, these cases are left by reasoning. Two voters are suspended one right after the other, and either neither hears the third afterwards, or the first stop is shorter than about 30 ms.
+And after a stop of under 20 ms plus a one-way delay, version order holds only per key.
 
 ## Tests
 `VersionOrderTest.writeStampedByAStoppedClockIsAcknowledgedOnlyIfItWins` and `writeOverLinksThatJustBecameSlowIsAcknowledged`. `reproductions/read_after_suspend_is_stale.py` shows the reads.

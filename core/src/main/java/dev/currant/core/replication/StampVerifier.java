@@ -25,6 +25,12 @@ public final class StampVerifier {
   /** For this long a stamp whose echoes prove nothing delays the check of later ones. */
   private static final long MAX_EARLY_CHECK_NANOS = 20 * Times.MILLISECOND;
 
+  /** A stop of a peer's clock can hide as much lost time as lies between a stamp and its echo. */
+  private static final long MAX_PROMPT_ECHO_NANOS = 30 * Times.MILLISECOND;
+
+  /** A larger step of a shard offset is no slew, and may make up for a stop of that clock. */
+  private static final long MAX_OFFSET_RISE_NANOS = 20 * Times.MILLISECOND;
+
   private static final class WatchedKey {
     int stampCount;
     long highestReceivedVersion;
@@ -35,6 +41,7 @@ public final class StampVerifier {
     private final WriteRequest request;
     private final long version;
     private final long stampNanos;
+    private final long shardOffsetNanos = local.clock.getShardOffsetNanos();
     private final long keyHash;
     private final WatchedKey key;
 
@@ -77,7 +84,9 @@ public final class StampVerifier {
   void recordStamp(WriteRequest request, Payload row, long nowNanos) {
     UnverifiedStamp stamp = new UnverifiedStamp(request, row, nowNanos);
     request.unverifiedStamp = stamp;
-    recentStamps.add(stamp);
+    if (local.config.getRequiredPeerCount() > 0) {
+      recentStamps.add(stamp);
+    }
   }
 
   /** Call it for every payload that arrives from a peer. */
@@ -144,7 +153,17 @@ public final class StampVerifier {
     return true;
   }
 
+  private boolean hasClockSteppedSince(UnverifiedStamp stamp) {
+    return local.clock.getShardOffsetNanos() - stamp.shardOffsetNanos > MAX_OFFSET_RISE_NANOS;
+  }
+
   private boolean isVerified(UnverifiedStamp stamp, long nowNanos) {
+    if (local.config.getRequiredPeerCount() == 0) {
+      // Every acknowledged write had this replica's vote, but one that got UNKNOWN need not.
+      return !hasClockSteppedSince(stamp)
+          || (stamp.request.getRowCount() == 1
+              && stamp.key.highestReceivedVersion <= stamp.version);
+    }
     return peers.countPeers(
             peer ->
                 isProvenByStream(stamp, peer)
@@ -159,6 +178,7 @@ public final class StampVerifier {
     return watermark != null
         && watermark.echoNanos() > stamp.stampNanos
         && stamp.stampNanos > clockProofRequiredUntilNanos
+        && !hasClockSteppedSince(stamp)
         && stamp.key.highestReceivedVersion <= stamp.version;
   }
 
@@ -170,10 +190,16 @@ public final class StampVerifier {
     PeerStatus status = peer.getStatus();
     return status != null
         && status.lowestShardOffsetNanos() != PeerStatus.UNKNOWN_OFFSET
+        && (isPromptEcho(stamp, status)
+            || status.shardOffsetNanos() - status.lowestShardOffsetNanos() <= MAX_OFFSET_RISE_NANOS)
         && peer.clock.hasOffset(nowNanos)
         && peer.clock.getConfirmedNanos() > stamp.stampNanos
         && peer.clock.getValidSincePeerNanos() - peer.clock.getLowestOffset(nowNanos)
             < stamp.stampNanos - VoteHold.ORDER_HORIZON_NANOS;
+  }
+
+  private static boolean isPromptEcho(UnverifiedStamp stamp, PeerStatus status) {
+    return status.echoNanos() - stamp.stampNanos <= MAX_PROMPT_ECHO_NANOS;
   }
 
   /** A later packet's arrival shows that the peer's shard time had not passed the stamp. */
@@ -184,7 +210,7 @@ public final class StampVerifier {
     }
     // No vote has matured ahead of the lowest offset, and a step after the stamp does not move it.
     long shardOffsetNanos =
-        status.lowestShardOffsetNanos() == PeerStatus.UNKNOWN_OFFSET
+        status.lowestShardOffsetNanos() == PeerStatus.UNKNOWN_OFFSET || !isPromptEcho(stamp, status)
             ? status.shardOffsetNanos()
             : status.lowestShardOffsetNanos();
     long highestShardTime =

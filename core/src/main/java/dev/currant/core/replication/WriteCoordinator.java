@@ -321,7 +321,8 @@ public final class WriteCoordinator {
       write.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);
     } else {
       local.clock.observeClock(highestStamp & ~REPLICA_INDEX_MASK);
-      if (floor != CAUSAL_FLOOR) {
+      if (floor != CAUSAL_FLOOR
+          || (local.config.getRequiredPeerCount() == 0 && local.config.replicaCount() > 1)) {
         stampVerifier.recordStamp(write, payload, nowNanos);
       }
       commitWait.addWrite(write, payload, nowNanos);

@@ -76,6 +76,53 @@ class VersionOrderTest {
     assertThat(second.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThan(first.join());
   }
 
+  @Test
+  void laterStopOfAPeerDoesNotConfirmALowStamp() {
+    ScriptedShard shard = startShard();
+    long firstVersion = writeDuringSuspend(shard, 1);
+    CompletableFuture<Long> second = shard.startWrite(1, 0, VALUE, new RequestOptions());
+    shard.suspendNode(FAR_NODE, 600, true);
+    shard.runUntil(second::isDone);
+
+    assertThat(second.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThan(firstVersion);
+  }
+
+  @Test
+  void resumedNodeOfTwoDoesNotAcknowledgeAWriteBelowAnUnknownOne() {
+    Scenario scenario = new Scenario(1, 2, 2);
+    scenario.setRoundTripsMillis(70);
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+    shard.getLink(0, 1).cutCount++;
+    shard.suspendNode(1, 400, true);
+    shard.runFor(200);
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = 100 * MILLISECOND;
+    CompletableFuture<Long> first = shard.startWrite(0, 0, VALUE, options);
+    shard.runFor(200);
+    assertThat(first).isCompletedExceptionally();
+
+    CompletableFuture<Long> second = shard.startWrite(1, 0, VALUE, new RequestOptions());
+    shard.getLink(0, 1).cutCount--;
+    shard.runFor(2000);
+
+    assertThat(shard.getProcess(0).getStorage().getRowStore().getVisibleRows().getRow(0))
+        .matches(row -> row.getVersion() <= second.exceptionally(_ -> Long.MAX_VALUE).join());
+  }
+
+  /** Returns the version of a write at node 0, just as the suspended node resumes. */
+  private static long writeDuringSuspend(ScriptedShard shard, int nodeIndex) {
+    shard.changeLinksTo(nodeIndex, link -> link.cutCount++);
+    shard.runFor(35);
+    shard.suspendNode(nodeIndex, 300, true);
+    shard.runFor(100);
+    CompletableFuture<Long> write = shard.startWrite(0, 0, VALUE, new RequestOptions());
+    shard.runFor(200);
+    shard.changeLinksTo(nodeIndex, link -> link.cutCount--);
+    assertThat(write).isCompleted();
+    return write.join();
+  }
+
   /** The peers' echoes look as they do after a stop, so only their streams verify the stamp. */
   @Test
   void writeOverLinksThatJustBecameSlowIsAcknowledged() {

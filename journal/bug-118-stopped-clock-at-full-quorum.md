@@ -1,0 +1,18 @@
+# At W = N, a resumed node's write lost to an earlier `UNKNOWN` one
+
+Found by the model tester of the clock fixes. With two regions, b0 was suspended with its clocks, and a write at a0 got `UNKNOWN`. The next write, at b0, got `OK` and lost to it, in 4 of 4 trials.
+
+## Cause
+At W = N every acknowledged write has the coordinator's vote, so [stamps were not verified](bug-10-stopped-clock-without-clock-option.md). But a0 had [released its write](bug-05-unknown-write-order.md) by extrapolating b0's stopped clock.
+
+## Fix
+A write gets `UNKNOWN` if the shard offset has stepped by over 20 ms since its stamp, and a higher version of its key has arrived. For a batch the step suffices. The votes of all N bring both.
+The clock proofs of other quorums were not used: at W = N a replica serves without clock offsets, so every contended write would fail while it has none.
+
+A stop of under 20 ms plus a one-way delay is not noticed this way.
+
+## Test
+`VersionOrderTest.resumedNodeOfTwoDoesNotAcknowledgeAWriteBelowAnUnknownOne`
+
+## Cost
+Reasoned: a hash table operation per write at W = N. Contended writes and batches that are in flight at any step of the shard's clock get `UNKNOWN`.
