@@ -204,7 +204,7 @@ class HostFaultEndToEndTest {
 
   private void waitUntilServing() throws IOException {
     waitUntil(() -> Files.readString(outputFile).contains("listens on"));
-    assertThat(cluster.requestUntilAnswered("a", "PING")).isEqualTo("+PONG");
+    waitUntil(() -> cluster.sendRequest("a", "a0", "PING").equals("+PONG"));
   }
 
   private void waitUntil(Polling.Condition condition) throws IOException {

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The Java client against real nodes. Without the hold, a far replica really is behind. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class JavaClientEndToEndTest {
-  private static final int BASE_PORT = 22_900;
+  private static final int BASE_PORT = 12_810;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final RequestOptions OPTIONS = RequestOptions.DEFAULT.withDeadline(TIMEOUT);
   private static final RequestOptions FIRST_REPLICA = OPTIONS.withConfidence(0);

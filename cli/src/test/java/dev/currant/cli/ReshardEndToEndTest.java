@@ -56,7 +56,6 @@ class ReshardEndToEndTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> tasks = new ArrayList<>();
   private volatile boolean stopped;
-  private int lastSavedValue;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
@@ -122,17 +121,13 @@ class ReshardEndToEndTest {
       reshardCluster("--shards=2");
       readers.waitForReads();
       assertThat(nodes.getReadReplicas()).map(LocalNode::id).containsExactly("a0-r1", "a1-r1");
-      assertThat(sendCommand(firstReleaseClient, "CGET", MOVING_KEY, "LOCAL", "DEADLINE", "30000"))
-          .hasSize(5);
+      assertThat(sendCommand(firstReleaseClient, "CGET", MOVING_KEY, "LOCAL")).hasSize(5);
 
       try (Jedis laterClient = connectJedis("a1")) {
         sendCommand(laterClient, "TAG", "0", "HEALTH");
         assertThat(cluster.runCommand("reshard", "--shards=1").errorOutput())
             .contains("keep forwarding for Java clients of the first release");
-        assertThat(
-                sendCommand(
-                    laterClient, "CSET", MOVING_KEY + 2, "value", "LOCAL", "DEADLINE", "30000"))
-            .hasSize(2);
+        assertThat(sendCommand(laterClient, "CSET", MOVING_KEY + 2, "value", "LOCAL")).hasSize(2);
       }
       waitUntil(() -> !cluster.sendRequest("a", "a1", "CLIENT LIST").contains("topology=fixed"));
       reshardCluster("--shards=1");
@@ -287,29 +282,14 @@ class ReshardEndToEndTest {
     acknowledgedVersions.put(deletedKey, client.delete(deletedKey, OPTIONS).version());
   }
 
-  /**
-   * A starved node may refuse a write after a pause. No move may cause an error or a reordering.
-   */
   private void writePipeline(Jedis jedis) {
-    int firstValue = writeCount.get() + 1;
-    List<Object> replies;
     try (Pipeline pipeline = jedis.pipelined()) {
       for (int index = 0; index < 10; index++) {
-        String value = Integer.toString(writeCount.incrementAndGet());
-        pipeline.sendCommand(() -> "CSET".getBytes(UTF_8), MOVING_KEY, value, "DEADLINE", "30000");
+        pipeline.set(MOVING_KEY, Integer.toString(writeCount.incrementAndGet()));
       }
-      replies = pipeline.syncAndReturnAll();
+      assertThat(pipeline.syncAndReturnAll()).containsOnly("OK");
     }
-    for (int index = 0; index < replies.size(); index++) {
-      if (replies.get(index) instanceof Exception error) {
-        assertThat(error).hasMessageStartingWith("UNAVAILABLE").hasMessageContaining("was paused");
-      } else {
-        lastSavedValue = firstValue + index;
-      }
-    }
-    assertThat((byte[]) sendCommand(jedis, "CGET", MOVING_KEY, "DEADLINE", "30000").getFirst())
-        .asString(UTF_8)
-        .isEqualTo(Integer.toString(lastSavedValue));
+    assertThat(jedis.get(MOVING_KEY)).isEqualTo(writeCount.toString());
   }
 
   /** Continues a scan, which must return every initial row once, and returns its key count. */

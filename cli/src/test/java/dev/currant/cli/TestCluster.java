@@ -21,7 +21,12 @@ import java.util.stream.Stream;
 /** A one-shard cluster of real processes, driven through the command line. */
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final int FIRST_BASE_PORT = 23_000;
+  private static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(1);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
+
+  /** All ranges end below 16,000: on some hosts, outgoing connections take the ports above it. */
+  private static final int FIRST_BASE_PORT = 10_000;
+
   private static final int BASE_PORT_STEP = 12;
   private static final int BASE_PORT_COUNT = 40;
 
@@ -47,7 +52,7 @@ final class TestCluster implements AutoCloseable {
   static TestCluster createWithReadReplicaPorts(Path directory) throws IOException {
     return new TestCluster(
         directory,
-        reservePortRange(/* firstPort= */ 27_000, /* portStep= */ 40, /* rangeCount= */ 11));
+        reservePortRange(/* firstPort= */ 14_000, /* portStep= */ 40, /* rangeCount= */ 11));
   }
 
   /** Creates a cluster with ports for growth to three shards. */
@@ -112,17 +117,23 @@ final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Returns the first reply that is not an error. A slow machine may miss a deadline, which is
-   * allowed; a wrong value is not, and is never retried.
+   * Returns the first reply that is not an error. Retries only what a starved machine causes: a
+   * missed deadline, and the refusal after a pause or a slow flush. Fails on any other error.
    */
   String requestUntilAnswered(String region, String request) throws IOException {
     String[] reply = {""};
     Polling.waitUntil(
         () -> {
+          long startNanos = System.nanoTime();
           reply[0] = sendRequest(region, region + "0", request);
-          return !reply[0].startsWith("-");
+          boolean missedDeadline = System.nanoTime() - startNanos >= DEFAULT_DEADLINE.toNanos();
+          return !reply[0].matches(
+              missedDeadline
+                  ? "-(DEADLINE|UNKNOWN|UNAVAILABLE) .*"
+                  : "-(UNAVAILABLE|BUSY) .*(paused|flush|disk|deadline).*");
         },
-        TIMEOUT);
+        RETRY_TIMEOUT);
+    assertThat(reply[0]).as("reply in region %s", region).doesNotStartWith("-");
     return reply[0];
   }
 

@@ -29,7 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Real nodes in this JVM, on loopback sockets. A node's id is its region and shard, as in a0. */
 public final class TestCluster implements AutoCloseable {
   /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
-  private static final int FIRST_PORT = 21_000;
+  private static final int FIRST_PORT = 11_500;
 
   private static final int PORT_COUNT = 800;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);

@@ -15,7 +15,8 @@ import site.ycsb.Client;
 
 /** YCSB's own client against real nodes. It verifies every field that it reads. */
 class WorkloadsTest {
-  private static final int BASE_PORT = 12_900;
+  /** Between the client and peer ports of cli's reshard tests, which can run at the same time. */
+  private static final int BASE_PORT = 12_850;
 
   @Test
   void workloadsRunWithoutErrors(@TempDir Path directory) throws IOException, InterruptedException {
