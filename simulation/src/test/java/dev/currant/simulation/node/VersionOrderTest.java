@@ -110,6 +110,29 @@ class VersionOrderTest {
         .matches(row -> row.getVersion() <= second.exceptionally(_ -> Long.MAX_VALUE).join());
   }
 
+  /** The packets that queued up during the stop reveal it only gradually. */
+  @Test
+  void stoppedClockKeepsTheOrderAcrossKeys() {
+    ScriptedShard shard = startShard();
+    shard.changeLinksTo(1, link -> link.extraDelayNanos = 300 * MILLISECOND);
+    shard.runFor(35);
+    shard.suspendNode(1, 300, true);
+    CompletableFuture<Long> first = new CompletableFuture<>();
+    for (int elapsedMillis = 0; elapsedMillis < 300; elapsedMillis++) {
+      if (elapsedMillis == 100) {
+        first = shard.startWrite(0, 0, VALUE, new RequestOptions());
+      }
+      shard.changeLinksTo(1, link -> link.extraDelayNanos -= MILLISECOND * 9 / 10);
+      shard.runFor(1);
+    }
+    assertThat(first).isCompleted();
+
+    CompletableFuture<Long> second = shard.startWrite(1, 1, VALUE, new RequestOptions());
+    shard.runUntil(second::isDone);
+
+    assertThat(second.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThan(first.join());
+  }
+
   /** Returns the version of a write at node 0, just as the suspended node resumes. */
   private static long writeDuringSuspend(ScriptedShard shard, int nodeIndex) {
     shard.changeLinksTo(nodeIndex, link -> link.cutCount++);
