@@ -114,20 +114,22 @@ class VersionOrderTest {
   @Test
   void stoppedClockKeepsTheOrderAcrossKeys() {
     ScriptedShard shard = startShard();
-    shard.changeLinksTo(1, link -> link.extraDelayNanos = 300 * MILLISECOND);
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount++);
     shard.runFor(35);
-    shard.suspendNode(1, 300, true);
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount--);
+    shard.changeLinksTo(FAR_NODE, link -> link.extraDelayNanos = 300 * MILLISECOND);
+    shard.suspendNode(FAR_NODE, 300, true);
     CompletableFuture<Long> first = new CompletableFuture<>();
     for (int elapsedMillis = 0; elapsedMillis < 300; elapsedMillis++) {
       if (elapsedMillis == 100) {
         first = shard.startWrite(0, 0, VALUE, new RequestOptions());
       }
-      shard.changeLinksTo(1, link -> link.extraDelayNanos -= MILLISECOND * 9 / 10);
+      shard.changeLinksTo(FAR_NODE, link -> link.extraDelayNanos -= MILLISECOND * 9 / 10);
       shard.runFor(1);
     }
     assertThat(first).isCompleted();
 
-    CompletableFuture<Long> second = shard.startWrite(1, 1, VALUE, new RequestOptions());
+    CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 1, VALUE, new RequestOptions());
     shard.runUntil(second::isDone);
 
     assertThat(second.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThan(first.join());
