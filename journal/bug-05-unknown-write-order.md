@@ -31,3 +31,6 @@ So a write that cannot time out meanwhile is replicated during the last 4 ms of 
 ## Cost
 Reasoned: none on healthy, symmetric links. Otherwise a write waits for the uncertainty beyond 4 ms, which used to overlap with its votes. After a step of the shard's
 clock it waits for the farthest round trip, or up to 550 ms while a voter is down. A status is 8 bytes longer, and the peer protocol's version is 6.
+
+A model tester measured 9bc03b84 and b557a00b once each on a busy machine, with six writers per region on one key. On healthy links the latency was similar. With 450 ms one way into or out of c,
+the median rose from 484 to 691 ms. With round trips that changed by 10 ms every 0.65 s, the slowest write rose from at most 87 ms to between 252 and 337 ms.

@@ -46,3 +46,5 @@ And after a stop of under 20 ms plus a one-way delay, version order holds only p
 ## Cost
 Reasoned: a hash table operation per write and per received row. When all links out of a node suddenly become slower, its writes of about one round trip can get `UNKNOWN` if another region
 overwrites their key meanwhile. A batch that is not staged takes one more round trip.
+
+In a model tester's run with six writers per region on one key, each sudden slowing of c's links gave 6 `UNKNOWN` replies, and none at 9bc03b84.
