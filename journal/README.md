@@ -78,6 +78,14 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Moving slots between shards](slot-moves.md)
 - [Resharding: the slot map, the command and the clients](resharding.md)
 
+## Bugs
+
+Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost.
+
+- [Independent checks, and untried leads](independent-checks.md)
+- [Leads in storage](storage-leads.md), and [in imports](bug-import-leads.md)
+- [What the fixes cost together](cost-of-fixes.md)
+
 ## Past runs
 
 - [Results up to release 72d2396](release-results.md)
