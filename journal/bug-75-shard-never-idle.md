@@ -7,9 +7,11 @@ The `read-replicas` scenario with seed 8300 timed out in `end_idle_periods`, and
 **Fixed: the check's loads.** The feed reader and the mirror looked at the suspension only between passes. They now wait before each page. In one run since, the shard became idle and durability passed.
 That run still failed deadlines, with 56 late replies, at a load average of 35 to 45 on 32 cores. The two that were read took 3.15 s, at the start of the load; the cause was not examined.
 
-**Open: a pass that never ends.** Both loads take each page from a random node, and the preceding phase writes a burst of rows. Of a cursor's position, only `sinceClock` is valid on every replica, so `ChangeReader`
+**Fixed: a pass that never ended.** Both loads take each page from a random node, and the preceding phase writes a burst of rows. Of a cursor's position, only `sinceClock` is valid on every replica, so `ChangeReader`
 starts again from there whenever the replica changes. If more than one page of rows precedes the next advance of that clock, a reader that keeps changing replicas makes no progress. No change is skipped, and a reader that stays with one node catches up.
 That the failed runs were in this state is inferred; their pages were not logged.
 
-`reproductions/feed_reader_that_changes_nodes_never_catches_up.py` shows it: 300 pages of 10 rows return 10 of 1,000 keys, and all 1,000 from one node. It was found too late to attempt a fix.
-One would keep a position per replica in the cursor, or forward a page to the replica that the cursor names.
+`reproductions/feed_reader_that_changes_nodes_never_catches_up.py` shows it: 300 pages of 10 rows return 10 of 1,000 keys, and all 1,000 from one node.
+
+The cursor now keeps the position in each replica's log until the range's pass ends. They follow the released encoding, so old cursors parse unchanged. Forwarding each page to the replica that the cursor names was rejected: `LOCAL` forbids it, and it adds a round trip.
+`RebuiltLogChangesTest.passEndsAlthoughEachPageComesFromAnotherVoter` fails without the fix. The cost, by reasoning: 54 characters of cursor for each further replica, each of which returns the keys again.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -15,8 +16,10 @@ import java.util.zip.CRC32C;
  * See journal/changes-feed.md.
  *
  * @param rangeIndex the range that the next request reads
+ * @param otherPositions how far this pass has read that range in other replicas' logs, newest first
  */
-public record ChangeCursor(List<Range> ranges, int rangeIndex) {
+public record ChangeCursor(
+    List<Range> ranges, int rangeIndex, List<ChangePosition> otherPositions) {
   /** The text of a cursor that starts at its first use. */
   public static final String NOW = "NOW";
 
@@ -58,7 +61,8 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
     byte[] bytes =
         new byte
             [HEADER_BYTES
-                + ranges.size() * (Character.BYTES + Integer.BYTES + ChangePosition.ENCODED_BYTES)];
+                + ranges.size() * (Character.BYTES + Integer.BYTES + ChangePosition.ENCODED_BYTES)
+                + otherPositions.size() * ChangePosition.ENCODED_BYTES];
     ByteBuffer buffer =
         ByteBuffer.wrap(bytes).put(FORMAT_VERSION).putInt(0).putChar((char) rangeIndex);
     ranges.forEach(
@@ -66,12 +70,44 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
             range
                 .position()
                 .encodeTo(buffer.putChar((char) range.endSlot()).putInt(range.epoch())));
+    otherPositions.forEach(position -> position.encodeTo(buffer));
     buffer.putInt(1, computeChecksum(bytes, clusterId));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 
   public Range getCurrentRange() {
     return ranges.get(rangeIndex);
+  }
+
+  /** Returns where the replica with {@code logId} continues the current range. */
+  public ChangePosition findPosition(long logId) {
+    ChangePosition current = getCurrentRange().position();
+    if (current.logId() == logId) {
+      return current;
+    }
+    long sinceClock = current.sinceClock();
+    for (ChangePosition other : otherPositions) {
+      if (other.logId() == logId && other.batchClock() > sinceClock) {
+        return new ChangePosition(
+            sinceClock,
+            logId,
+            other.batchClock(),
+            other.batchOffset(),
+            other.entryCount(),
+            other.endClock());
+      }
+    }
+    return new ChangePosition(
+        sinceClock, logId, sinceClock, 0, Integer.MAX_VALUE, findEndClock(logId));
+  }
+
+  /** A pass whose end moved with each change of replica would not end under a steady load. */
+  private long findEndClock(long logId) {
+    return otherPositions.stream()
+        .filter(other -> other.logId() == logId)
+        .mapToLong(ChangePosition::endClock)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Returns the cursor with the current range divided, so that it ends at {@code endSlot}. */
@@ -84,16 +120,23 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
     newRanges.set(rangeIndex, new Range(endSlot, range.endSlot(), range.epoch(), range.position()));
     newRanges.add(
         rangeIndex, new Range(range.firstSlot(), endSlot, range.epoch(), range.position()));
-    return new ChangeCursor(newRanges, rangeIndex);
+    return new ChangeCursor(newRanges, rangeIndex, otherPositions);
   }
 
   /** Returns the cursor after a page that turned the current range into {@code range}. */
   public ChangeCursor advanceCursor(Range range) {
     List<Range> newRanges = new ArrayList<>(ranges);
     newRanges.set(rangeIndex, range);
+    if (range.position().isPassComplete()) {
+      return new ChangeCursor(newRanges, (rangeIndex + 1) % ranges.size(), List.of());
+    }
     return new ChangeCursor(
         newRanges,
-        range.position().isPassComplete() ? (rangeIndex + 1) % ranges.size() : rangeIndex);
+        rangeIndex,
+        Stream.concat(Stream.of(getCurrentRange().position()), otherPositions.stream())
+            .filter(other -> !other.isPassComplete() && other.logId() != range.position().logId())
+            .limit(range.epoch() == getCurrentRange().epoch() ? Limits.MAX_MEMBER_COUNT : 0)
+            .toList());
   }
 
   public boolean isPassComplete() {
@@ -110,7 +153,7 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
         firstSlot = slot;
       }
     }
-    return new ChangeCursor(ranges, 0);
+    return new ChangeCursor(ranges, 0, List.of());
   }
 
   private static ChangeCursor decodeCursor(byte[] bytes, String clusterId) {
@@ -132,7 +175,11 @@ public record ChangeCursor(List<Range> ranges, int rangeIndex) {
     if (rangeIndex >= ranges.size()) {
       throw new IllegalArgumentException("rangeIndex " + rangeIndex + " is past the last range");
     }
-    return new ChangeCursor(ranges, rangeIndex);
+    List<ChangePosition> otherPositions = new ArrayList<>();
+    while (buffer.hasRemaining()) {
+      otherPositions.add(ChangePosition.decodeFrom(buffer));
+    }
+    return new ChangeCursor(ranges, rangeIndex, otherPositions);
   }
 
   private static int computeChecksum(byte[] bytes, String clusterId) {

@@ -23,6 +23,23 @@ class ChangeCursorTest {
   }
 
   @Test
+  void keepsThePositionInEachLogUntilThePassEnds() {
+    ChangeCursor cursor = parseCursor("NOW", "shop");
+    cursor = cursor.advanceCursor(cursor.getCurrentRange().withPosition(0, INCOMPLETE));
+    cursor =
+        cursor.advanceCursor(
+            cursor.getCurrentRange().withPosition(0, new ChangePosition(1, 7, 8, 0, 1, 9)));
+
+    assertThat(parseCursor(cursor.formatCursor("shop"), "shop").findPosition(INCOMPLETE.logId()))
+        .isEqualTo(INCOMPLETE);
+    assertThat(
+            cursor
+                .advanceCursor(cursor.getCurrentRange().withPosition(0, COMPLETE))
+                .otherPositions())
+        .isEmpty();
+  }
+
+  @Test
   void rejectsTruncatedAlteredAndForeignCursors() {
     String text =
         parseCursor("NOW", "shop")

@@ -7,13 +7,17 @@ import dev.currant.protocol.ErrorDetails;
 import dev.currant.storage.io.DurableFiles;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The changes feed on voters whose logs start after the cursor. */
+/** The changes feed on voters whose logs differ from the one that the cursor was taken from. */
 class RebuiltLogChangesTest {
   @TempDir Path directory;
   @AutoClose private TestCluster cluster;
@@ -51,6 +55,36 @@ class RebuiltLogChangesTest {
     assertThat(peerRows).containsEntry("changed", "new").doesNotContainKey("unchanged");
     assertThat(scannedRows).containsEntry("changed", "new").containsEntry("deleted", null);
     assertThat(laterRows).containsKey("later").doesNotContainKey("unchanged");
+  }
+
+  @Test
+  void passEndsAlthoughEachPageComesFromAnotherVoter() throws Exception {
+    cluster = new TestCluster(directory, List.of("a", "b", "c"), 1, Map.of("drain_delay_ms", "0"));
+    cluster.startAllNodes();
+    List<String> nodeIds = List.of("a0", "b0", "c0");
+    List<String> keys = IntStream.range(0, 60).mapToObj(index -> "item:" + index).toList();
+    List<?> page = List.of(readChanges("a0", "NOW", new HashMap<>()), 0L);
+    cluster.waitUntilWritable("a0");
+    runCommand(
+        Stream.concat(
+                Stream.of("CMSET", "" + keys.size()),
+                keys.stream().flatMap(key -> Stream.of(key, "1")))
+            .toArray(String[]::new));
+
+    Set<Object> changedKeys = new HashSet<>();
+    for (int index = 0; index < nodeIds.size() * keys.size() && page.get(1).equals(0L); index++) {
+      page =
+          runUntilAvailable(
+              nodeIds.get(index % nodeIds.size()),
+              "CHANGES",
+              (String) page.getFirst(),
+              "COUNT",
+              "2");
+      ((List<?>) page.get(2)).forEach(row -> changedKeys.add(((List<?>) row).getFirst()));
+    }
+
+    assertThat(changedKeys).containsAll(keys);
+    assertThat(page.get(1)).as("caught_up").isEqualTo(1L);
   }
 
   private void replaceLog(String nodeId) throws Exception {

@@ -171,11 +171,7 @@ public final class ChangesRequest extends ShardPageRequest {
     replica.instance().replica().flushVisibleRows(flush::complete);
     long flushedClock = flush.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     return Optional.ofNullable(
-        replica
-            .instance()
-            .storage()
-            .getChangeReader()
-            .readPage(cursor.getCurrentRange(), flushedClock, rowLimit));
+        replica.instance().storage().getChangeReader().readPage(cursor, flushedClock, rowLimit));
   }
 
   private void completeLogPage(Optional<ChangeReader.Page> result, int epoch) {

@@ -38,16 +38,17 @@ public final class ChangeReader {
   }
 
   /**
-   * Returns at most {@code rowLimit} rows of {@code range}. Waits for the disk.
+   * Returns at most {@code rowLimit} rows of the cursor's current range. Waits for the disk.
    *
    * @param flushedClock the clock of a durable batch whose entries are installed
    * @return null if the log does not reach back to the range's position
    */
-  public @Nullable Page readPage(ChangeCursor.Range range, long flushedClock, int rowLimit)
+  public @Nullable Page readPage(ChangeCursor cursor, long flushedClock, int rowLimit)
       throws IOException {
     // In this order: an import raises its clock before any batch's visibleThrough relies on it.
     LogReplay replay = log.openReplay();
     long floorClock = Math.max(replay.getDeletedThrough(), importProgress.getMinimumClock());
+    ChangeCursor.Range range = cursor.getCurrentRange();
     ChangePosition start = range.position();
     if (start.equals(ChangePosition.NOW)) {
       long sinceClock = Math.min(replay.getVisibleThrough(), flushedClock);
@@ -57,11 +58,7 @@ public final class ChangeReader {
     if (start.sinceClock() < Math.max(floorClock, log.getPurgeState().bound())) {
       return null;
     }
-    if (start.logId() != logId) {
-      start =
-          new ChangePosition(
-              start.sinceClock(), logId, start.sinceClock(), 0, Integer.MAX_VALUE, 0);
-    }
+    start = cursor.findPosition(logId);
     long endClock =
         start.isPassComplete() ? flushedClock : Math.min(flushedClock, start.endClock());
     PageBuilder builder = new PageBuilder(range, start, endClock, rowLimit);
