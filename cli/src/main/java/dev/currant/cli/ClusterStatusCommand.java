@@ -9,6 +9,7 @@ import dev.currant.cluster.status.NodeState;
 import dev.currant.cluster.status.NodeStatus;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.server.metrics.InfoValues;
 import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -34,7 +35,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   @Mixin private CredentialOptions credentialOptions = new CredentialOptions();
 
-  @Option(names = "--check", description = "Exits with 1 unless all nodes serve.")
+  @Option(
+      names = "--check",
+      description = "Exits with 1 unless all nodes serve, and hear their shard's voters.")
   private boolean shouldCheck;
 
   @Option(
@@ -59,7 +62,23 @@ final class ClusterStatusCommand implements Callable<Integer> {
     PrintWriter output = command.commandLine().getOut();
     List<NodeStatus> statuses = shouldWatch ? watchStatus(output) : printStatus(output);
     boolean areAllServing = statuses.stream().allMatch(node -> node.state() == NodeState.SERVING);
-    return shouldCheck && (hasUnlistedNodes || !areAllServing) ? ExitCode.SOFTWARE : ExitCode.OK;
+    List<String> cutNodeIds =
+        statuses.stream()
+            .filter(ClusterStatusCommand::hasUnreachablePeer)
+            .map(NodeStatus::nodeId)
+            .toList();
+    if (areAllServing && !cutNodeIds.isEmpty()) {
+      output.println(
+          "These nodes do not hear a voter of their shard: " + String.join(", ", cutNodeIds));
+    }
+    return shouldCheck && (hasUnlistedNodes || !areAllServing || !cutNodeIds.isEmpty())
+        ? ExitCode.SOFTWARE
+        : ExitCode.OK;
+  }
+
+  private static boolean hasUnreachablePeer(NodeStatus status) {
+    return InfoValues.parsePeers(status.info()).values().stream()
+        .anyMatch(fields -> "0".equals(fields.get("reachable")));
   }
 
   private List<NodeStatus> printStatus(PrintWriter output) throws IOException {

@@ -346,6 +346,7 @@ class OperationsEndToEndTest {
       waitUntilReadiness(METRICS_PORT + 2, 503);
       waitUntilReadiness(METRICS_PORT, 200);
       assertThat(TestPrometheus.sendGet(METRICS_PORT + 2, "/health").statusCode()).isEqualTo(200);
+      assertThat(cluster.processes.runCommand("status", "--check").exitCode()).isEqualTo(1);
     } finally {
       cluster.processes.runCommand("link", "a", "c", "--restore").assertSuccess();
       cluster.processes.runCommand("link", "b", "c", "--restore").assertSuccess();
