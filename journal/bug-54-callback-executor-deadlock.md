@@ -10,9 +10,10 @@ Every completion was a task of that executor, behind the actions that waited for
 Those steps run on the I/O thread. A thread in `join` or `get` of a call's future completes it itself; if the future has dependent actions, it first leaves them to the executor for 50 ms. An untimed wait on an I/O thread throws.
 
 A wait for a *derived* future still needs a free thread, since its action must run on the executor. Running overdue actions on other threads was rejected: it breaks programs that rely on a single-threaded executor.
+Nor can the client see such a wait: the JDK creates the futures of `allOf` and `anyOf`, so an executor that waits for one looks like one that is merely busy. Any code that joins its own executor's later tasks hangs in this way.
 
 ## Test
-`CallbackExecutorTest` fails at 9bc03b84. The tester's script passes.
+`CallbackExecutorTest` fails at 9bc03b84. The tester's script passes. `knownIssueWaitForDerivedFutureOnTheOnlyThreadNeverEnds` is the expected failure of the remainder.
 
 ## Cost
 Reasoned: two more futures per call with an executor.

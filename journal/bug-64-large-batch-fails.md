@@ -15,4 +15,5 @@ After that error, for the command or an item, the client requests a tenth of the
 ## Cost
 Reasoned: such a batch reads up to 32 MiB twice per split, and takes about ten round trips.
 
-**Slow case.** The model tester of the fix read 34 values of 1 MiB and then 3,300 small ones by quorum. All were right, but took 9.7 s of a 10 s deadline: a split also repeats answered keys, and its size never grows again.
+**Slow case.** The model tester of the fix read 34 values of 1 MiB and then 3,300 small ones by quorum. All were right, but took 9.7 s of a 10 s deadline: a split also repeated answered keys, and its size never grew again.
+A split now leaves those keys out, and a reply under 1 MiB multiplies the size by ten. `LargeBatchTest.requestsGrowAgainAfterTheLargeValues` counts the requests.

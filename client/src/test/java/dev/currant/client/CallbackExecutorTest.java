@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.currant.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +51,27 @@ final class CallbackExecutorTest {
     client.close();
 
     assertThat(task.get()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  /** An expected failure of bug 54: the wait should end, since the client is closed. */
+  @Test
+  void knownIssueWaitForDerivedFutureOnTheOnlyThreadNeverEnds() throws Exception {
+    CurrantClient client =
+        cluster.connectClient(cluster.createConfig().setCallbackExecutor(executor));
+    CountDownLatch closed = new CountDownLatch(1);
+
+    var task =
+        executor.submit(
+            () -> {
+              var derived = CompletableFuture.allOf(client.getAsync("key", LONG_DEADLINE));
+              closed.await();
+              return derived.get(200, TimeUnit.MILLISECONDS);
+            });
+    node.takeCommand().replyValue("value", 1);
+    client.close();
+    closed.countDown();
+
+    assertThatThrownBy(task::get).hasCauseInstanceOf(TimeoutException.class);
   }
 
   @Test

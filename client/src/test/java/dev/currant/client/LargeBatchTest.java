@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,35 @@ final class LargeBatchTest {
   @Test
   void batchIsSplitIfItsLastItemsExceedTheReplyLimit() throws Exception {
     checkBatch(/* failsWholeCommand= */ false);
+  }
+
+  @Test
+  void requestsGrowAgainAfterTheLargeValues() throws Exception {
+    AtomicInteger requestCount = new AtomicInteger();
+    cluster.getNode(0).handler =
+        command -> {
+          requestCount.incrementAndGet();
+          List<String> keys =
+              command.arguments.subList(2, 2 + Integer.parseInt(command.arguments.get(1)));
+          if (keys.stream().filter(key -> key.startsWith("large")).count() > MAX_KEY_COUNT) {
+            command.replyError(LIMIT_ERROR);
+          } else {
+            command.replyItems(
+                1, keys.stream().map(key -> FakeNode.encodeItem(key, 1)).toArray(String[]::new));
+          }
+        };
+    List<String> keys =
+        IntStream.range(0, 3000)
+            .mapToObj(index -> (index < 10 ? "large" : "small") + index)
+            .toList();
+
+    BatchResult batch = cluster.connectClient().getBatch(keys, LONG_DEADLINE);
+
+    assertThat(
+            IntStream.range(0, keys.size())
+                .mapToObj(index -> batch.getResult(index).getValueAsString()))
+        .isEqualTo(keys);
+    assertThat(requestCount).hasValueLessThan(20);
   }
 
   private void checkBatch(boolean failsWholeCommand) throws Exception {

@@ -28,6 +28,8 @@ public final class MultiGetRequest extends Request {
   /** Values of equal size that total under 256 MiB need only one split for replies of 32 MiB. */
   private static final int SPLIT_FACTOR = 10;
 
+  private static final int SMALL_REPLY_BYTES = 1 << 20;
+
   /** The state that a batch's requests share. Each item's outcome has one writing thread. */
   public static final class Batch {
     public final CallFuture<BatchResult> future;
@@ -176,9 +178,17 @@ public final class MultiGetRequest extends Request {
   @Override
   public void completeCall(@Nullable CurrantException error) {
     if (error != null && exceedsReplyLimit(error) && keyIndexes.length > 1) {
-      requestKeys(
-          IntStream.concat(Arrays.stream(keyIndexes), Arrays.stream(deferredKeyIndexes)).toArray(),
-          Math.max(1, keyIndexes.length / SPLIT_FACTOR));
+      int[] answeredKeyIndexes =
+          Arrays.stream(keyIndexes).filter(index -> batch.outcomes[index] != null).toArray();
+      int[] openKeyIndexes =
+          IntStream.concat(
+                  Arrays.stream(keyIndexes).filter(index -> batch.outcomes[index] == null),
+                  Arrays.stream(deferredKeyIndexes))
+              .toArray();
+      batch.finishItems(answeredKeyIndexes, null);
+      if (openKeyIndexes.length > 0) {
+        requestKeys(openKeyIndexes, Math.max(1, keyIndexes.length / SPLIT_FACTOR));
+      }
       return;
     }
     batch.finishItems(keyIndexes, error);
@@ -188,8 +198,19 @@ public final class MultiGetRequest extends Request {
     if (error != null && replyingNode == null) {
       batch.finishItems(deferredKeyIndexes, error);
     } else {
-      requestKeys(deferredKeyIndexes, keyIndexes.length);
+      requestKeys(deferredKeyIndexes, computeNextKeyCount());
     }
+  }
+
+  /** A few large values must not make the requests for all later keys small. */
+  private int computeNextKeyCount() {
+    long valueBytes = 0;
+    for (int keyIndex : keyIndexes) {
+      if (batch.outcomes[keyIndex] instanceof ReadResult result && result.getValue() != null) {
+        valueBytes += result.getValue().length;
+      }
+    }
+    return keyIndexes.length * (valueBytes < SMALL_REPLY_BYTES ? SPLIT_FACTOR : 1);
   }
 
   private static boolean exceedsReplyLimit(CurrantException error) {
