@@ -11,7 +11,7 @@ groups:
         expr: currant_ready == 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "The node forwards all requests; PING says why."}
+        annotations: {summary: "The node is isolated, or PING says why it is not ready."}
       - alert: CurrantPeerUnreachable
         expr: currant_peer_reachable == 0
         for: 1m

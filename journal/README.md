@@ -84,6 +84,7 @@ Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost
 
 - [Independent checks, and untried leads](independent-checks.md)
 - [Leads in storage](storage-leads.md), and [in imports](bug-import-leads.md)
+- [Contradictions between the documents](contradictions.md)
 - [What the fixes cost together](cost-of-fixes.md)
 
 ## Past runs

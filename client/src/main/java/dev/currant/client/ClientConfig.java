@@ -115,9 +115,9 @@ public final class ClientConfig {
 
     /**
      * Sets the heap size of the near cache, which answers repeated reads of all sessions without a
-     * packet, and never with a stale value. Default: 0, which is none, because it takes the
-     * application's memory and makes the cluster's writes about 15 ms slower. Turn it on from a few
-     * thousand reads per second (journal/near-cache.md).
+     * packet, and under the assumptions of docs/near-cache.md never with a stale value. Default: 0,
+     * which is none, because it takes the application's memory and makes the cluster's writes about
+     * 15 ms slower. Turn it on from a few thousand reads per second (journal/near-cache.md).
      */
     public Builder setNearCacheBytes(long nearCacheBytes) {
       checkArgument(nearCacheBytes >= 0, "nearCacheBytes must not be negative", nearCacheBytes);
@@ -180,8 +180,9 @@ public final class ClientConfig {
 
     /**
      * Sets the interval at which a busy I/O thread sends requests and reads replies. It applies
-     * while at least one request arrives per interval, and adds up to two intervals to a call. Zero
-     * handles each at once, which costs the client and the nodes more CPU time. Default: 0.2 ms.
+     * while at least one request arrives per interval, and adds up to two intervals to a call. A
+     * slow or congested network then adds up to 34 ms; see the package description. Zero handles
+     * each at once, which costs the client and the nodes more CPU time. Default: 0.2 ms.
      */
     public Builder setCoalescingInterval(Duration coalescingInterval) {
       checkArgument(

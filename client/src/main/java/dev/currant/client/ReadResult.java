@@ -30,7 +30,10 @@ public final class ReadResult {
     return value == null ? null : new String(value, StandardCharsets.UTF_8);
   }
 
-  /** Returns the version of the write or delete, or {@link Versions#NEVER_WRITTEN}. */
+  /**
+   * Returns the version of the write or delete, or {@link Versions#NEVER_WRITTEN}. After a purge, a
+   * key without a value has at least the purge bound.
+   */
   public long getVersion() {
     return version;
   }

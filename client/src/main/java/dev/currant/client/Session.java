@@ -2,7 +2,8 @@ package dev.currant.client;
 
 /**
  * A sequence of calls that never sees a version older than one it has already read or written.
- * Sessions of one client share its connections and nothing else. They are cheap and need no close.
+ * Sessions of one client share its connections and its near cache. They are cheap and need no
+ * close.
  */
 public interface Session extends Commands {
   /**

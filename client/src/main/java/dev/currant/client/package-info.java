@@ -45,9 +45,10 @@
  *       count, and at least every 10 s.
  *   <li>While a node is not serving, the client fetches the topology every 0.5 to 2.5 seconds, and
  *       so finds a replaced node.
- *   <li>Probe replies carry the topology's version, so the client follows a slot move within about
- *       a second; the former owner forwards until then. A slot's writes then wait for those that
- *       the former owner still has, and each session carries the tokens of all its shards.
+ *   <li>Probe replies carry the topology's version, and a node also sends one unasked when slots
+ *       move. So the client follows a move at once, and the former owner forwards until then. A
+ *       slot's writes then wait for those that the former owner still has, and each session carries
+ *       the tokens of all its shards.
  * </ul>
  *
  * <h2>With read replicas</h2>
@@ -66,10 +67,10 @@
  * <h2>Batching</h2>
  *
  * <p>While calls are coalesced, a connection with a round trip under 4 ms sends once per 2 to 4
- * round trips, and at least every 2.1 ms (twice that above 16 shards); a more distant one sends
- * every 1 ms. At any rate, while a connection's last three probes all waited 1 ms or more in a
- * queue, its interval is up to twice that delay (above 16 shards, 8 times its excess over 3 ms, if
- * that is longer), and at most 34 ms. Calls on which a thread blocks are not counted.
+ * round trips, and at least every 2.1 ms (3.1 above 4 shards, and 4.2 above 16); a more distant one
+ * sends every 1 ms. At any rate, while a connection's last three probes all waited 1 ms or more in
+ * a queue, its interval is up to twice that delay (above 16 shards, 8 times its excess over 3 ms,
+ * if that is longer), and at most 34 ms. Calls on which a thread blocks are not counted.
  *
  * <h2>Bulk writes</h2>
  *
