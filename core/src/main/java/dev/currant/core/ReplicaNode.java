@@ -86,6 +86,7 @@ public final class ReplicaNode implements Replica {
     isolated = parts.peers.isIsolated(nowNanos);
     long nextReadNanos = parts.reads.pollReads(nowNanos);
     stepListener.run();
+    parts.replicator.lossAgreement.pollAgreement(nowNanos);
     parts.recovery.advanceState(nowNanos);
     parts.catchUp.startFetchIfNeeded(nowNanos);
     parts.purgeAgreement.pollAgreement(nowNanos);
@@ -166,7 +167,9 @@ public final class ReplicaNode implements Replica {
       List<Entry> rows, long donorClock, long donorVisibleThrough, Runnable onAccepted) {
     if (local.getState() != ReplicaState.STOPPED) {
       local.observeVoterClock(donorClock);
-      parts.replicator.acceptRepairedRows(rows, donorVisibleThrough, onAccepted);
+      boolean isAdmitted = parts.replicator.lossAgreement.tryAdmitRepair(donorVisibleThrough);
+      parts.replicator.acceptRepairedRows(
+          isAdmitted ? rows : List.of(), donorVisibleThrough, onAccepted);
     }
   }
 

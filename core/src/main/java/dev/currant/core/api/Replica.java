@@ -52,7 +52,9 @@ public interface Replica {
   /** Fails all requests in progress and moves to {@link ReplicaState#STOPPED}. */
   void stopReplica();
 
-  /** The operator's override: treats every disk as complete, so N-W peers are enough to recover. */
+  /**
+   * The operator's override: recovers with any W-1 peers that agree to exclude the other voters.
+   */
   void forceRecovery();
 
   /**

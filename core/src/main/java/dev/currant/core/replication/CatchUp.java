@@ -58,6 +58,7 @@ public final class CatchUp {
 
   public void startFetchIfNeeded(long nowNanos) {
     if (activeFetch != null) {
+      replicator.lossAgreement.recordFetch(activeFetch.donorIndex);
       local.installHistory.recordUnlistedInstallations();
       return;
     }

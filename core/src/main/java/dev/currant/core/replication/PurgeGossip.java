@@ -21,6 +21,7 @@ public final class PurgeGossip {
   private final PeerSet peers;
   private final Replicator replicator;
   private final PurgeBound purgeBound;
+  private final LossAgreement lossAgreement;
 
   /** One bit per peer whose current incarnation holds the pending bound on its disk. */
   private int voterMask;
@@ -30,6 +31,7 @@ public final class PurgeGossip {
     this.peers = peers;
     this.replicator = replicator;
     this.purgeBound = local.purgeBound;
+    this.lossAgreement = replicator.lossAgreement;
   }
 
   /**
@@ -38,7 +40,7 @@ public final class PurgeGossip {
    * @return false if the disk is behind a purge and is being discarded, so the replica must stop
    */
   public boolean receiveHeader(Peer peer, PacketHeader header) {
-    PurgeState peerState = header.purgeState;
+    PurgeState peerState = lossAgreement.reviewProposal(peer, header.purgeState);
     if (!peerState.equals(purgeBound.getState())) {
       if (!isBehind(peerState) && !isExcludedBy(peerState.loss())) {
         adoptState(peerState);
@@ -59,9 +61,10 @@ public final class PurgeGossip {
   /** Such a voter's packets count for nothing until it has compared its disk with the record. */
   public boolean mayHoldLostEntries(Peer peer, PacketHeader header) {
     LossRecord loss = purgeBound.getState().loss();
-    return loss.excludesVoter(peer.index)
-        && !header.omitsPurgeState
-        && loss.isUnknownTo(header.purgeState.loss());
+    return lossAgreement.isLinkFenced(peer, header.purgeState.proposal())
+        || (loss.excludesVoter(peer.index)
+            && !header.omitsPurgeState
+            && loss.isUnknownTo(header.purgeState.loss()));
   }
 
   public void voidVote(int voterIndex) {
@@ -98,9 +101,8 @@ public final class PurgeGossip {
         || !(local.config.isReadReplica() || loss.excludesVoter(local.config.replicaIndex()))) {
       return false;
     }
-    // This voter has since worked with asked ones that did not know of the record. They have caught
-    // up
-    // from it, and it may hold the last copy of a write that was acknowledged after the recovery.
+    // The other asked voters have withdrawn the record and caught up from this one, which may hold
+    // the last copy of a write that was acknowledged since.
     if (!local.config.isReadReplica() && local.getVisibleThrough() > loss.cutoffClock()) {
       return false;
     }

@@ -34,19 +34,15 @@ public final class Recovery {
   private final PeerSet peers;
   private final GroupCommit commit;
   private final Replicator replicator;
+  private final LossAgreement lossAgreement;
   private final WallClockQuorum wallClocks;
 
   /** By replica index: the synchronized stream of a peer whose disk may be old or empty. */
   private final @Nullable IncomingStream[] unprovenStreams;
 
   private long lastUnprovenSyncNanos = Times.DISTANT_PAST;
-  private boolean forced;
+  private @Nullable ForcedRecovery forcedRecovery;
   private boolean diskLost;
-
-  /** Since when this replica has caught up from enough peers, and the clock at that time. */
-  private long cutoffNanos = Times.DISTANT_FUTURE;
-
-  private long cutoffClock;
 
   private long caughtUpClock = NOT_CAUGHT_UP;
   private volatile long votingStartClock;
@@ -58,14 +54,18 @@ public final class Recovery {
     this.peers = peers;
     this.commit = commit;
     this.replicator = replicator;
+    this.lossAgreement = replicator.lossAgreement;
     this.wallClocks = new WallClockQuorum(local, peers);
     this.unprovenStreams = new IncomingStream[local.config.replicaCount()];
     this.nextReportNanos = local.getNowNanos() + REPORT_INTERVAL_NANOS;
   }
 
-  /** Treats every disk as complete from now on. */
+  /** See {@code Replica.forceRecovery}. */
   public void forceRecovery() {
-    forced = true;
+    if (!local.config.isReadReplica()) {
+      lossAgreement.withdrawStalledProposal(local.getNowNanos());
+      forcedRecovery = new ForcedRecovery(local, peers, commit, lossAgreement);
+    }
   }
 
   /** See {@code Replica.markDiskLost}. */
@@ -107,10 +107,7 @@ public final class Recovery {
     wallClocks.adjustShardTime(nowNanos);
     if (caughtUpClock == NOT_CAUGHT_UP) {
       recordUnprovenStreams(nowNanos);
-      if (!holdsEveryCommittedEntry() || !holdsMovedRows() || skipsPeerNeedlessly(nowNanos)) {
-        cutoffNanos = Times.DISTANT_FUTURE;
-      } else if (confirmCutoff(nowNanos)) {
-        recordPossibleLoss();
+      if (tryEndCatchUp(nowNanos)) {
         local.markDiskComplete();
         caughtUpClock = local.clock.advanceClock(nowNanos, 0);
         commit.requestBatch();
@@ -125,6 +122,19 @@ public final class Recovery {
     if (local.getState() == ReplicaState.VOTING) {
       startServingIfReady(nowNanos);
     }
+  }
+
+  private boolean tryEndCatchUp(long nowNanos) {
+    if (forcedRecovery != null && forcedRecovery.hasExpired()) {
+      LOGGER.warn(
+          "FORCERECOVERY is cancelled: a peer has since started with a disk that may be old or empty");
+      forcedRecovery = null;
+    }
+    if (holdsEveryCommittedEntry() && holdsMovedRows()) {
+      recordPossibleLoss();
+      return true;
+    }
+    return forcedRecovery != null && forcedRecovery.advanceAttempt(nowNanos);
   }
 
   /**
@@ -153,6 +163,19 @@ public final class Recovery {
 
   /** Says what the replica is waiting for. */
   public String describeWait() {
+    if (local.getState() == ReplicaState.SERVING) {
+      return describeProgress();
+    }
+    if (lossAgreement.getProposal().isOpen()) {
+      return describeProgress() + "; FORCERECOVERY waits for every asked voter to accept it";
+    }
+    return describeProgress()
+        + (forcedRecovery != null && caughtUpClock == NOT_CAUGHT_UP
+            ? "; FORCERECOVERY waits for a write quorum that hears no other voter"
+            : "");
+  }
+
+  private String describeProgress() {
     if (local.config.isReadReplica() && local.getState() == ReplicaState.RECOVERING) {
       return "caught up from %d of %d voters; needs %d"
           .formatted(
@@ -190,7 +213,7 @@ public final class Recovery {
     int writeQuorum = local.config.writeQuorum();
     int unaskedCount = countUnaskedPeers();
     int unprovenCount = countUnprovenDisks();
-    return unaskedCount + (forced ? 0 : Math.min(unprovenCount, writeQuorum - 1)) < writeQuorum;
+    return unaskedCount + Math.min(unprovenCount, writeQuorum - 1) < writeQuorum;
   }
 
   private int countUnaskedPeers() {
@@ -202,37 +225,10 @@ public final class Recovery {
         + peers.countPeers(peer -> isCounted(peer) && !hasCompleteDisk(peer));
   }
 
-  private boolean reliesOnOverride() {
-    return forced && countUnaskedPeers() + countUnprovenDisks() >= local.config.writeQuorum();
-  }
-
   /**
-   * A stream that was synchronized long ago may lack what its sender and a missing voter did since.
-   */
-  private boolean confirmCutoff(long nowNanos) {
-    if (cutoffNanos == Times.DISTANT_FUTURE) {
-      cutoffNanos = nowNanos;
-      cutoffClock = local.clock.advanceClock(nowNanos, 0);
-    }
-    return !reliesOnOverride()
-        || peers.countPeers(peer -> isCounted(peer) && !hasEchoAfter(peer, cutoffNanos)) == 0;
-  }
-
-  private static boolean hasEchoAfter(Peer peer, long timeNanos) {
-    Watermark watermark = peer.getIncoming().getWatermark();
-    return watermark != null && watermark.echoNanos() > timeNanos;
-  }
-
-  /** The override gives up entries only of missing voters, and only if a write quorum remains. */
-  private boolean skipsPeerNeedlessly(long nowNanos) {
-    return reliesOnOverride()
-        && (peers.countPeers(this::isCounted) < local.config.getWriteQuorumPeerCount()
-            || peers.countPeers(peer -> !isCounted(peer) && peer.isReachable(nowNanos)) > 0);
-  }
-
-  /**
-   * Makes the members that were not asked drop what this recovery may have missed. The record is
-   * durable, and in every packet, before this replica votes. A new shard has nothing to lose.
+   * After the loss of W disks, makes the read replicas drop what this recovery may have missed. It
+   * has asked every voter. The record is durable, and in every packet, before this replica votes. A
+   * new shard has nothing to lose.
    */
   private void recordPossibleLoss() {
     int recoveringCount =
@@ -244,12 +240,8 @@ public final class Recovery {
                         && !peer.isReachableVoter(local.getNowNanos()));
     boolean lostWriteQuorum =
         diskLost && recoveringCount >= local.config.writeQuorum() && local.getVisibleThrough() > 0;
-    if (!reliesOnOverride() && !lostWriteQuorum) {
+    if (!lostWriteQuorum) {
       return;
-    }
-    int unaskedVoterMask = 0;
-    for (Peer peer : peers) {
-      unaskedVoterMask |= isCounted(peer) ? 0 : 1 << peer.index;
     }
     LOGGER.warn(
         "This recovery may have given up writes; members that may still hold them are rebuilt");
@@ -257,15 +249,15 @@ public final class Recovery {
     local.purgeBound.setState(
         state.replaceLoss(
             new LossRecord(
-                state.loss().sequence() + 1,
-                unaskedVoterMask,
+                lossAgreement.getNextSequence(),
+                /* unaskedVoterMask= */ 0,
                 local.getVisibleThrough(),
-                cutoffClock)));
+                local.clock.getLastClock())));
   }
 
   /** A disk that may be old or empty may have been among the W that held the rows of a move. */
   private boolean holdsMovedRows() {
-    return forced || local.isDiskComplete() || local.slots.hasAllCopies();
+    return forcedRecovery != null || local.isDiskComplete() || local.slots.hasAllCopies();
   }
 
   private void recordUnprovenStreams(long nowNanos) {
@@ -289,8 +281,7 @@ public final class Recovery {
     Watermark watermark = peer.getIncoming().getWatermark();
     return watermark != null
         && isSynchronized(peer)
-        && (forced
-            || local.config.writeQuorum() <= 2
+        && (local.config.writeQuorum() <= 2
             || hasCompleteDisk(peer)
             || watermark.echoNanos() > lastUnprovenSyncNanos);
   }

@@ -29,6 +29,7 @@ public final class Replicator {
   private static final long ACK_DELAY_WINDOW_NANOS = Times.SECOND;
 
   public final StampVerifier stampVerifier;
+  public final LossAgreement lossAgreement;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -58,6 +59,7 @@ public final class Replicator {
       RowStore.HistoryUpdater historyUpdater,
       LongSupplier horizonSupplier) {
     this.stampVerifier = new StampVerifier(local, peers);
+    this.lossAgreement = new LossAgreement(local, peers, commit);
     this.local = local;
     this.peers = peers;
     this.table = table;

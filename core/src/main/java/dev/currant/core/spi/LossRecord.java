@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * @param sequence counts such recoveries
  * @param unaskedVoterMask one bit per voter from which it did not catch up
  * @param keptClock it kept every entry that was committed by this clock
- * @param cutoffClock it has every vote that the asked voters cast by this clock
+ * @param cutoffClock the asked voters have had no contact with the others since this clock
  */
 public record LossRecord(int sequence, int unaskedVoterMask, long keptClock, long cutoffClock) {
   public static final LossRecord NONE = new LossRecord(0, 0, 0, 0);

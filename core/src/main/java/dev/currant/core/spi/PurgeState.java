@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
  * @param boundCommitted whether {@code bound} is on W disks, so that reads report it and the
  *     tombstones up to it may be removed
  * @param loss like a purge, it makes some disks outdated
+ * @param proposal the candidate for the next {@code loss}
  */
 public record PurgeState(
     long sealedClock,
@@ -21,21 +22,36 @@ public record PurgeState(
     long readerClock,
     long bound,
     boolean boundCommitted,
-    LossRecord loss) {
+    LossRecord loss,
+    LossProposal proposal) {
   public static final PurgeState NONE = new PurgeState(0, 0, 0, 0, true);
 
   /** The size without {@link #loss}, as data directories of format 1 store it. */
   public static final int SHORT_ENCODED_BYTES = 4 * Long.BYTES + 1;
 
-  public static final int ENCODED_BYTES = SHORT_ENCODED_BYTES + LossRecord.ENCODED_BYTES;
+  /** The largest {@link #getEncodedBytes}. */
+  public static final int ENCODED_BYTES =
+      SHORT_ENCODED_BYTES + LossRecord.ENCODED_BYTES + LossProposal.ENCODED_BYTES;
+
+  private static final int BOUND_COMMITTED = 1;
+  private static final int HAS_PROPOSAL = 2;
 
   public PurgeState(
       long sealedClock, long voterClock, long readerClock, long bound, boolean boundCommitted) {
-    this(sealedClock, voterClock, readerClock, bound, boundCommitted, LossRecord.NONE);
+    this(
+        sealedClock,
+        voterClock,
+        readerClock,
+        bound,
+        boundCommitted,
+        LossRecord.NONE,
+        LossProposal.NONE);
   }
 
   public PurgeState mergeState(PurgeState other) {
     long highestBound = Math.max(bound, other.bound);
+    LossProposal mergedProposal = proposal.mergeProposal(other.proposal);
+    LossRecord mergedLoss = loss.mergeRecord(other.loss);
     return new PurgeState(
         Math.max(sealedClock, other.sealedClock),
         Math.max(voterClock, other.voterClock),
@@ -43,15 +59,23 @@ public record PurgeState(
         highestBound,
         (bound == highestBound && boundCommitted)
             || (other.bound == highestBound && other.boundCommitted),
-        loss.mergeRecord(other.loss));
+        mergedProposal.isOpen() ? mergedLoss : mergedLoss.mergeRecord(mergedProposal.record()),
+        mergedProposal);
   }
 
   public PurgeState replaceBound(long newBound, boolean committed) {
-    return new PurgeState(sealedClock, voterClock, readerClock, newBound, committed, loss);
+    return new PurgeState(
+        sealedClock, voterClock, readerClock, newBound, committed, loss, proposal);
   }
 
   public PurgeState replaceLoss(LossRecord newLoss) {
-    return new PurgeState(sealedClock, voterClock, readerClock, bound, boundCommitted, newLoss);
+    return new PurgeState(
+        sealedClock, voterClock, readerClock, bound, boundCommitted, newLoss, proposal);
+  }
+
+  public PurgeState replaceProposal(LossProposal newProposal) {
+    return new PurgeState(
+        sealedClock, voterClock, readerClock, bound, boundCommitted, loss, newProposal);
   }
 
   /**
@@ -65,18 +89,34 @@ public record PurgeState(
     return donorVisibleThrough >= readerClock && donorBound <= sealedClock;
   }
 
+  public int getEncodedBytes() {
+    return ENCODED_BYTES - (hasProposal() ? 0 : LossProposal.ENCODED_BYTES);
+  }
+
   public ByteBuffer encodeTo(ByteBuffer buffer) {
-    buffer.putLong(sealedClock).putLong(voterClock).putLong(readerClock);
-    return loss.encodeTo(buffer.putLong(bound).put((byte) (boundCommitted ? 1 : 0)));
+    buffer.putLong(sealedClock).putLong(voterClock).putLong(readerClock).putLong(bound);
+    int flags = (boundCommitted ? BOUND_COMMITTED : 0) | (hasProposal() ? HAS_PROPOSAL : 0);
+    loss.encodeTo(buffer.put((byte) flags));
+    return hasProposal() ? proposal.encodeTo(buffer) : buffer;
   }
 
   public static PurgeState decodeFrom(ByteBuffer buffer) {
+    long sealedClock = buffer.getLong();
+    long voterClock = buffer.getLong();
+    long readerClock = buffer.getLong();
+    long bound = buffer.getLong();
+    int flags = buffer.get();
     return new PurgeState(
-        buffer.getLong(),
-        buffer.getLong(),
-        buffer.getLong(),
-        buffer.getLong(),
-        buffer.get() != 0,
-        buffer.hasRemaining() ? LossRecord.decodeFrom(buffer) : LossRecord.NONE);
+        sealedClock,
+        voterClock,
+        readerClock,
+        bound,
+        (flags & BOUND_COMMITTED) != 0,
+        buffer.hasRemaining() ? LossRecord.decodeFrom(buffer) : LossRecord.NONE,
+        (flags & HAS_PROPOSAL) != 0 ? LossProposal.decodeFrom(buffer) : LossProposal.NONE);
+  }
+
+  private boolean hasProposal() {
+    return proposal.number() != 0;
   }
 }

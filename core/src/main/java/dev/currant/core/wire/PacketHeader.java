@@ -59,9 +59,12 @@ public final class PacketHeader {
     }
     buffer.putLong(readReplicaIncarnation);
     buffer.putLong(packetNumber).putLong(sendNanos).putLong(clock).putLong(clockReport);
-    boolean hasPurgeState = purgeState.sealedClock() != 0 || purgeState.loss().sequence() != 0;
+    boolean hasPurgeState =
+        purgeState.sealedClock() != 0
+            || purgeState.loss().sequence() != 0
+            || purgeState.proposal().number() != 0;
     int flags = (serving ? SERVING : 0) | (votesForPurgeBound ? VOTES_FOR_PURGE_BOUND : 0);
-    if (hasPurgeState && buffer.remaining() <= PurgeState.ENCODED_BYTES) {
+    if (hasPurgeState && buffer.remaining() <= purgeState.getEncodedBytes()) {
       flags |= OMITS_PURGE_STATE;
       hasPurgeState = false;
     }

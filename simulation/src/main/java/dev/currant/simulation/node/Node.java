@@ -19,6 +19,7 @@ public final class Node {
   private final DiskConditions diskConditions = new DiskConditions();
   private Disk disk;
   private boolean diskLost;
+  private boolean discardAllowed;
   private int discardCount;
   private @Nullable NodeProcess process;
   private long downUntilNanos;
@@ -54,12 +55,17 @@ public final class Node {
     if (replacement == null) {
       return;
     }
-    if (!diskLost && !shard.getScenario().isReadReplica(index)) {
+    if (!diskLost && !discardAllowed && !shard.getScenario().isReadReplica(index)) {
       throw new IllegalStateException("voter " + index + " discarded a current disk");
     }
     disk = replacement;
     discardCount++;
     logEvent("disk discarded");
+  }
+
+  /** A forced recovery may discard a voter's current disk. */
+  void allowDiscard() {
+    discardAllowed = true;
   }
 
   /** Returns how often the disk was behind a purge. */

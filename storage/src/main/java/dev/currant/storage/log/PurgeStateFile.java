@@ -40,7 +40,7 @@ public final class PurgeStateFile {
     byte[] content = Files.readAllBytes(path);
     ByteBuffer buffer = ByteBuffer.wrap(content);
     int stateBytes = content.length - TRAILER_BYTES;
-    if ((stateBytes != PurgeState.ENCODED_BYTES && stateBytes != PurgeState.SHORT_ENCODED_BYTES)
+    if (stateBytes < PurgeState.SHORT_ENCODED_BYTES
         || buffer.getInt(stateBytes + Long.BYTES) != computeChecksum(content)) {
       throw new CorruptDataException(path + " has a wrong checksum");
     }
@@ -50,7 +50,7 @@ public final class PurgeStateFile {
   }
 
   private static byte[] encodeState(PurgeState state, long requiredClock) {
-    byte[] content = new byte[PurgeState.ENCODED_BYTES + TRAILER_BYTES];
+    byte[] content = new byte[state.getEncodedBytes() + TRAILER_BYTES];
     ByteBuffer buffer = state.encodeTo(ByteBuffer.wrap(content)).putLong(requiredClock);
     buffer.putInt(computeChecksum(content));
     return content;
