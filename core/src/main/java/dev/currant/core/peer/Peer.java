@@ -43,6 +43,9 @@ public final class Peer {
   /** The votes of all N end a longer hold for a voter, but not for a read replica. */
   private static final long MAX_READ_REPLICA_MARGIN_NANOS = 20 * MILLISECOND;
 
+  /** A smaller rise of a status's sample is taken for jitter, and not for lost time. */
+  private static final long MAX_SAMPLE_JITTER_NANOS = 20 * MILLISECOND;
+
   /** The member id. */
   public final int index;
 
@@ -71,6 +74,8 @@ public final class Peer {
   private long lastContactNanos = DISTANT_PAST;
   private long requiredEchoNanos = DISTANT_PAST;
   private long newestReport = WindowedMaximum.EMPTY;
+  private long lowestSampleSinceRise;
+  private long sampleRiseNanos = Times.DISTANT_FUTURE;
   private boolean serving;
   private long highestPacketNumber;
   private long highestPacketClock;
@@ -140,6 +145,7 @@ public final class Peer {
     if (header.sendNanos <= statusSendNanos) {
       return;
     }
+    recordStatusSample(header.sendNanos - nowNanos, nowNanos);
     status = newStatus;
     statusSendNanos = header.sendNanos;
     clock.recordStatus(
@@ -160,6 +166,22 @@ public final class Peer {
       followShardTime(newStatus, header.sendNanos - nowNanos, nowNanos);
     }
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
+  }
+
+  private void recordStatusSample(long sample, long nowNanos) {
+    if (status == null || sample - lowestSampleSinceRise > MAX_SAMPLE_JITTER_NANOS) {
+      sampleRiseNanos = nowNanos;
+      lowestSampleSinceRise = sample;
+    }
+    lowestSampleSinceRise = Math.min(lowestSampleSinceRise, sample);
+  }
+
+  /**
+   * Returns whether the statuses from {@code sinceNanos} on allow that the local clock has lost
+   * time against this peer's since the status before them. Needs no adopted offset.
+   */
+  public boolean mayHaveLostTimeSince(long sinceNanos) {
+    return sampleRiseNanos >= sinceNanos;
   }
 
   /** No estimate builds on another, or their errors would push the clocks ahead without end. */

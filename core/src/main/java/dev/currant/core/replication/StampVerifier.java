@@ -161,6 +161,7 @@ public final class StampVerifier {
     if (local.config.getRequiredPeerCount() == 0) {
       // Every acknowledged write had this replica's vote, but one that got UNKNOWN need not.
       return !hasClockSteppedSince(stamp)
+          || peers.countPeers(peer -> peer.mayHaveLostTimeSince(stamp.stampNanos)) == 0
           || (stamp.request.getRowCount() == 1
               && stamp.key.highestReceivedVersion <= stamp.version);
     }

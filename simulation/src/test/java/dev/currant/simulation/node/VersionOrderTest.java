@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.simulation.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +110,27 @@ class VersionOrderTest {
 
     assertThat(shard.getProcess(0).getStorage().getRowStore().getVisibleRows().getRow(0))
         .matches(row -> row.getVersion() <= second.exceptionally(_ -> Long.MAX_VALUE).join());
+  }
+
+  /** A restart puts the shard's clock ahead, and it steps again once the link is measured. */
+  @Test
+  void clockStepWithoutAStopFailsNoWriteAtFullQuorum() {
+    Scenario scenario = new Scenario(1, 2, 2);
+    scenario.setRoundTripsMillis(170);
+    scenario.heartbeatNanos = 20 * MILLISECOND;
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+    shard.writeKey(0, VALUE);
+    shard.killNode(0, 1);
+    shard.runUntilServing();
+
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      writes.add(shard.startWrite(index % 2, 0, VALUE, new RequestOptions()));
+      shard.runFor(10);
+    }
+
+    writes.forEach(shard::awaitSuccess);
   }
 
   /** The packets that queued up during the stop reveal it only gradually. */
