@@ -33,8 +33,12 @@ public final class WriteFence {
    */
   private static final long MAX_SAMPLE_AGE_NANOS = 11_000_000_000L;
 
+  /** Twice the usual interval of an idle connection's probes. */
+  private static final long HEALTHY_SAMPLE_PRECEDENCE_NANOS = 2_000_000_000L;
+
   private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
   private boolean hasSample;
+  private boolean sampleHealthy;
   private long sampleNanos;
 
   /** A lower bound of the shard's clock at {@code sampleNanos}. */
@@ -50,6 +54,21 @@ public final class WriteFence {
             : shardClock;
     sampleNanos = receivedNanos;
     hasSample = true;
+    sampleHealthy = true;
+  }
+
+  /**
+   * As {@link #recordProbe}, for a {@code HEALTH} reply. A {@code degraded} replica may be cut off
+   * and have missed a step of the shard's clock, so it replaces no recent sample of a healthy one.
+   */
+  public void recordHealthReply(
+      long sentNanos, long receivedNanos, long shardClock, boolean degraded) {
+    if (!degraded
+        || !sampleHealthy
+        || receivedNanos - sampleNanos > HEALTHY_SAMPLE_PRECEDENCE_NANOS) {
+      recordProbe(sentNanos, receivedNanos, shardClock);
+      sampleHealthy = !degraded;
+    }
   }
 
   /**

@@ -29,6 +29,15 @@ final class WriteFenceTest {
   }
 
   @Test
+  void degradedReplicaReplacesNoRecentSampleOfAHealthyOne() {
+    fence.recordHealthReply(0, 0, OFFSET + 60 * SECOND, false);
+    fence.recordHealthReply(SECOND, SECOND, OFFSET, true);
+    assertThat(fence.computeBeforeClock(SECOND, SECOND)).isGreaterThan(OFFSET + 60 * SECOND);
+    fence.recordHealthReply(3 * SECOND, 3 * SECOND, OFFSET, true);
+    assertThat(fence.computeBeforeClock(3 * SECOND, 3 * SECOND)).isEqualTo(OFFSET);
+  }
+
+  @Test
   void oldSampleIsNotExtrapolatedThroughAPossibleOutage() {
     fence.recordProbe(0, 0, OFFSET);
     assertThat(fence.computeBeforeClock(3600 * SECOND, 3601 * SECOND))

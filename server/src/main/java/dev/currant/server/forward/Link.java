@@ -259,8 +259,11 @@ final class Link {
       }
       HealthReply report = HealthReply.parseText(reply.getText());
       if (!target.isReadReplica()) {
-        writeFence.recordProbe(
-            monitor.getProbeStartNanos(), nowNanos, report.shardClock().orElseThrow());
+        writeFence.recordHealthReply(
+            monitor.getProbeStartNanos(),
+            nowNanos,
+            report.shardClock().orElseThrow(),
+            report.degraded());
       }
       return report.degraded() ? LinkMonitor.Health.DEGRADED : LinkMonitor.Health.HEALTHY;
     }

@@ -85,9 +85,10 @@ public final class AbandoningClient {
       return;
     }
     long shardClock = process.getReplica().getShardClock();
+    boolean degraded = process.getReplica().isIsolated();
     Runnable receipt =
         () -> {
-          fence.recordProbe(sentNanos, context.getNowNanos(), shardClock);
+          fence.recordHealthReply(sentNanos, context.getNowNanos(), shardClock, degraded);
           healthyProcesses.add(process);
         };
     long delayNanos = shard.getNetwork().drawDelayNanos(node.getIndex(), regionIndex);

@@ -270,7 +270,9 @@ public final class Connection {
       throw new ProtocolException("the clock in the HEALTH reply is not a decimal number");
     }
     if (reply.shardClock().isPresent() && node.readReplicaAddress == null) {
-      node.getWriteFence().recordProbe(probeQueuedNanos, nowNanos, reply.shardClock().getAsLong());
+      node.getWriteFence()
+          .recordHealthReply(
+              probeQueuedNanos, nowNanos, reply.shardClock().getAsLong(), reply.degraded());
     }
     moving = reply.moving();
     reply.topologyVersion().ifPresent(node::reportTopologyVersion);
