@@ -26,6 +26,7 @@ public final class ReadCoordinator {
   private final EntryTable table;
   private final Gate gate;
   private final QuorumReads quorumReads;
+  private final RowLookup rowLookup;
   private final RequestInbox<Runnable> inbox;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Set<WaitingRead> awaitingEntries = new LinkedHashSet<>();
@@ -39,6 +40,7 @@ public final class ReadCoordinator {
     this.table = table;
     this.gate = gate;
     this.quorumReads = quorumReads;
+    this.rowLookup = new RowLookup(local);
     this.inbox =
         new RequestInbox<>(
             local,
@@ -154,7 +156,12 @@ public final class ReadCoordinator {
   private @Nullable InFlightEntry findAwaitedEntry(
       byte[] key, long cutoffNanos, long sessionClock) {
     boolean isSessionCovered = sessionClock <= gate.getSnapshot().visibleThrough();
-    return table.findHighestPending(key, cutoffNanos, isSessionCovered ? 0 : sessionClock);
+    InFlightEntry highest =
+        table.findHighestPending(key, cutoffNanos, isSessionCovered ? 0 : sessionClock);
+    // An entry whose other votes were lost with their streams stays pending until a catch-up ends.
+    return highest == null || rowLookup.hasCachedVersionFrom(key, highest.findRowVersion(key))
+        ? null
+        : highest;
   }
 
   /** Later watermarks can show that a pending entry was neither acknowledged nor seen. */

@@ -21,6 +21,12 @@ final class RowLookup {
     return row;
   }
 
+  /** Returns whether the visible row is cached, and has at least {@code version}. */
+  boolean hasCachedVersionFrom(byte[] key, long version) {
+    return local.environment.rowStore().readCachedRow(key, 0, key.length, cachedRow)
+        && cachedRow.version >= version;
+  }
+
   /**
    * Passes the row to {@code consumer} on the replica thread, at once or later, or never if the
    * store refuses the load. The consumer must not keep the row.

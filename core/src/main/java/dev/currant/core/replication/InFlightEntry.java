@@ -123,6 +123,12 @@ public final class InFlightEntry {
         row.getVersion(), hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, firmNanos, row);
   }
 
+  /** Returns the version of {@link #findRow}, or {@link Versions#NEVER_WRITTEN}. */
+  public long findRowVersion(byte[] key) {
+    Entry row = findRow(key);
+    return row == null ? Versions.NEVER_WRITTEN : row.getVersion();
+  }
+
   /** Returns the payload's highest version of {@code key}, or null. */
   @Nullable Entry findRow(byte[] key) {
     Payload rows = getPayload();

@@ -64,8 +64,7 @@ final class PendingByKey {
   }
 
   private static long findRowVersion(byte[] key, @Nullable InFlightEntry inFlight) {
-    Entry row = inFlight == null ? null : inFlight.findRow(key);
-    return row == null ? Versions.NEVER_WRITTEN : row.getVersion();
+    return inFlight == null ? Versions.NEVER_WRITTEN : inFlight.findRowVersion(key);
   }
 
   private @Nullable InFlightEntry findHighestSingle(

@@ -1,0 +1,50 @@
+package dev.currant.simulation.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.simulation.scenario.Scenario;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Reads at a read replica whose streams overflowed, and whose catch-up has not ended. */
+class LostStreamReadTest {
+  private static final int READ_REPLICA = 3;
+  private static final int STREAM_BUFFER_BYTES = 64 << 10;
+
+  private final ScriptedShard shard;
+
+  LostStreamReadTest() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(12, 70, 62);
+    scenario.streamBufferBytes = STREAM_BUFFER_BYTES;
+    scenario.addReadReplica(0);
+    shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+  }
+
+  @Test
+  void readDoesNotWaitForAPendingEntryBelowTheVisibleRow() {
+    loseStreamsAfterOneVote();
+    long version = shard.writeKey(0, new byte[1]);
+
+    assertThat(shard.awaitSuccess(startReadAfterHealing()).row.version).isEqualTo(version);
+  }
+
+  private void loseStreamsAfterOneVote() {
+    shard.pauseCatchUp(READ_REPLICA, 10_000);
+    var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
+    shard.runUntil(
+        () -> "1".equals(shard.getReplica(READ_REPLICA).describeStatus().get("pending_entries")));
+    shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
+  }
+
+  private CompletableFuture<ReadResult> startReadAfterHealing() {
+    shard.writeKey(1, new byte[2 * STREAM_BUFFER_BYTES]);
+    shard.runFor(200);
+    shard.changeLinksTo(READ_REPLICA, link -> link.cutCount--);
+    shard.runFor(200);
+    return shard.startRead(READ_REPLICA, 0, Runnable::run);
+  }
+}
