@@ -74,15 +74,21 @@ public final class DiskCopyCheck {
     }
   }
 
+  /** A purge bound stands for a missing row only if it covers a delete from {@code version} on. */
   private boolean holdsVersion(Disk disk, int keyIndex, long version) {
     boolean isPurgeBound = Versions.isPurgeBound(version);
-    if (isPurgeBound
-        ? disk.getPurgeState().bound() >= version
-        : disk.holdsVersion(keyIndex, version)) {
+    if (!isPurgeBound && disk.holdsVersion(keyIndex, version)) {
       return true;
     }
-    return (isPurgeBound || !disk.hasRow(keyIndex))
-        && disk.getInheritedPurgeBound(shard.getKeySpace().getSlot(keyIndex)) >= version;
+    long bound =
+        Math.max(
+            disk.getPurgeState().bound(),
+            disk.getInheritedPurgeBound(shard.getKeySpace().getSlot(keyIndex)));
+    return isPurgeBound
+        ? bound >= version
+        : !disk.hasRow(keyIndex)
+            && shard.getCluster().getCommittedDeletes().findHighestVersion(keyIndex, bound)
+                >= version;
   }
 
   private static String formatMask(int nodeMask) {

@@ -10,6 +10,7 @@ import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScheduledMove;
+import dev.currant.simulation.storage.CommittedDeletes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ public final class Cluster {
   private final Network network;
   private final List<Shard> shards = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
+  private final CommittedDeletes committedDeletes = new CommittedDeletes();
   private final Set<Step> reachedSteps = new HashSet<>();
   private final Map<Node, Step> stepsByNode = new HashMap<>();
   private final BitSet secondShardSlots = new BitSet();
@@ -57,6 +59,10 @@ public final class Cluster {
 
   public List<Shard> getShards() {
     return shards;
+  }
+
+  public CommittedDeletes getCommittedDeletes() {
+    return committedDeletes;
   }
 
   public List<Node> listNodes() {

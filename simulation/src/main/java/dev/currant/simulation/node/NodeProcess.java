@@ -53,7 +53,12 @@ public final class NodeProcess {
     catchUpThread = scheduler.createThread(0, () -> {});
     storage =
         new SimulatedStorage(
-            context, scheduler, scenario.storageProfile, node.getDiskConditions(), node.getDisk());
+            context,
+            scheduler,
+            scenario.storageProfile,
+            node.getDiskConditions(),
+            node.getDisk(),
+            shard.getCluster().getCommittedDeletes());
     for (Node peer : shard.getNodes()) {
       peerSockets.add(packet -> deliverPacket(peer, packet));
     }

@@ -134,13 +134,9 @@ public final class Disk {
     return entries;
   }
 
-  /**
-   * Returns whether recovery would find this version, a higher one that is committed, or a purge
-   * bound above it.
-   */
+  /** Returns whether recovery would find this version, or a higher one that is committed. */
   public boolean holdsVersion(int keyIndex, long version) {
     return committedRows.getVersion(keyIndex) >= version
-        || (committedRows.getRow(keyIndex) == null && purgeState.bound() >= version)
         || pendingEntries.containsKey(new EntryId(keyIndex, version));
   }
 

@@ -19,6 +19,7 @@ public final class SimulatedStorage implements ReplicaLog {
   private final StorageProfile profile;
   private final DiskConditions conditions;
   private final Disk disk;
+  private final CommittedDeletes committedDeletes;
   private final SimulatedThread ioThread;
   private final SimulatedRowStore rowStore;
   private final SlotCopies slotCopies;
@@ -33,12 +34,14 @@ public final class SimulatedStorage implements ReplicaLog {
       ProcessScheduler scheduler,
       StorageProfile profile,
       DiskConditions conditions,
-      Disk disk) {
+      Disk disk,
+      CommittedDeletes committedDeletes) {
     this.context = context;
     this.scheduler = scheduler;
     this.profile = profile;
     this.conditions = conditions;
     this.disk = disk;
+    this.committedDeletes = committedDeletes;
     this.ioThread = scheduler.createThread(0, () -> {});
     this.slotCopies = new SlotCopies(disk.getManifest(), this::writeManifest, this::executeOnDisk);
     this.rowStore =
@@ -61,6 +64,7 @@ public final class SimulatedStorage implements ReplicaLog {
   }
 
   private void persistBatch(LogBatch batch) {
+    committedDeletes.recordBatch(batch);
     // Recovery skips a logged row that is obsolete under the stored manifest and the later control
     // rows.
     disk.persistBatch(
