@@ -1,0 +1,31 @@
+package dev.currant.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.simulation.scenario.Scenario;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The scenarios of seeds that missed the availability limit. A run can pass by chance, so the
+ * causes have scripted tests too. {@code -Dscenario.runCount=N} runs each with N run seeds.
+ */
+class RecordedScenarioTest {
+  @ParameterizedTest
+  @CsvSource({
+    "852, 852, 1",
+    "46014748, 1, 5",
+    "7003547, 7003547, 1",
+    "7004845, 7004845, 1",
+    "7009399, 7009399, 1",
+    "7010132, 7010132, 1"
+  })
+  void scenarioKeepsEveryPromise(long recordedSeed, long firstRunSeed, int runCount) {
+    for (int index = 0; index < Integer.getInteger("scenario.runCount", runCount); index++) {
+      Scenario scenario = RecordedScenarios.loadScenario(recordedSeed, firstRunSeed + index);
+      assertThat(Simulation.runScenario(scenario, null).violations())
+          .as("run seed %d", scenario.seed)
+          .isEmpty();
+    }
+  }
+}
