@@ -36,6 +36,15 @@ final class ScanOrderTest {
   }
 
   @Test
+  void scanForAnotherTypeIsEmptyAtEveryShard() throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 2, Map.of()).startAllNodes();
+        TestClient client = cluster.connectTo("a1")) {
+      assertThat(client.runCommand("SCAN", "0", "TYPE", "hash")).isEqualTo(List.of("0", List.of()));
+    }
+  }
+
+  @Test
   void readReplicaSendsPlainScansToTheVoter() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, List.of("a"), 1, Map.of())) {
       String readReplicaId = cluster.addReadReplica("a0");

@@ -23,12 +23,16 @@ public final class AbandonmentDetector {
   /** The writes of a pipeline share one system call. */
   private static final long CHECK_INTERVAL_NANOS = 100_000;
 
+  /** After a faster reply, the event of a half-close is handled well within a client's timeout. */
+  private static final long SLOW_REPLY_NANOS = 5_000_000;
+
   private final Channel channel;
   private long lastCheckNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
   private long inputNanos;
   private long gapBeforeInputNanos;
   private long resumeNanos = lastCheckNanos - MAX_PAUSED_WAIT_NANOS;
   private boolean inputDelayed;
+  private boolean awaitsFirstReply;
   private boolean encrypted;
   private boolean inputEnded;
   private boolean abandoned;
@@ -44,6 +48,7 @@ public final class AbandonmentDetector {
   /** Notes a read of command bytes, which followed {@code gapNanos} without a poll. */
   void observeInput(long nowNanos, long gapNanos) {
     inputNanos = nowNanos;
+    awaitsFirstReply = true;
     gapBeforeInputNanos = gapNanos;
     inputDelayed =
         Math.min(gapNanos, nowNanos - resumeNanos) >= MAX_PAUSED_WAIT_NANOS
@@ -72,6 +77,17 @@ public final class AbandonmentDetector {
       checkSocket();
     }
     return abandoned || !channel.isActive();
+  }
+
+  /**
+   * The client's acknowledgement of a reply would make an earlier half-close look like a timeout.
+   */
+  void prepareSend(boolean hasWaitingInput) {
+    boolean isSlowReply = awaitsFirstReply && System.nanoTime() - inputNanos >= SLOW_REPLY_NANOS;
+    awaitsFirstReply = false;
+    if (!inputEnded && (hasWaitingInput || isSlowReply)) {
+      checkSocket();
+    }
   }
 
   /** Call it at the end of the input, before acknowledgements of replies hide the FIN's time. */

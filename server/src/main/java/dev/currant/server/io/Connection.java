@@ -58,7 +58,9 @@ public final class Connection {
     this.thread = thread;
     this.writer = thread.getWriter();
     this.backlog = new InputBacklog(thread.resources.bufferBudget);
-    this.output = new SocketOutput(channel, thread, this::observeProgress, this::evictConnection);
+    this.output =
+        new SocketOutput(
+            channel, thread, this::prepareSend, this::observeProgress, this::evictConnection);
     this.flushes = new FlushScheduler(channel, this::flushReplies);
     this.replies =
         new ReplyQueue(
@@ -374,6 +376,10 @@ public final class Connection {
         lastProgressNanos = lastReadNanos;
       }
     }
+  }
+
+  private void prepareSend() {
+    abandonmentDetector.prepareSend(/* hasWaitingInput= */ paused || hasLaterInput);
   }
 
   private void observeProgress() {

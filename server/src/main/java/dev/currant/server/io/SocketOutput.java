@@ -20,6 +20,7 @@ final class SocketOutput {
   private final Channel channel;
   private final Semaphore largeSendQueues;
   private final MemoryBudget budget;
+  private final Runnable beforeSendListener;
   private final Runnable progressListener;
   private final Runnable overflowListener;
   private final DirectIo directIo;
@@ -30,11 +31,16 @@ final class SocketOutput {
   private long totalBytes;
 
   SocketOutput(
-      Channel channel, IoThread thread, Runnable progressListener, Runnable overflowListener) {
+      Channel channel,
+      IoThread thread,
+      Runnable beforeSendListener,
+      Runnable progressListener,
+      Runnable overflowListener) {
     this.channel = channel;
     this.budget = thread.resources.bufferBudget;
     this.directIo = thread.directIo;
     this.largeSendQueues = thread.resources.largeSendQueues;
+    this.beforeSendListener = beforeSendListener;
     this.overflowListener = overflowListener;
     this.progressListener = progressListener;
   }
@@ -69,6 +75,9 @@ final class SocketOutput {
   void sendBytes(RespWriter writer) {
     int size = writer.getSize();
     totalBytes += size;
+    if (size > 0) {
+      beforeSendListener.run();
+    }
     if (size > 0 && sendQueued) {
       directIo.flushSends();
     }

@@ -61,7 +61,8 @@ final class KeyLane {
       return false;
     }
     running.remove();
-    first.outcome = first.write || outcome.isFailure() ? outcome : raiseToNewestRead(outcome);
+    first.outcome =
+        first.write || outcome.isFailure() ? outcome : raiseToNewestRead(first, outcome);
     first.request.finishOperation();
     if (running.isEmpty() && !waiting.isEmpty()) {
       // The next operation must start after this one has ended.
@@ -72,12 +73,15 @@ final class KeyLane {
   }
 
   /** A newer version is stale in no more cases, so the read keeps its confidence and path. */
-  private Outcome raiseToNewestRead(Outcome outcome) {
+  private Outcome raiseToNewestRead(Operation read, Outcome outcome) {
     if (newestRead == null || outcome.version >= newestRead.version) {
       newestRead = outcome;
       return outcome;
     }
-    return newestRead.copyWithConfidence(outcome.confidenceBillionths, outcome.path);
+    Outcome raised = newestRead.copyWithConfidence(outcome.confidenceBillionths, outcome.path);
+    return read.request.needsValues()
+        ? read.request.admitOutcome(raised, Math.max(read.preallocatedBytes, outcome.valueLength))
+        : raised;
   }
 
   private boolean startNextOperation() {

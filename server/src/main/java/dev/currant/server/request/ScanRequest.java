@@ -61,6 +61,15 @@ public final class ScanRequest extends ShardPageRequest {
     return query.pattern().length + (long) ESTIMATED_KEY_BYTES * query.rowLimit() + valueBytes;
   }
 
+  @Override
+  protected void startRequest() {
+    if (query.cursor() == END_CURSOR) {
+      completePage(new Page(0, List.of()));
+    } else {
+      super.startRequest();
+    }
+  }
+
   /** Only a current replica knows its shard's slots, so a scan of those always passes the gate. */
   @Override
   boolean canReadLocally(LocalReplicaView replica) {
