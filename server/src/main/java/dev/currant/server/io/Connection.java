@@ -195,8 +195,8 @@ public final class Connection {
       markSocketEmptied(nowNanos);
     }
     diskSlow = (paused || diskSlow) && handler.isDiskSlow();
-    if (paused) {
-      // Other connections may have released the shared budgets.
+    if (paused || replies.hasOmittedValues()) {
+      // Other connections may have released the shared budgets, or a deadline may have passed.
       flushes.scheduleFlush();
     }
     if (!output.isEmpty() || (paused ? backlog.isLarge() : backlog.exceedsAllowance())) {

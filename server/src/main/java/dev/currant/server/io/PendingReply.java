@@ -15,6 +15,7 @@ public abstract class PendingReply {
   long chargedBytes;
   long reservedValueBytes;
   long reservedForwardedBytes;
+  int reservedShardIndex;
   long queuedNanos;
   boolean tagged;
   boolean resp3;
@@ -87,8 +88,8 @@ public abstract class PendingReply {
   }
 
   /** Must not wait for the reply's completion, which can depend on an earlier reply's fetch. */
-  protected final void endValueFetch() {
-    queue.endValueFetch(this);
+  protected final void endValueFetch(boolean failed) {
+    queue.endValueFetch(this, failed);
   }
 
   /** Returns the total length of the values that {@link #fetchValues} would fetch. */
@@ -99,6 +100,16 @@ public abstract class PendingReply {
   /** Returns the part of {@link #getOmittedValueBytes} that other nodes would send. */
   protected long getForwardedValueBytes() {
     return 0;
+  }
+
+  /** Returns a shard that would send some of {@link #getForwardedValueBytes}. */
+  protected int getForwardedShardIndex() {
+    return 0;
+  }
+
+  /** Returns true if the reply has waited too long, so that {@link #fetchValues} fails it. */
+  protected boolean tryAbandonFetch(boolean isShardFailing) {
+    return false;
   }
 
   /** If {@code discarded}, the connection has closed, and the request must end without them. */

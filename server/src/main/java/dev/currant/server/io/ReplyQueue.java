@@ -237,8 +237,8 @@ public final class ReplyQueue {
     flushRequester.run();
   }
 
-  void endValueFetch(PendingReply reply) {
-    valueWindow.endFetch(reply);
+  void endValueFetch(PendingReply reply, boolean failed) {
+    valueWindow.endFetch(reply, failed);
   }
 
   boolean hasOmittedValues() {

@@ -54,9 +54,14 @@ final class ValueWindow {
       reply = waitingReplies.getFirst();
     }
     long forwardedBytes = reply.getForwardedValueBytes();
-    if (!forwardedWindow.tryReserveBytes(forwardedBytes, flushRequester)) {
-      return null;
+    int shardIndex = reply.getForwardedShardIndex();
+    if (!forwardedWindow.tryReserveBytes(shardIndex, forwardedBytes, flushRequester)) {
+      if (!reply.tryAbandonFetch(forwardedWindow.isFailing(shardIndex))) {
+        return null;
+      }
+      forwardedBytes = 0;
     }
+    reply.reservedShardIndex = shardIndex;
     waitingReplies.remove(reply);
     reply.reservedForwardedBytes = forwardedBytes;
     reply.reservedValueBytes = reply.getOmittedValueBytes();
@@ -64,8 +69,8 @@ final class ValueWindow {
     return reply;
   }
 
-  void endFetch(PendingReply reply) {
-    forwardedWindow.releaseBytes(reply.reservedForwardedBytes);
+  void endFetch(PendingReply reply, boolean failed) {
+    forwardedWindow.releaseBytes(reply.reservedShardIndex, reply.reservedForwardedBytes, failed);
     reply.reservedForwardedBytes = 0;
   }
 

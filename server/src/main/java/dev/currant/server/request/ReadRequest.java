@@ -22,10 +22,13 @@ public final class ReadRequest extends KeyRequest {
   /** A waiting read copies a value of up to this size at once; it is about the read's own size. */
   private static final int MAX_EAGER_VALUE_BYTES = 1024;
 
+  private final Dispatcher dispatcher;
   private final ReadFormat format;
   private final List<Operation> readsWithoutValues = new ArrayList<>();
   private long omittedValueBytes;
   private long forwardedValueBytes;
+  private int forwardedShardIndex;
+  private boolean fetchAbandoned;
   private int unansweredCount;
   private byte[] encodedItems = {};
   private int itemTotal;
@@ -38,6 +41,7 @@ public final class ReadRequest extends KeyRequest {
       RequestSettings settings,
       ReadFormat format) {
     super(queue, dispatcher, order, settings);
+    this.dispatcher = dispatcher;
     this.format = format;
     this.settings.options.maxValueBytes = format.hasValues() ? MAX_EAGER_VALUE_BYTES : 0;
   }
@@ -79,12 +83,15 @@ public final class ReadRequest extends KeyRequest {
     if (deferred) {
       operation.preallocatedBytes = outcome.valueLength;
       omittedValueBytes += outcome.valueLength;
-      forwardedValueBytes += operation.forwarded ? outcome.valueLength : 0;
+      if (operation.forwarded) {
+        forwardedValueBytes += outcome.valueLength;
+        forwardedShardIndex = dispatcher.getShardIndex(operation.slot);
+      }
       readsWithoutValues.add(operation);
     }
     // A request that still waited at the gate would keep others out of the window.
     if (--unansweredCount == 0) {
-      endValueFetch();
+      endValueFetch(outcome.isFailure());
       if (!readsWithoutValues.isEmpty()) {
         awaitValueWindow();
       }
@@ -103,16 +110,27 @@ public final class ReadRequest extends KeyRequest {
   }
 
   @Override
+  protected int getForwardedShardIndex() {
+    return forwardedShardIndex;
+  }
+
+  /** The default deadline does not count a wait behind fetches that succeed. */
+  @Override
+  protected boolean tryAbandonFetch(boolean isShardFailing) {
+    fetchAbandoned =
+        (settings.explicitDeadline || isShardFailing)
+            && readsWithoutValues.getFirst().deadlineNanos - System.nanoTime() <= 0;
+    return fetchAbandoned;
+  }
+
+  @Override
   protected void fetchValues(boolean discarded) {
+    boolean abandoned = discarded || fetchAbandoned || tryAbandonFetch(/* isShardFailing= */ false);
     List<Operation> reads = List.copyOf(readsWithoutValues);
     readsWithoutValues.clear();
     omittedValueBytes = 0;
     forwardedValueBytes = 0;
     unansweredCount = reads.size();
-    boolean abandoned =
-        discarded
-            || (settings.explicitDeadline
-                && reads.getFirst().deadlineNanos - System.nanoTime() <= 0);
     for (Operation read : reads) {
       Outcome failure =
           abandoned

@@ -12,11 +12,13 @@ class ReplyQueueTest {
   private static final long FUTURE_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final List<String> flushRequests = new ArrayList<>();
+  private final ForwardedValueWindow forwardedWindow =
+      new ForwardedValueWindow(new MemoryBudget(8 << 20));
   private final ReplyQueue queue =
       new ReplyQueue(
           new RespWriter(),
           new MemoryBudget(64 << 20),
-          new ForwardedValueWindow(new MemoryBudget(8 << 20)),
+          forwardedWindow,
           () -> flushRequests.add("immediate"),
           () -> flushRequests.add("deferred"),
           (_, _) -> {});
@@ -66,6 +68,19 @@ class ReplyQueueTest {
     oldestRead.completeReply();
     assertThat(queue.writeNextReply()).isTrue();
     assertThat(queue.isFull(false)).isFalse();
+  }
+
+  @Test
+  void largeForwardedReplyDoesNotWaitForSmallOnes() {
+    assertThat(startFetch(/* shardIndex= */ 1, 10_000)).isTrue();
+    assertThat(startFetch(/* shardIndex= */ 1, 9 << 20)).isTrue();
+    assertThat(startFetch(/* shardIndex= */ 1, 10_000)).isFalse();
+    assertThat(startFetch(/* shardIndex= */ 2, 10_000)).as("of another shard").isTrue();
+  }
+
+  /** Returns whether a reply on a new connection may fetch its values. */
+  private boolean startFetch(int shardIndex, long byteCount) {
+    return forwardedWindow.tryReserveBytes(shardIndex, byteCount, () -> {});
   }
 
   private void completeRequest(boolean read, long ageNanos) {
