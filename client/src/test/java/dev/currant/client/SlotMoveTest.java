@@ -55,6 +55,17 @@ final class SlotMoveTest {
   }
 
   @Test
+  void newOwnerInheritsOnlyTheWritesThatWereAbandonedBeforeTheMove() throws Exception {
+    String beforeClock = abandonWrite(KEY);
+    changeShardCount(2);
+    abandonWrite("bar".getBytes(UTF_8));
+
+    var unused = client.deleteAsync(KEY, LONG_DEADLINE);
+
+    assertThat(node.takeCommand().getOption("AFTER")).isEqualTo(beforeClock);
+  }
+
+  @Test
   void readThatMustBeForwardedIsRepeatedWithoutLocal() throws Exception {
     CompletableFuture<ReadResult> read = client.getAsync(KEY, LONG_DEADLINE);
     Command first = node.takeCommand();
@@ -76,6 +87,14 @@ final class SlotMoveTest {
 
     assertThat(Long.parseLong(node.takeCommand().getOption("BEFORE")) - startClock)
         .isGreaterThan(TimeUnit.SECONDS.toNanos(25));
+  }
+
+  private String abandonWrite(byte[] key) throws Exception {
+    CompletableFuture<WriteResult> write = client.deleteAsync(key, RequestOptions.DEFAULT);
+    Command command = node.takeCommand();
+    command.replyError("UNKNOWN scripted");
+    write.handle((result, error) -> error).get();
+    return command.getOption("BEFORE");
   }
 
   private Command readKey(long version) throws Exception {

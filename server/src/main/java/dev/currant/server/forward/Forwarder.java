@@ -1,5 +1,6 @@
 package dev.currant.server.forward;
 
+import dev.currant.protocol.Slots;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class Forwarder {
   /** A removed shard keeps its router, without targets. */
   private final List<ShardRouter> routers = new CopyOnWriteArrayList<>();
 
+  private final AtomicLongArray afterClocksBySlot = new AtomicLongArray(Slots.SLOT_COUNT);
   private final List<EventLoop> eventLoops;
   private final @Nullable PeerTls tls;
   private volatile SlotRouting routing;
@@ -89,11 +92,19 @@ public final class Forwarder {
     return routers.get(shardIndex).writeFence;
   }
 
-  /** Orders one shard's later writes after those abandoned at another, which may not exist. */
-  public void inheritWriteFence(int shardIndex, int formerShardIndex) {
-    if (formerShardIndex < routers.size()) {
-      getWriteFence(shardIndex)
-          .recordAbandonedWrite(getWriteFence(formerShardIndex).getAfterClock());
+  /** Call it after the shard's fence has recorded an abandoned write of {@code slot}. */
+  public void recordAbandonedSlot(int shardIndex, int slot) {
+    afterClocksBySlot.accumulateAndGet(slot, getWriteFence(shardIndex).getAfterClock(), Math::max);
+  }
+
+  /**
+   * Orders one shard's later writes after the abandoned writes of {@code slot}, at any shard. A
+   * former owner's whole fence would not do: after the handoff, its clock can lead by any time.
+   */
+  public void inheritWriteFence(int shardIndex, int slot) {
+    long afterClock = afterClocksBySlot.get(slot);
+    if (afterClock != WriteFence.NO_AFTER_CLOCK) {
+      getWriteFence(shardIndex).recordAbandonedWrite(afterClock);
     }
   }
 

@@ -144,7 +144,10 @@ public final class BatchWriteRequest extends KeyRequest {
               dispatcher.beginPipeline();
               attemptRowsSingly();
             } else {
-              dispatcher.recordWriteFailure(code, Objects.requireNonNull(operation.coordinator));
+              for (int index = 0; index < rows.getRowCount(); index++) {
+                dispatcher.recordWriteFailure(
+                    code, Objects.requireNonNull(operation.coordinator), rows.getSlot(index));
+              }
               operation.completeOperation(Outcome.createFailure(code, message));
             }
           });

@@ -191,10 +191,11 @@ public final class Dispatcher {
   }
 
   /** Orders this node's later writes after a failed one that may still appear. Thread-safe. */
-  void recordWriteFailure(ErrorCode code, LocalReplicaView coordinator) {
+  void recordWriteFailure(ErrorCode code, LocalReplicaView coordinator, int slot) {
     if (code == ErrorCode.UNKNOWN) {
       long lastClock = coordinator.instance().replica().getSessionClock();
       writeFence.recordAbandonedWrite((lastClock | Versions.REPLICA_INDEX_MASK) + 1);
+      forwarder.recordAbandonedSlot(shardIndex, slot);
     }
   }
 
@@ -295,7 +296,7 @@ public final class Dispatcher {
   private void inheritWriteFence(int slot) {
     SlotMap map = getSlotMap();
     if (map.getEpoch(slot) > 0) {
-      forwarder.inheritWriteFence(map.getOwner(slot), map.getPreviousOwner(slot));
+      forwarder.inheritWriteFence(map.getOwner(slot), slot);
     }
   }
 
@@ -355,6 +356,9 @@ public final class Dispatcher {
           targetShardIndex,
           operation,
           outcome -> {
+            if (outcome.errorCode == ErrorCode.UNKNOWN) {
+              forwarder.recordAbandonedSlot(targetShardIndex, operation.slot);
+            }
             replyListener.run();
             receiveOutcome(operation, outcome);
           });
@@ -479,7 +483,7 @@ public final class Dispatcher {
 
     @Override
     public void onFailure(ErrorCode code, String message) {
-      recordWriteFailure(code, replica);
+      recordWriteFailure(code, replica, operation.slot);
       executeTask(
           () -> {
             handoffQueue.recordOutcome(operation, code == ErrorCode.UNKNOWN);

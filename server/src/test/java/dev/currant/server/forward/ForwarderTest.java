@@ -49,6 +49,19 @@ final class ForwarderTest {
     far.close();
   }
 
+  @Test
+  void shardInheritsOnlyTheAbandonedWritesOfTheMovedSlot() {
+    int movedSlot = 7;
+    forwarder.getWriteFence(0).recordAbandonedWrite(100);
+    forwarder.recordAbandonedSlot(0, movedSlot);
+    forwarder.getWriteFence(0).recordAbandonedWrite(200);
+    forwarder.recordAbandonedSlot(0, movedSlot + 1);
+
+    forwarder.inheritWriteFence(1, movedSlot);
+
+    assertThat(forwarder.getWriteFence(1).getAfterClock()).isEqualTo(100);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"REFUSE", "ISOLATED", "FROZEN", "DISCONNECT"})
   void readFailsOverToAnotherRegion(Mode fault) {

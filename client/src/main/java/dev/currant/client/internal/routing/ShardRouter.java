@@ -21,6 +21,7 @@ import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
@@ -463,6 +464,7 @@ public final class ShardRouter {
         return;
       }
       writeFence.recordAbandonedWrite(request.beforeClock);
+      Objects.requireNonNull(request.routes).recordAbandonedWrite(this);
     }
     finishRequest(request, error);
   }

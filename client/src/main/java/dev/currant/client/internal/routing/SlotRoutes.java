@@ -5,6 +5,7 @@ import dev.currant.protocol.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The router of each slot under one slot map. A request keeps its router when the map changes,
@@ -20,6 +21,9 @@ public final class SlotRoutes {
   private final Topology topology;
   private final AtomicIntegerArray activeWriteCounts = new AtomicIntegerArray(Slots.SLOT_COUNT);
 
+  /** By shard index, the highest {@code BEFORE} of the abandoned writes that took these routes. */
+  private final AtomicLongArray afterClocks;
+
   /** The earlier routes that may still have active writes. */
   private volatile List<SlotRoutes> predecessors = List.of();
 
@@ -29,6 +33,7 @@ public final class SlotRoutes {
     this.topology = topology;
     this.routers = List.copyOf(routers);
     this.generation = generation;
+    this.afterClocks = new AtomicLongArray(routers.size());
   }
 
   public ShardRouter findRouter(byte[] key) {
@@ -51,6 +56,11 @@ public final class SlotRoutes {
 
   public void finishWrite(int slot) {
     activeWriteCounts.decrementAndGet(slot);
+  }
+
+  /** Call it after the fence of {@code router} has recorded a write that took these routes. */
+  void recordAbandonedWrite(ShardRouter router) {
+    afterClocks.accumulateAndGet(router.shardIndex, router.writeFence.getAfterClock(), Math::max);
   }
 
   boolean isReplaced() {
@@ -85,7 +95,7 @@ public final class SlotRoutes {
     for (SlotRoutes earlier : predecessors) {
       getRouter(slot)
           .writeFence
-          .recordAbandonedWrite(earlier.getRouter(slot).writeFence.getAfterClock());
+          .recordAbandonedWrite(earlier.afterClocks.get(earlier.getRouter(slot).shardIndex));
     }
   }
 
