@@ -23,12 +23,6 @@ were undone, with exit code 0.
 
 These were rejected by reasoning, and not built.
 
-**What remains.** The read and the resend are not atomic, and a leaderless store has no conditional write. A live write between them loses to the resend. The row had not
-appeared before the read, so this is the order of any concurrent write. Only if an absent voter alone holds the first attempt, and returns within that
-interval, can a client see the row, write its key, and still lose. To keep the interval short, each batch of 2,048 resends is confirmed before the next is read.
-`reproductions/resend_races_with_live_write.py` writes a third of the reserved keys while they are settled: 435 and 394 of 21,200 writes lost to a resend, and 0 of 30,000 that preceded the run.
-No change of the importer can close the interval. A version check at the coordinator would shrink it to the writes that are unacknowledged at the stamp. That is a new kind of write, and was not built.
-
 **Tests.** `ImporterTest`: `keepsLiveWriteAlthoughLaterRowsGotHigherVersions`, `rerunKeepsLiveWriteThatEqualsAnEarlierRowOfItsKey` and
 `rerunWritesNothingBeforeTheInterruptedAttemptsExpire`. The tester's case now undoes 0 of 1,414 changes. The promise check kills the import's node a second time,
 since its first kill now falls into the wait.
@@ -38,3 +32,33 @@ usable bound, and gets an error (`CheckpointFileTest.refusesTheCheckpointOfAnEar
 
 2 million rows of 16 + 50 bytes into one shard took 8.0, 7.6, 7.1 and 6.9 s, against 8.5 (cold nodes), 4.9, 5.4 and 4.9 s with the tool of 9bc03b84. The runs alternated on
 a shared machine at a load average of 29 to 32. Segments, the digest of bug 20 and the header check of bug 39 were not timed apart.
+
+## The race between the read and the resend
+
+After that fix, a write between the read and the resend still lost. `reproductions/resend_races_with_live_write.py` writes a third of the reserved keys while they are settled:
+435 and 394 of 21,200 writes were replaced. The first verdict, that a leaderless store has no conditional write, was too broad: a resend need not win, it must only not replace.
+
+**Fix.** A resend has `MAXVERSION`: its segment's bound, or the purge bound that the read returned. The coordinator stamps it, keeps it out of the log, and reads the key by quorum one second after
+every coordinator has passed the stamp (`ConditionalWrites`). A write with a higher stamp wins anyway. One with a lower stamp and the default deadline has been acknowledged by then, or never will be.
+After a refusal the importer reads the key again.
+
+| Option | Verdict, by reasoning |
+| --- | --- |
+| Compare at the coordinator, and then stamp | Misses every write that is in flight in another region. |
+| Stamp, and compare at once | The same for the lower stamps. `ConditionalWriteTest` shows it with a delay of 0. |
+| The client reserves a version, reads, and writes with it | The same, and a client would answer for the uniqueness of versions. |
+| A second range of low versions, as for backfills | Cannot replace an old value, and ends at the first purge. |
+| Ask all N voters for their stamped writes | An import could not finish with one dead node. |
+
+A held write commits late with an old stamp, as one does behind a slow disk. It is refused if a purge or a slot move has passed it. A patched simulation that sent a fifth of its single writes
+this way passed 600 seeds.
+
+**Tests.** `ConditionalWriteTest`, `ImporterTest.resendKeepsWriteThatFollowsTheReadOfItsKey` and `MigrationEndToEndTest.conditionalWriteReplacesNoVersionAboveItsMaximum`. The script now loses 0 of 26,000 writes.
+With writers at every voter, none was lost either: of 29,820 beside an import on two shards, 28,170 beside a `delete` whose node was killed, and 13,830 beside a backfill with read replicas and cuts of 0.6 s.
+
+**Cost.** A new option and a method of `BulkWriter`; the new tool cannot resend to older nodes. Resends go singly, take a second longer and need a second quorum read, but no longer wait for each other.
+Settling 60,000 rows took 13 to 14 s after the wait of 20 s, on a shared machine.
+
+**What remains.** A write that was stamped before the resend, has reached no voter of the read's quorum a second later, and is still acknowledged. That takes a longer deadline than the default and a fault
+at its coordinator. The resend's coordinator cannot tell that voter from a dead one, so it would have to wait out the longest deadline, 60 s, which is also the limit of its own.
+Such a write never follows a read of the imported row, since the check would find that row. `ConditionalWriteTest.expectedFailureReplacesALowerVersionThatIsDelayedPastTheCheck` shows it.

@@ -1,4 +1,4 @@
-"""A resumed import reads a key and then resends its row, which replaces a write between the two.
+"""A resumed import reads a key and then resends its row, which must not replace a write between the two.
 
 An import is killed and resumed. While it settles its reserved rows, a client writes some of their keys once.
 --control makes those writes before the second run.

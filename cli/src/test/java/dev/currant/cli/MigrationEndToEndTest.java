@@ -4,6 +4,7 @@ import static dev.currant.cli.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.client.BulkWriter;
 import dev.currant.client.Change;
 import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantClient;
@@ -117,6 +118,28 @@ class MigrationEndToEndTest {
     }
     assertThat(cluster.sendRequest("a", "a0", "CDEL key BACKFILL"))
         .startsWith("-ERR a delete cannot");
+  }
+
+  @Test
+  void conditionalWriteReplacesNoVersionAboveItsMaximum() throws Exception {
+    // Each shard stores one of the keys, so one of the commands is forwarded.
+    for (String key : List.of("{a}conditional", "{b}conditional")) {
+      long version = client.set(key, "live", OPTIONS).version();
+      String command = "CSET %s conditional DEADLINE 20000 MAXVERSION %d";
+      List<String> errors = new ArrayList<>();
+      try (BulkWriter writer =
+          client.createBulkWriter((_, _, _, error) -> errors.add(error.getMessage()))) {
+        writer.setMaxReplacedVersion(version - 1);
+        writer.deleteRow(SafeEncoder.encode(key));
+      }
+      assertThat(cluster.sendRequest("a", "a0", command.formatted(key, version - 1)))
+          .startsWith("-");
+      assertThat(client.get(key, OPTIONS).getValueAsString()).isEqualTo("live");
+      assertThat(errors).singleElement().asString().contains("above MAXVERSION");
+
+      cluster.requestUntilAnswered("a", command.formatted(key, version));
+      assertThat(client.get(key, OPTIONS).getValueAsString()).isEqualTo("conditional");
+    }
   }
 
   @Test

@@ -37,6 +37,13 @@ public interface BulkWriter extends AutoCloseable {
   /** As {@link #writeRow}, but deletes the key. A failure is reported with an empty value. */
   void deleteRow(byte[] key) throws InterruptedException;
 
+  /**
+   * Sends the rows that follow with {@code MAXVERSION}: one whose key has a higher version than
+   * {@code version} is reported with {@code ERR}. Each takes a second longer. {@link
+   * Long#MAX_VALUE}, the default, sets no condition. See docs/commands.md.
+   */
+  void setMaxReplacedVersion(long version);
+
   /** Blocks until every row so far is committed or reported. */
   void flushRows() throws InterruptedException;
 

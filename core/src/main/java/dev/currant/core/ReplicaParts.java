@@ -95,7 +95,16 @@ final class ReplicaParts {
     reads = new ReadCoordinator(local, peers, table, gate, quorumReads);
     readers = new ReaderFactory(local, table, gate, reads, estimator);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
-    writes = new WriteCoordinator(local, peers, table, commit, hold, replicator, bulkPacer);
+    writes =
+        new WriteCoordinator(
+            local,
+            peers,
+            table,
+            commit,
+            hold,
+            replicator,
+            bulkPacer,
+            readers.createReader(local::executeUnlessStopped));
     heartbeats = new HeartbeatPolicy(local, peers, readers, bulkPacer);
   }
 }

@@ -10,6 +10,9 @@ public final class Versions {
   /** The version of a key that was never written. */
   public static final long NEVER_WRITTEN = 0;
 
+  /** No key has a higher version, so a write with this {@code MAXVERSION} is unconditional. */
+  public static final long MAX_VERSION = Long.MAX_VALUE;
+
   public static final long REPLICA_INDEX_MASK = 7;
 
   /**

@@ -5,6 +5,7 @@ import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import dev.currant.transfer.format.Cells;
@@ -77,7 +78,7 @@ final class RowSender {
 
   /** Sends a row for the first time. */
   void sendRow(Row row) throws IOException, InterruptedException {
-    startAttempt(row);
+    startAttempt(row, Versions.MAX_VERSION);
     if (!unknownRows.isEmpty() || refusal != null) {
       flushRows();
     }
@@ -89,7 +90,7 @@ final class RowSender {
     unknownRows.add(row);
     unknownBytes += row.getSizeBytes();
     if (unknownRows.size() >= READ_BATCH_ROW_COUNT || unknownBytes >= RowReader.MAX_BATCH_BYTES) {
-      flushRows();
+      settleUnknownRows();
     }
   }
 
@@ -102,6 +103,7 @@ final class RowSender {
             "%d rows are unconfirmed after %d attempts".formatted(unknownRows.size(), round + 1));
       }
       settleUnknownRows();
+      flushWriter();
     }
   }
 
@@ -148,23 +150,33 @@ final class RowSender {
       List<Row> batch = rows.subList(start, Math.min(rows.size(), start + READ_BATCH_ROW_COUNT));
       List<ReadResult> results = reader.readKeysByQuorum(batch);
       for (int index = 0; index < batch.size(); index++) {
-        if (requiresWrite(batch.get(index), results.get(index))) {
-          startAttempt(batch.get(index));
-        }
+        settleRow(batch.get(index), results.get(index));
       }
-      // A row that queued behind earlier batches would be written long after its key was read.
-      flushWriter();
+      if (refusal != null) {
+        flushWriter();
+      }
+    }
+  }
+
+  /** The coordinator repeats the comparison, for the writes that follow {@code current}. */
+  private void settleRow(Row row, ReadResult current) throws InterruptedException {
+    long bound = versionBounds.floorEntry(Slots.computeSlot(row.key())).getValue();
+    if (requiresWrite(row, current, bound)) {
+      long maxVersion = mode == WriteMode.BACKFILL ? Versions.computeBackfillVersion(bound) : bound;
+      startAttempt(row, Math.max(maxVersion, current.getVersion()));
     }
   }
 
   /** Decides on a row that may have been sent in this segment, and counts it if it is left out. */
-  private boolean requiresWrite(Row row, ReadResult current) {
+  private boolean requiresWrite(Row row, ReadResult current, long bound) {
     long version = current.getVersion();
-    long bound = versionBounds.floorEntry(Slots.computeSlot(row.key())).getValue();
     // A backfilled value proves that no ordinary write or delete of its key is committed.
     if (Versions.getStamp(version) <= bound
         || (Versions.isBackfill(version) && mode != WriteMode.BACKFILL)) {
-      return true;
+      // A backfill would lose to an ordinary write or delete of any age.
+      return mode != WriteMode.BACKFILL
+          || !Versions.isWritten(version)
+          || Versions.isBackfill(version);
     }
     if (Versions.isPurgeBound(version)) {
       return requiresWriteAfterPurge(row);
@@ -193,7 +205,8 @@ final class RowSender {
     };
   }
 
-  private void startAttempt(Row row) throws InterruptedException {
+  private void startAttempt(Row row, long maxReplacedVersion) throws InterruptedException {
+    writer.setMaxReplacedVersion(maxReplacedVersion);
     switch (mode) {
       case REPLACE -> writer.writeRow(row.key(), row.value());
       case BACKFILL -> writer.backfillRow(row.key(), row.value());
@@ -208,6 +221,9 @@ final class RowSender {
     if (error.getCode() == ErrorCode.UNKNOWN) {
       unknownRows.add(new Row(key, value));
       recordUnconfirmedAttempt();
+    } else if (String.valueOf(error.getMessage()).contains(ErrorDetails.MAX_VERSION_EXCEEDED)) {
+      unknownRows.add(new Row(key, value));
+      possibleWriteCount--;
     } else {
       refusal = error;
       possibleWriteCount--;

@@ -7,8 +7,8 @@
  *
  * <p>One rule settles every row that may have been sent, whether it got {@code UNKNOWN} or an
  * interrupted run had reserved it: wait until no node accepts the earlier attempt, read the key by
- * quorum, and write the row only if the key's stamp is at most the bound. See
- * journal/bug-12-import-resends-committed-row.md.
+ * quorum, and write the row only if the key's stamp is at most the bound. The coordinator repeats
+ * that comparison after it has stamped the row. See journal/bug-12-import-resends-committed-row.md.
  *
  * <p>An import that resumes skips the rows that its checkpoint confirms, settles the rest of that
  * segment up to the reserved count, and writes the rows after them.

@@ -247,6 +247,25 @@ class ImporterTest {
     assertThat(node.getValue("b")).isEqualTo("b1");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void resendKeepsWriteThatFollowsTheReadOfItsKey(WriteMode writeMode) throws Exception {
+    mode = writeMode;
+    writeDeadline = Duration.ZERO;
+    checkpoint.writeCheckpoint(0, 0, 1, new TreeMap<>(Map.of(0, node.setValue("b", "b1"))));
+    node.outcomes =
+        _ -> {
+          long _ =
+              mode == WriteMode.BACKFILL
+                  ? node.backfillValue("a", "live")
+                  : node.setValue("a", "live");
+          return Outcome.COMMITTED;
+        };
+    Importer.Summary summary = importRows("a1");
+    assertThat(node.getValue("a")).isEqualTo("live");
+    assertThat(summary.supersededRowCount()).isEqualTo(1);
+  }
+
   /** The key "\0" is in slot 0, and so has a shard of its own. */
   private void connectToTwoShards(long firstSlotLeadNanos) {
     writeDeadline = Duration.ZERO;

@@ -3,6 +3,7 @@ package dev.currant.transfer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
 import java.io.IOException;
@@ -154,9 +155,7 @@ final class MockNode implements AutoCloseable {
                           discardsRows
                               ? "+0000000000000008\r\n"
                               : executeWrite(
-                                  command.get(2 * index),
-                                  command.get(2 * index + 1),
-                                  command.contains("BACKFILL")))
+                                  command.get(2 * index), command.get(2 * index + 1), command))
                   .collect(Collectors.joining())
               + token;
       case "CMDEL" ->
@@ -166,7 +165,7 @@ final class MockNode implements AutoCloseable {
               + command.stream()
                   .skip(2)
                   .limit(Long.parseLong(command.get(1)))
-                  .map(key -> executeWrite(key, null, false))
+                  .map(key -> executeWrite(key, null, command))
                   .collect(Collectors.joining())
               + token;
       case "CSCAN" ->
@@ -196,8 +195,14 @@ final class MockNode implements AutoCloseable {
         .formatted(firstSlot, lastSlot, nodeId, listener.getLocalPort());
   }
 
-  private String executeWrite(String key, String value, boolean isBackfill) {
+  private String executeWrite(String key, String value, List<String> command) {
+    boolean isBackfill = command.contains("BACKFILL");
     Outcome outcome = outcomes.apply(value);
+    int conditionIndex = command.indexOf("MAXVERSION");
+    if (conditionIndex >= 0
+        && getRow(key).version() > Long.parseLong(command.get(conditionIndex + 1))) {
+      return "-ERR " + ErrorDetails.MAX_VERSION_EXCEEDED + "\r\n";
+    }
     if (outcome == Outcome.COMMITTED) {
       return formatBulk(Versions.formatVersion(applyWrite(key, value, isBackfill)));
     }
@@ -217,8 +222,12 @@ final class MockNode implements AutoCloseable {
     return isBackfill ? backfillValue(key, value) : setValue(key, value);
   }
 
+  private Stored getRow(String key) {
+    return rows.getOrDefault(key, new Stored(null, purgeBound));
+  }
+
   private String formatItem(String key) {
-    Stored row = rows.getOrDefault(key, new Stored(null, purgeBound));
+    Stored row = getRow(key);
     return "*4\r\n"
         + formatBulk(row.value())
         + formatBulk(Versions.formatVersion(row.version()))

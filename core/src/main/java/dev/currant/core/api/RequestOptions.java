@@ -1,6 +1,7 @@
 package dev.currant.core.api;
 
 import dev.currant.core.spi.Row;
+import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
 
 /** The options of one read or write. Mutable for reuse; the replica copies what it keeps. */
@@ -49,6 +50,9 @@ public final class RequestOptions {
   /** A write is refused unless its version is below this clock. */
   public long beforeClock = WriteFence.NO_BEFORE_CLOCK;
 
+  /** A write is refused if its key has a higher version. A batch must keep the default. */
+  public long maxReplacedVersion = Versions.MAX_VERSION;
+
   /** See {@link Row#maxValueBytes}. For {@link ReplicaReader#readAsync} only. */
   public int maxValueBytes = Integer.MAX_VALUE;
 
@@ -69,6 +73,7 @@ public final class RequestOptions {
     copy.provenByEcho = provenByEcho;
     copy.afterClock = afterClock;
     copy.beforeClock = beforeClock;
+    copy.maxReplacedVersion = maxReplacedVersion;
     copy.maxValueBytes = maxValueBytes;
     copy.clientId = clientId;
     return copy;

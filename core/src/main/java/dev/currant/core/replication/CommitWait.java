@@ -1,10 +1,12 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.hold.VoteHold;
 import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
@@ -34,6 +36,7 @@ public final class CommitWait {
   private final VoteHold hold;
   private final Replicator replicator;
   private final SendBacklog backlog;
+  private final ConditionalWrites conditionalWrites;
 
   /** In order of stamp. */
   private final ArrayDeque<StampedWrite> writes = new ArrayDeque<>();
@@ -46,12 +49,14 @@ public final class CommitWait {
       PeerSet peers,
       VoteHold hold,
       Replicator replicator,
-      SendBacklog backlog) {
+      SendBacklog backlog,
+      ReplicaReader reader) {
     this.local = local;
     this.peers = peers;
     this.hold = hold;
     this.replicator = replicator;
     this.backlog = backlog;
+    this.conditionalWrites = new ConditionalWrites(reader);
     this.checkedView = local.slots.getView();
   }
 
@@ -69,6 +74,7 @@ public final class CommitWait {
   /** Replicates the writes whose stamp has passed, and returns when the next one will have. */
   long releaseDueWrites(long nowNanos) {
     refuseMovedWrites();
+    conditionalWrites.pollChecks(nowNanos, this::releaseCheckedWrite);
     long nextNanos = Times.DISTANT_FUTURE;
     while (!writes.isEmpty()) {
       StampedWrite write = writes.element();
@@ -84,7 +90,11 @@ public final class CommitWait {
           nextNanos = Math.max(releaseNanos, nowNanos + local.config.heartbeatNanos() / 4);
           break;
         }
-        releaseWrite(write, nowNanos);
+        if (write.request.maxReplacedVersion == Versions.MAX_VERSION) {
+          releaseWrite(write.request, write.payload, nowNanos);
+        } else {
+          conditionalWrites.addWrite(write.request, (Entry) write.payload, nowNanos);
+        }
       }
       waitingBytes -= writes.remove().request.getPayloadBytes();
     }
@@ -102,7 +112,7 @@ public final class CommitWait {
     checkedView = local.slots.getView();
     for (int count = writes.size(); count > 0; count--) {
       StampedWrite write = writes.remove();
-      if (local.slots.refusesWrite(write.payload) || local.slots.hasObsoleteRow(write.payload)) {
+      if (hasMovedRow(write.payload)) {
         waitingBytes -= write.request.getPayloadBytes();
         write.request.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);
       } else {
@@ -111,7 +121,12 @@ public final class CommitWait {
     }
   }
 
+  private boolean hasMovedRow(Payload payload) {
+    return local.slots.refusesWrite(payload) || local.slots.hasObsoleteRow(payload);
+  }
+
   void refuseAllWrites(String reason) {
+    conditionalWrites.refuseAllWrites(reason);
     writes.forEach(write -> write.request.reportFailure(ErrorCode.UNAVAILABLE, reason));
     writes.clear();
     waitingBytes = 0;
@@ -122,14 +137,22 @@ public final class CommitWait {
         waitingBytes, writes.isEmpty() ? nowNanos : writes.element().stampNanos);
   }
 
-  private void releaseWrite(StampedWrite write, long nowNanos) {
-    if (local.purgeBound.tryIntroduceEntry(write.payload.getVersion())) {
-      write.request.replicating = true;
-      replicator.replicateWrite(write.payload, write.request, nowNanos);
-    } else if (Versions.isBackfill(write.payload.getVersion())) {
-      write.request.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);
+  private void releaseCheckedWrite(WriteRequest request, Entry row) {
+    if (hasMovedRow(row)) {
+      request.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.SLOT_NOT_SERVED);
     } else {
-      write.request.reportFailure(ErrorCode.UNAVAILABLE, "a purge has passed the write's version");
+      releaseWrite(request, row, local.getNowNanos());
+    }
+  }
+
+  private void releaseWrite(WriteRequest request, Payload payload, long nowNanos) {
+    if (local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
+      request.replicating = true;
+      replicator.replicateWrite(payload, request, nowNanos);
+    } else if (Versions.isBackfill(payload.getVersion())) {
+      request.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);
+    } else {
+      request.reportFailure(ErrorCode.UNAVAILABLE, "a purge has passed the write's version");
     }
   }
 

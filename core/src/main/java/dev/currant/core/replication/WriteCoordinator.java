@@ -3,6 +3,7 @@ package dev.currant.core.replication;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.protocol.Versions.REPLICA_INDEX_MASK;
 
+import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
@@ -75,7 +76,8 @@ public final class WriteCoordinator {
       GroupCommit commit,
       VoteHold hold,
       Replicator replicator,
-      BulkPacer bulkPacer) {
+      BulkPacer bulkPacer,
+      ReplicaReader reader) {
     this.local = local;
     this.peers = peers;
     this.commit = commit;
@@ -90,7 +92,7 @@ public final class WriteCoordinator {
             bulkPacer,
             new RowBatchQueue(local, peers),
             this::resumeQueuedWrite);
-    this.commitWait = new CommitWait(local, peers, hold, replicator, admission.backlog);
+    this.commitWait = new CommitWait(local, peers, hold, replicator, admission.backlog, reader);
     this.lastActivityNanos = local.getNowNanos();
   }
 

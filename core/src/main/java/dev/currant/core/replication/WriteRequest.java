@@ -42,6 +42,7 @@ final class WriteRequest {
   final long lostNanos;
   final long afterClock;
   final long beforeClock;
+  final long maxReplacedVersion;
 
   /** Whether the write was handed to the log, and so may appear. */
   boolean replicating;
@@ -77,6 +78,7 @@ final class WriteRequest {
     this.lostNanos = options.lostNanos;
     this.afterClock = options.afterClock;
     this.beforeClock = options.beforeClock;
+    this.maxReplacedVersion = options.maxReplacedVersion;
     this.admittedBytes = admittedBytes;
     this.sizeBytes =
         OVERHEAD_BYTES
@@ -119,6 +121,10 @@ final class WriteRequest {
     return submitNanos + (deadlineNanos - submitNanos) / 2;
   }
 
+  boolean hasOutcome() {
+    return callback == null;
+  }
+
   void refuseIfQueued() {
     if (queued) {
       content = null;
@@ -133,7 +139,7 @@ final class WriteRequest {
   /** The timer is dropped soon after the outcome, since no memory limit covers a finished write. */
   void scheduleRefusal(TimerQueue timers, long nowNanos) {
     timers.scheduleTimeout(
-        deadlineNanos, nowNanos, () -> callback == null, this::refuseUnlessReplicating);
+        deadlineNanos, nowNanos, this::hasOutcome, this::refuseUnlessReplicating);
   }
 
   void refuseUnlessReplicating() {

@@ -6,6 +6,7 @@ import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.request.BatchWriteRequest;
 import dev.currant.server.request.BlockingTasks;
@@ -177,7 +178,10 @@ final class KeyCommands {
       KeyLimits.getKeyLength(arguments, index);
     }
     refuseExcessWrite(session);
-    if (hasCount && settings.tagged && settings.options.bulk) {
+    if (hasCount
+        && settings.tagged
+        && settings.options.bulk
+        && settings.options.maxReplacedVersion == Versions.MAX_VERSION) {
       BatchWriteRequest batched =
           new BatchWriteRequest(
               session.connection.getReplies(), dispatcher, session.keyOrder, settings);

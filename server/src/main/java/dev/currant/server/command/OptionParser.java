@@ -27,6 +27,7 @@ final class OptionParser {
     ORIGINCLOCK,
     AFTER,
     BEFORE,
+    MAXVERSION,
     MAXVALUE,
     LOCAL,
     EPOCH,
@@ -138,6 +139,11 @@ final class OptionParser {
       case BEFORE ->
           settings.options.beforeClock =
               Math.min(settings.options.beforeClock, parseNanos(index + 1, option));
+      case MAXVERSION -> {
+        settings.options.maxReplacedVersion = parseNanos(index + 1, option);
+        // The connection's later writes of the key wait for a bulk write's outcome.
+        settings.options.bulk = true;
+      }
       case EPOCH ->
           settings.senderEpoch =
               (int) arguments.parseInteger(index + 1, "EPOCH", 0, Integer.MAX_VALUE);

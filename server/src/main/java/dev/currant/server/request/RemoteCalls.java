@@ -6,6 +6,7 @@ import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.SlotMap;
 import dev.currant.server.forward.ForwardedRequest;
@@ -170,6 +171,10 @@ final class RemoteCalls {
     if (options.beforeClock != WriteFence.NO_BEFORE_CLOCK) {
       addArgument("BEFORE");
       addArgument(options.beforeClock);
+    }
+    if (options.maxReplacedVersion != Versions.MAX_VERSION) {
+      addArgument("MAXVERSION");
+      addArgument(options.maxReplacedVersion);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.currant.server.request;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.resp.Confidence;
 
@@ -84,6 +85,7 @@ public final class RequestSettings {
     options.provenByEcho = false;
     options.afterClock = WriteFence.NO_AFTER_CLOCK;
     options.beforeClock = WriteFence.NO_BEFORE_CLOCK;
+    options.maxReplacedVersion = Versions.MAX_VERSION;
   }
 
   /** Takes what {@link #resetOptions} resets from {@code source}, and merges its token. */
@@ -106,6 +108,7 @@ public final class RequestSettings {
     options.provenByEcho = source.options.provenByEcho;
     options.afterClock = source.options.afterClock;
     options.beforeClock = source.options.beforeClock;
+    options.maxReplacedVersion = source.options.maxReplacedVersion;
     token.mergeToken(source.token);
   }
 

@@ -76,12 +76,13 @@ public final class BulkBatcher {
       return null;
     }
     List<BulkRow> rows = new ArrayList<>(Math.min(MAX_BATCH_ROWS, waitingRows.size()));
-    BulkRow.Kind kind = waitingRows.element().kind;
+    BulkRow first = waitingRows.element();
     int sizeBytes = 0;
     while (!waitingRows.isEmpty()
         && rows.size() < MAX_BATCH_ROWS
         && sizeBytes < MAX_BATCH_BYTES
-        && waitingRows.element().kind == kind) {
+        && waitingRows.element().kind == first.kind
+        && waitingRows.element().maxReplacedVersion == first.maxReplacedVersion) {
       sizeBytes += waitingRows.element().getSizeBytes();
       rows.add(waitingRows.remove());
     }

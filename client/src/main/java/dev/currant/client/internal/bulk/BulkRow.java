@@ -3,6 +3,7 @@ package dev.currant.client.internal.bulk;
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Versions;
 import org.jspecify.annotations.Nullable;
 
 /** One row of a {@link WindowedBulkWriter}. An I/O thread uses only its key, value and group. */
@@ -21,6 +22,10 @@ public final class BulkRow {
   final long keyHash;
   public byte[] key;
   public byte[] value;
+
+  /** Equal for the rows of one request. Set before the first attempt. */
+  public long maxReplacedVersion = Versions.MAX_VERSION;
+
   long generation;
   long retryDeadlineNanos;
   @Nullable CurrantException lastError;

@@ -9,6 +9,7 @@ import dev.currant.client.internal.session.ClientSession;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -66,6 +67,7 @@ public final class WindowedBulkWriter implements BulkWriter {
   private SlotRoutes routes;
   private List<BulkBatcher> batchers;
   private long highestCommittedVersion;
+  private long maxReplacedVersion = Versions.MAX_VERSION;
   private double windowRows;
   private int unfinishedRowCount;
   private long unfinishedBytes;
@@ -121,6 +123,14 @@ public final class WindowedBulkWriter implements BulkWriter {
     addRow(BulkRow.Kind.DELETE, key, new byte[0]);
   }
 
+  @Override
+  public void setMaxReplacedVersion(long version) {
+    if (version < 0) {
+      throw new IllegalArgumentException("version is " + version + "; it must not be negative");
+    }
+    maxReplacedVersion = version;
+  }
+
   private void addRow(BulkRow.Kind kind, byte[] key, byte[] value) throws InterruptedException {
     Blocking.checkBlockingAllowed();
     if (key == null || value == null) {
@@ -131,6 +141,8 @@ public final class WindowedBulkWriter implements BulkWriter {
       // A listener that repeats failed rows would otherwise never end.
       throw CurrantException.createForCode(ErrorCode.UNAVAILABLE, "the client is closed");
     }
+    // The listener can change the field before this row is added.
+    long rowMaxReplacedVersion = maxReplacedVersion;
     CurrantException sizeError = ClientSession.checkWriteSize(key, value);
     if (sizeError != null) {
       unreportedFailures.add(new Failure(nextRowIndex++, key, value, sizeError));
@@ -148,6 +160,7 @@ public final class WindowedBulkWriter implements BulkWriter {
       awaitProgress();
     }
     BulkRow row = new BulkRow(kind, nextRowIndex++, keyHash, key, value);
+    row.maxReplacedVersion = rowMaxReplacedVersion;
     recentRows.add(row);
     unfinishedRowCount++;
     unfinishedBytes += row.getSizeBytes();

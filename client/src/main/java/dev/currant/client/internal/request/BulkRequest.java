@@ -9,6 +9,7 @@ import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Versions;
 import java.net.ProtocolException;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class BulkRequest extends Request {
   private static final byte[] CMSET = RespWriter.encodeArguments("CMSET");
   private static final byte[] CMDEL = RespWriter.encodeArguments("CMDEL");
   private static final byte[] BACKFILL = RespWriter.encodeArguments("BACKFILL");
+  private static final byte[] MAXVERSION = RespWriter.encodeArguments("MAXVERSION");
 
   public final List<BulkRow> rows;
 
@@ -52,11 +54,12 @@ public final class BulkRequest extends Request {
 
   @Override
   int getArgumentCount() {
-    return switch (rows.get(0).kind) {
-      case WRITE -> 2 + 2 * rows.size();
-      case BACKFILL -> 3 + 2 * rows.size();
-      case DELETE -> 2 + rows.size();
-    };
+    return (isConditional() ? 2 : 0)
+        + switch (rows.get(0).kind) {
+          case WRITE -> 2 + 2 * rows.size();
+          case BACKFILL -> 3 + 2 * rows.size();
+          case DELETE -> 2 + rows.size();
+        };
   }
 
   @Override
@@ -73,6 +76,14 @@ public final class BulkRequest extends Request {
     if (kind == BulkRow.Kind.BACKFILL) {
       writer.writeEncoded(BACKFILL);
     }
+    if (isConditional()) {
+      writer.writeEncoded(MAXVERSION);
+      writer.writeArgument(rows.get(0).maxReplacedVersion);
+    }
+  }
+
+  private boolean isConditional() {
+    return rows.get(0).maxReplacedVersion != Versions.MAX_VERSION;
   }
 
   /** The request moves to another replica only if this one accepted none of its rows. */

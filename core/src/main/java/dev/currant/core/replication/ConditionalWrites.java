@@ -1,0 +1,100 @@
+package dev.currant.core.replication;
+
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.ReplicaReader;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+
+/**
+ * Checks stamped writes against their {@link RequestOptions#maxReplacedVersion}. The stamp comes
+ * first, so a write that the check misses for being later has the higher version. The check then
+ * waits until the writes with lower versions have been acknowledged, and reads the key by quorum.
+ * Owned by the replica thread. See journal/bug-12-import-resends-committed-row.md.
+ */
+final class ConditionalWrites {
+  /** Covers the default deadline of the last write that can have a lower version. */
+  private static final long CHECK_DELAY_NANOS = Times.SECOND + CommitWait.OVERLAP_NANOS;
+
+  /** Leaves half of the quorum reads in flight to the clients. */
+  private static final int MAX_STARTED_CHECK_COUNT = 1_024;
+
+  private static final class Check implements RequestCallback<ReadResult> {
+    final WriteRequest request;
+    final Entry row;
+    final long startNanos;
+    boolean passed;
+
+    Check(WriteRequest request, Entry row, long startNanos) {
+      this.request = request;
+      this.row = row;
+      this.startNanos = startNanos;
+    }
+
+    @Override
+    public void onSuccess(ReadResult result) {
+      passed = result.row.version <= request.maxReplacedVersion;
+      if (!passed) {
+        request.reportFailure(ErrorCode.ERR, ErrorDetails.MAX_VERSION_EXCEEDED);
+      }
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      request.reportFailure(code == ErrorCode.BUSY ? code : ErrorCode.UNAVAILABLE, message);
+    }
+  }
+
+  private final ReplicaReader reader;
+  private final RequestOptions readOptions = new RequestOptions();
+  private final ArrayDeque<Check> delayedChecks = new ArrayDeque<>();
+  private final ArrayDeque<Check> startedChecks = new ArrayDeque<>();
+
+  /** The callbacks of {@code reader} must run on the replica thread. */
+  ConditionalWrites(ReplicaReader reader) {
+    this.reader = reader;
+    readOptions.quorum = true;
+    readOptions.awaitsOwnWrites = true;
+    readOptions.renewsErrorBudget = false;
+    readOptions.maxValueBytes = 0;
+  }
+
+  /** Call it once {@link CommitWait} would release the write, whose deadline timer must be set. */
+  void addWrite(WriteRequest request, Entry row, long nowNanos) {
+    delayedChecks.add(new Check(request, row, nowNanos + CHECK_DELAY_NANOS));
+  }
+
+  /** Starts the due checks, and gives {@code onPass} the writes that passed, in order of stamp. */
+  void pollChecks(long nowNanos, BiConsumer<WriteRequest, Entry> onPass) {
+    while (!startedChecks.isEmpty()
+        && (startedChecks.element().passed || startedChecks.element().request.hasOutcome())) {
+      Check check = startedChecks.remove();
+      if (!check.request.hasOutcome() && nowNanos < check.request.deadlineNanos) {
+        onPass.accept(check.request, check.row);
+      }
+    }
+    while (!delayedChecks.isEmpty()
+        && delayedChecks.element().startNanos <= nowNanos
+        && startedChecks.size() < MAX_STARTED_CHECK_COUNT) {
+      Check check = delayedChecks.remove();
+      if (nowNanos < check.request.deadlineNanos) {
+        startedChecks.add(check);
+        readOptions.timeoutNanos = check.request.deadlineNanos - nowNanos;
+        reader.beginPipeline();
+        reader.readAsync(check.row.getKey(), check.row.getSlot(), readOptions, check);
+      }
+    }
+  }
+
+  void refuseAllWrites(String reason) {
+    startedChecks.forEach(check -> check.request.reportFailure(ErrorCode.UNAVAILABLE, reason));
+    startedChecks.clear();
+    delayedChecks.forEach(check -> check.request.reportFailure(ErrorCode.UNAVAILABLE, reason));
+    delayedChecks.clear();
+  }
+}
