@@ -1,20 +1,43 @@
-# Bug 35: reads without a token go backwards (open)
+# Bug 35: reads without a token went backwards
 
-**Found by** the developers, and shown on real processes by a model tester.
+**Found by** the developers, and shown on real processes by a model tester. **Fixed in part.**
 
 **How it showed.** A client alternates between two regions, or between two copies after `READONLY`, and passes no token. 14,108 of 60,576 reads went backwards at 9bc03b84.
 
-**Cause.** A committed write is visible at `b` after one a-b round trip. `c` may return the older row until the write can have been acknowledged. Neither read is stale, but a client that sees both goes backwards.
+**Cause.** A committed write is visible at `b` after one a-b delay. `c` may return the older row until the write can have been acknowledged. Neither read is stale, but a client that sees both goes backwards.
 
-**Fix.** None. No code was tried yet.
+## Fix
 
-**What is impossible.** Without a token, `c` cannot tell this client from a new one. So once any copy has returned a version, no copy may return an older one to anybody.
-If `b` answers as soon as it has the write, `c` has not heard of it for another 29 ms, so every read at `c` would have to ask a peer. Otherwise `b` must withhold the new row, or wait, until every copy is bound to know it.
-Reads at a confidence below 1 are allowed to miss even an acknowledged write, so they could still go backwards.
+Without a token, `c` cannot tell this client from a new one. So either every read at `c` asks a peer, or `b` withholds the row until `c` is bound to know it. The second delays only reads of new rows.
 
-**Left to try.** Return a row only once its write has matured, and make reads wait for an entry whose maturity lies within the clock error. A key with 5,000 writes/s always has such an entry, so its reads would wait for about twice `clock_error_ms`.
-Quorum reads and early acknowledgements at N votes would have to wait for the maturity too. That changes the gate, leases and sessions at once, and needs two versions of a row in the cache.
+1. A row's W votes precede its installation. One hold later, every watermark sent before those votes has expired, so each copy that proves a read has the entry, visible or pending. `RecentInstalls` keeps the last installation time and the lowest recent version per slot.
+   A read without `SESSION` copies its row, and then waits until that time plus the longest hold. Waiting first would starve a hot key.
+2. Each heartbeat reports its sender's longest hold, and the longest that the sender hears of, which covers a voter behind a cut link. The wait uses the newest report, since the hold can grow while a vote travels.
+3. A pending entry lacks a vote here, which follows its voter's last watermark. Unless the watermarks of all voters cover the read, it waits for the key's pending entries, the node's own included.
 
-**Test.** `reproductions/reads_without_token_go_backwards.py`, as an expected failure.
+Reads with a token, and so all of the Java client's, never wait for this.
 
-**Cost.** None so far.
+| Rejected by reasoning | Why |
+| --- | --- |
+| Keep two versions, and return the older until the newer has matured | No copy knows that a write is not acknowledged yet: all N votes end the hold early. With a lower bound added, a hot key would still wait for twice the clock error. |
+| Wait for the maturity of the entry's own votes | A maturity leaves out the promise to the coordinator, and a relayed commit or a catch-up brings no votes. |
+| Fence only the first read of a connection | A pool's connections are already open. |
+| Wait until every copy reports the row | A dead copy would block reads. |
+
+## What remains
+
+- **Estimates and confidence 0.** Such a read is allowed to miss an acknowledged write. The node receives the same bytes whether or not its client has seen that write, so only giving up estimates and ungated reads would prevent it. Both are promised.
+- **A cut where W exceeds N-W+1.** The coordinator's write may have committed elsewhere. It can return the old row, or fail that key until the cut heals. Reads are promised to go on there, so it returns the row once it has missed a voter for 0.5 s.
+- From reading: a hold that grows while every path from its voter is cut; an own entry that two peers commit from a quorum reply while the local disk and their streams stall; `CHANGES`, `DBSIZE` and purge bounds, which do not wait.
+
+## Test
+
+`TokenlessReadTest` reads one key at all replicas under each hold policy, with cut links. `TokenlessCommandTest` covers forwarding and scans. `reproductions/reads_without_token_go_backwards.py` passes.
+`knownIssueCoordinatorThatIsCutOffReturnsAnOlderRow` is the expected failure of the remainder.
+
+## Cost
+
+**Large for stock clients that read hot keys.** In the script, whose key is written constantly, a read took 54 ms on average instead of 0.26: 296 reads in 16 s instead of 60,576. That misses the brief's 10 ms for a flash sale read with plain `GET`.
+A read of a key that was not written within the last hold does not wait, unless its slot is written constantly and the key was written since that began. `hold_tokenless_reads=false` restores the former latency, and the bug.
+
+By reasoning: 17 bytes per heartbeat, 256 KiB per replica, and two stores per installed row.

@@ -9,6 +9,7 @@ import dev.currant.core.time.Times;
 import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HoldRecord;
+import dev.currant.core.wire.HoldReport;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PeerStatus;
@@ -187,6 +188,7 @@ final class PacketReceiver {
   private void applySection(Peer peer, PacketSection section, long nowNanos) {
     switch (section) {
       case PeerStatus status -> peer.recordStatus(header, status, nowNanos);
+      case HoldReport report -> local.recentInstalls.receiveReport(report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);
       case StreamAck ack -> receiveAck(peer, ack);
       case Watermark watermark -> receiveWatermark(peer, watermark);

@@ -107,6 +107,8 @@ final class PacketSender {
     HoldPromise promise =
         parts.hold.announcePromise(
             peer, promisedExtensionNanos[peer.index] + predictBacklogNanos(peer), nowNanos);
+    // Ahead of the votes, so that it covers every promise that precedes them.
+    local.recentInstalls.createReport(nowNanos).writeTo(peer.writer);
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
       sender.sealSegment();

@@ -1,7 +1,9 @@
 package dev.currant.core.api;
 
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 
 /**
  * Serves gated reads on one thread. Each I/O thread has its own reader, and every callback runs on
@@ -40,6 +42,17 @@ public interface ReplicaReader {
    * the session, as a scan needs. The result is the session clock.
    */
   void awaitCurrentShard(RequestOptions options, RequestCallback<Long> callback);
+
+  /**
+   * Waits until the rows that were read so far, from {@code firstSlot} to before {@code endSlot},
+   * may be returned to a {@link RequestOptions#tokenless} client.
+   */
+  void awaitSettledRows(
+      int firstSlot,
+      int endSlot,
+      long timeoutNanos,
+      Runnable onSettled,
+      BiConsumer<ErrorCode, String> onFailure);
 
   /** Says what the gate would do with this read, and why. Counts as no read. */
   void explainRead(

@@ -20,6 +20,12 @@ public final class RequestOptions {
    */
   public boolean awaitsOwnWrites;
 
+  /**
+   * Whether the client passes no token, so that its next read may be at any copy. The read then
+   * returns only settled rows, and waits for pending entries that may be settled at another copy.
+   */
+  public boolean tokenless;
+
   /** Whether an answer is one read of a client, and so moves earlier ones out of their window. */
   public boolean renewsErrorBudget = true;
 
@@ -65,6 +71,7 @@ public final class RequestOptions {
     copy.quorum = quorum;
     copy.renewsErrorBudget = renewsErrorBudget;
     copy.awaitsOwnWrites = awaitsOwnWrites;
+    copy.tokenless = tokenless;
     copy.bulk = bulk;
     copy.backfill = backfill;
     copy.timeoutNanos = timeoutNanos;

@@ -9,6 +9,7 @@ import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ReadPath;
+import java.util.function.Consumer;
 
 /** One read that needs the disk or more replicas. Every method runs on the reader's thread. */
 final class AsyncRead implements RequestCallback<ReadResult> {
@@ -42,7 +43,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     if (context.shared.local.config.readFanOut() == ReadFanOut.EAGER && check.gapNanos <= 0) {
       awaitPermit(0);
     } else if (check.mayAnswer()) {
-      context.readRow(key, result.row, this::scoreFirstAnswer, this);
+      readRow(this::scoreFirstAnswer);
     } else {
       awaitPermit(getInitialToleratedGap());
     }
@@ -111,7 +112,20 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   private void usePermit(WaitingRead.Permit permit) {
     check.beginRowRead();
-    context.readRow(key, result.row, row -> scoreAgain(row, permit), this);
+    readRow(row -> scoreAgain(row, permit));
+  }
+
+  private void readRow(Consumer<Row> onRead) {
+    context.readRow(
+        key, result.row, options.tokenless ? row -> awaitSettledRow(row, onRead) : onRead, this);
+  }
+
+  private void awaitSettledRow(Row row, Consumer<Row> onSettled) {
+    context.unsettledReads.addRead(
+        context.shared.local.recentInstalls.findInstallNanos(check.slot, row.version),
+        arrivalNanos + options.timeoutNanos,
+        () -> onSettled.accept(row),
+        this::onFailure);
   }
 
   private void scoreAgain(Row row, WaitingRead.Permit permit) {

@@ -15,6 +15,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 
 /**
  * The read path of one thread. The order is always: the clock, the gate snapshot, the pending
@@ -62,7 +63,27 @@ final class GatedReader implements ReplicaReader {
         && check.mayAnswer()
         && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row)
         && check.isSlotServed(result.row)
+        && (!options.tokenless || isRowSettled(slot, result.row.version))
         && context.scorer.tryAccept(result, check);
+  }
+
+  private boolean isRowSettled(int slot, long version) {
+    long installNanos = local.recentInstalls.findInstallNanos(slot, version);
+    return local.recentInstalls.computeSettleNanos(installNanos) <= batchNanos;
+  }
+
+  @Override
+  public void awaitSettledRows(
+      int firstSlot,
+      int endSlot,
+      long timeoutNanos,
+      Runnable onSettled,
+      BiConsumer<ErrorCode, String> onFailure) {
+    context.unsettledReads.addRead(
+        local.recentInstalls.findLastInstallNanos(firstSlot, endSlot),
+        local.getNowNanos() + timeoutNanos,
+        () -> context.executor.execute(onSettled),
+        onFailure);
   }
 
   @Override

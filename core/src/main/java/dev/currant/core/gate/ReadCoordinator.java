@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,12 +146,33 @@ public final class ReadCoordinator {
     if (local.getState() != ReplicaState.SERVING) {
       failRead(read);
     } else if (read.key == null) {
-      awaitEntries(read, permit, table.listRequiredPending(cutoffNanos, read.sessionClock));
+      awaitEntries(
+          read,
+          permit,
+          addSettledEntries(read, table.listRequiredPending(cutoffNanos, read.sessionClock)));
     } else {
       InFlightEntry highest = findAwaitedEntry(read.key, cutoffNanos, read.sessionClock);
-      awaitEntries(read, permit, highest == null ? List.of() : List.of(highest));
+      awaitEntries(
+          read, permit, addSettledEntries(read, highest == null ? List.of() : List.of(highest)));
     }
     recheckLater(read, permit, local.config.heartbeatNanos());
+  }
+
+  /**
+   * Adds the pending entries that another copy may have returned to a client without a token.
+   * Without W voters they stay pending, and the shard's reads must go on.
+   */
+  private List<InFlightEntry> addSettledEntries(WaitingRead read, List<InFlightEntry> entries) {
+    if (!read.tokenless
+        || peers.countReachableVoters(local.getNowNanos())
+            < local.config.getWriteQuorumPeerCount()) {
+      return entries;
+    }
+    return Stream.concat(
+            entries.stream(),
+            table.listSettledPending(read.key, read.startNanos).stream()
+                .filter(inFlight -> !isReplaced(inFlight, read.key)))
+        .toList();
   }
 
   private @Nullable InFlightEntry findAwaitedEntry(
@@ -158,10 +180,14 @@ public final class ReadCoordinator {
     boolean isSessionCovered = sessionClock <= gate.getSnapshot().visibleThrough();
     InFlightEntry highest =
         table.findHighestPending(key, cutoffNanos, isSessionCovered ? 0 : sessionClock);
-    // An entry whose other votes were lost with their streams stays pending until a catch-up ends.
-    return highest == null || rowLookup.hasCachedVersionFrom(key, highest.findRowVersion(key))
-        ? null
-        : highest;
+    return highest == null || isReplaced(highest, key) ? null : highest;
+  }
+
+  /**
+   * An entry whose other votes were lost with their streams stays pending until a catch-up ends.
+   */
+  private boolean isReplaced(InFlightEntry inFlight, byte @Nullable [] key) {
+    return key != null && rowLookup.hasCachedVersionFrom(key, inFlight.findRowVersion(key));
   }
 
   /** Later watermarks can show that a pending entry was neither acknowledged nor seen. */
@@ -174,7 +200,8 @@ public final class ReadCoordinator {
         () -> {
           if (!read.isDone()
               && read.key != null
-              && findAwaitedEntry(read.key, permit.cutoffNanos(), read.sessionClock) == null) {
+              && findAwaitedEntry(read.key, permit.cutoffNanos(), read.sessionClock) == null
+              && addSettledEntries(read, List.of()).isEmpty()) {
             awaitEntries(read, permit, List.of());
           } else if (local.getNowNanos() >= read.deadlineNanos) {
             failRead(read);

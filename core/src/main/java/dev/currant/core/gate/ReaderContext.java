@@ -18,6 +18,7 @@ final class ReaderContext {
   final ReadCounters counters;
   final Executor executor;
 
+  final UnsettledReads unsettledReads;
   private final WaitingReads waitingReads;
   int asyncReadCount;
 
@@ -27,6 +28,7 @@ final class ReaderContext {
     this.counters = counters;
     this.executor = executor;
     this.scorer = new ReadScorer(this, shared.estimator);
+    this.unsettledReads = new UnsettledReads(this);
     this.waitingReads = new WaitingReads(this);
   }
 

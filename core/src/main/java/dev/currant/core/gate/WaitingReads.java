@@ -119,6 +119,7 @@ final class WaitingReads {
     }
     if (read.key == null
         || (read.sessionClock > snapshot.visibleThrough() && table.isSlotPending(read.slot))
+        || (read.tokenless && table.mayHaveSettledEntry(read.slot, read.startNanos))
         || GateCheck.awaitsPendingEntry(table, snapshot, permit.cutoffNanos(), read.slot)) {
       coordinator.submitReleasedRead(read, permit);
     } else {

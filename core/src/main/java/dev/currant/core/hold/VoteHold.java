@@ -67,6 +67,13 @@ public final class VoteHold {
    * @param extensionNanos how much later than usual the next heartbeat may be sent
    */
   public HoldPromise announcePromise(Peer peer, long extensionNanos, long nowNanos) {
+    HoldPromise promise = updatePromise(peer, extensionNanos, nowNanos);
+    local.recentInstalls.recordOwnHold(
+        Math.max(0, promise.heldSafeUntilNanos() - nowNanos), nowNanos);
+    return promise;
+  }
+
+  private HoldPromise updatePromise(Peer peer, long extensionNanos, long nowNanos) {
     if (peer.isReadReplica()) {
       long holdNanos = extendHold(peer, computeHoldNanos(peer, nowNanos), extensionNanos);
       return readReplicas.announcePromise(nowNanos + (peer.isReachable(nowNanos) ? holdNanos : 0));

@@ -2,6 +2,7 @@ package dev.currant.core.peer;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.hold.RecentInstalls;
 import dev.currant.core.lease.LeaseGrantor;
 import dev.currant.core.move.LocalSlots;
 import dev.currant.core.move.MoveEnvironment;
@@ -23,6 +24,7 @@ public final class LocalReplica {
   public final PurgeBound purgeBound;
   public final LocalSlots slots;
   public final InstallHistory installHistory;
+  public final RecentInstalls recentInstalls;
   public final TimerQueue timers = new TimerQueue();
 
   /** The newest known incarnation of each voter, this one included; 0 if none is known. */
@@ -57,6 +59,7 @@ public final class LocalReplica {
     this.leases = new LeaseGrantor(config, getNowNanos());
     this.purgeBound = new PurgeBound(recovered.purgeState());
     this.installHistory = new InstallHistory(config.purgePolicy().retentionNanos());
+    this.recentInstalls = new RecentInstalls(config);
     this.slots = new LocalSlots(moves, leases::recordUnlistedChanges, purgeBound);
     this.batchIntervalNanos = config.heartbeatNanos();
     this.diskComplete = recovered.diskComplete();

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ public final class EntryTable {
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private final AtomicIntegerArray ownCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private long pendingBytes;
-  private long unvotedGateNanos = Times.DISTANT_PAST;
+  private volatile long unvotedGateNanos = Times.DISTANT_PAST;
 
   public EntryTable(int replicaCount, int writeQuorum) {
     this.readReplicaGates = new ReadReplicaGates(replicaCount);
@@ -88,6 +89,31 @@ public final class EntryTable {
                 inFlight -> isRequired(inFlight, cutoffNanos, maxStamp))
             : null;
     return PendingByKey.selectHigher(key, own, gating);
+  }
+
+  /**
+   * Returns whether an entry pending in {@code slot} can have been settled at another copy before
+   * {@code cutoffNanos}. It lacks a vote here, which follows its voter's last promise. Thread-safe.
+   */
+  public boolean mayHaveSettledEntry(int slot, long cutoffNanos) {
+    return unvotedGateNanos < cutoffNanos && isSlotPending(slot);
+  }
+
+  /**
+   * Returns pending entries that cover all those of {@link #mayHaveSettledEntry} for {@code key},
+   * or for every key if that is null.
+   */
+  public List<InFlightEntry> listSettledPending(byte @Nullable [] key, long cutoffNanos) {
+    if (unvotedGateNanos >= cutoffNanos) {
+      return List.of();
+    }
+    // An own entry without a vote waits for the local disk, and is in no stream.
+    Predicate<InFlightEntry> isSent = inFlight -> inFlight.gating || inFlight.voterMask != 0;
+    return key == null
+        ? listPendingEntries().stream().filter(isSent).toList()
+        : Stream.of(ownByKey, gatingByKey)
+            .flatMap(entries -> Stream.ofNullable(entries.findHighest(key, Long.MAX_VALUE, isSent)))
+            .toList();
   }
 
   /** As {@link #findHighestPending}, but returns every such entry, of any key. */

@@ -33,6 +33,7 @@ final class RowInstaller {
         obsoleteEntries.discardPendingEntries();
       }
     } else {
+      local.recentInstalls.recordInstallation(payload, local.getNowNanos());
       local.environment.rowStore().installRows(payload, historyUpdater);
       local.leases.recordInstallation(payload);
       local.installHistory.recordInstallation(payload.getVersion());

@@ -6,7 +6,8 @@ import java.util.List;
 
 /** One decoded {@link Section} of a packet. */
 public sealed interface PacketSection
-    permits PeerStatus,
+    permits HoldReport,
+        PeerStatus,
         PurgeStep,
         StreamAck,
         Watermark,
@@ -47,6 +48,7 @@ public sealed interface PacketSection
       sections.add(
           switch (Section.decodeSection(buffer.get())) {
             case STATUS -> PeerStatus.decodeFrom(buffer);
+            case HOLD_REPORT -> HoldReport.decodeFrom(buffer);
             case STREAM_ACK -> StreamAck.decodeFrom(buffer);
             case WATERMARK -> Watermark.decodeFrom(buffer);
             case SEGMENT -> Segment.decodeFrom(buffer, /* isParity= */ false);

@@ -12,7 +12,8 @@ public enum Section {
   STREAM_RESET(6),
   PURGE_STEP(7),
   /** As {@link #SEGMENT}, with the XOR of that segment and two earlier ones. */
-  SEGMENT_PARITY(8);
+  SEGMENT_PARITY(8),
+  HOLD_REPORT(9);
 
   private static final Section[] SECTIONS = values();
 

@@ -198,6 +198,8 @@ final class KeyCommands {
         };
     if (format == WriteRequest.Format.EXISTING_COUNT) {
       dispatcher.prepareRead(settings, session.readOnly);
+      // The delete replaces the counted row before the reply.
+      settings.options.tokenless = false;
     }
     WriteRequest request =
         new WriteRequest(
@@ -257,6 +259,7 @@ final class KeyCommands {
     }
     optionParser.chargeQueuedTime(false);
     dispatcher.prepareRead(settings, session.readOnly);
+    settings.options.tokenless = false;
     return new ChangesRequest(
         session.connection.getReplies(),
         dispatcher,

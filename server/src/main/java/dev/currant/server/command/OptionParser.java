@@ -32,6 +32,7 @@ final class OptionParser {
     LOCAL,
     EPOCH,
     MONOTONIC,
+    TOKENLESS,
     BULK,
     BACKFILL
   }
@@ -115,6 +116,7 @@ final class OptionParser {
         option != Option.QUORUM
             && option != Option.LOCAL
             && option != Option.MONOTONIC
+            && option != Option.TOKENLESS
             && option != Option.BULK
             && option != Option.BACKFILL;
     if (takesValue) {
@@ -124,6 +126,7 @@ final class OptionParser {
       case QUORUM -> settings.options.quorum = true;
       case LOCAL -> settings.local = true;
       case MONOTONIC -> settings.monotonic = true;
+      case TOKENLESS -> settings.options.tokenless = true;
       case BACKFILL -> settings.options.backfill = true;
       case BULK -> settings.options.bulk = true;
       case CONFIDENCE -> parseConfidence(index + 1);
@@ -220,6 +223,7 @@ final class OptionParser {
   }
 
   private void parseToken(int index) {
+    settings.explicitToken = true;
     try {
       settings.token.mergeText(
           arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));

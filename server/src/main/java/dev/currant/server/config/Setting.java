@@ -111,6 +111,10 @@ public enum Setting {
       formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
       "Added to the measured propagation delay to give the acknowledgement hold. A read replica gets at most 32 ms."),
+  HOLD_TOKENLESS_READS(
+      "true",
+      createBoolean(),
+      "Whether a read without `SESSION` waits until a new row has reached every copy. With `false`, such reads of hot keys take no longer than others, but can go backwards between connections."),
   MAX_HOLD_MS(
       formatMillis(ReplicaConfig.DEFAULT_MAX_HOLD_NANOS),
       createDecimal("0", "10000"),

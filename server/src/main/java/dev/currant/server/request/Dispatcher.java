@@ -12,6 +12,7 @@ import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Setting;
 import dev.currant.server.config.SlotMap;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
@@ -42,6 +43,7 @@ public final class Dispatcher {
   private final int memberId;
   private final boolean isReadReplica;
   private final boolean isOnlyVoter;
+  private final boolean holdsTokenlessReads;
   private final HandbackFence handbackFence;
 
   private final boolean hasReplacedNode;
@@ -65,6 +67,7 @@ public final class Dispatcher {
     this.handbackFence = handbackFence;
     this.isReadReplica = config.getNode().isReadReplica();
     this.isOnlyVoter = !isReadReplica && config.getReplicaConfig().replicaCount() == 1;
+    this.holdsTokenlessReads = config.getSettings().getBoolean(Setting.HOLD_TOKENLESS_READS);
     this.thread = thread;
     this.supervisor = supervisor;
     this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder, this::getSlotMap);
@@ -146,6 +149,10 @@ public final class Dispatcher {
   public void prepareRead(RequestSettings settings, boolean readOnly) {
     settings.monotonic =
         (settings.monotonic || !(settings.tagged || readOnly)) && settings.confidenceBillionths > 0;
+    settings.options.tokenless =
+        (settings.options.tokenless || !settings.explicitToken)
+            && holdsTokenlessReads
+            && settings.confidenceBillionths > 0;
     // A forwarding node adds QUORUM when it takes a read away from its region's voter.
     if (settings.monotonic
         && ((settings.tagged && settings.options.quorum)
@@ -450,8 +457,20 @@ public final class Dispatcher {
         onFailure(ErrorCode.UNAVAILABLE, "node " + nodeId + " cannot read the value now");
       } else {
         mergeSessionClock(operation.request.settings.token, replica);
-        operation.completeOperation(
-            Outcome.createRead(row, gated.confidenceBillionths, gated.path));
+        Outcome fetched = Outcome.createRead(row, gated.confidenceBillionths, gated.path);
+        if (operation.request.settings.options.tokenless && row.version > gated.version) {
+          replica
+              .reader()
+              .awaitSettledRows(
+                  operation.slot,
+                  operation.slot + 1,
+                  operation.request.settings.computeDeadlineNanos(System.nanoTime())
+                      - System.nanoTime(),
+                  () -> operation.completeOperation(fetched),
+                  this::onFailure);
+        } else {
+          operation.completeOperation(fetched);
+        }
       }
     }
 

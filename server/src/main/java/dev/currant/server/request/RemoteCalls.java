@@ -243,6 +243,9 @@ final class RemoteCalls {
       addArgument(settings.originClockId);
       addArgument(settings.originClockNanos);
     }
+    if (settings.options.tokenless) {
+      addArgument("TOKENLESS");
+    }
     addArgument("SESSION");
     writer.writeToken(settings.token);
     ForwardedRequest request =

@@ -40,6 +40,9 @@ public final class RequestSettings {
   /** Whether a read must not return an older version than earlier such reads in this region. */
   public boolean monotonic;
 
+  /** Whether the command has a {@code SESSION} option. */
+  public boolean explicitToken;
+
   /** Without {@code DEADLINE}, waiting for the connection's earlier commands is not counted. */
   public boolean explicitDeadline;
 
@@ -73,11 +76,13 @@ public final class RequestSettings {
     senderEpoch = 0;
     maxReplyValueBytes = Limits.MAX_VALUE_BYTES;
     monotonic = false;
+    explicitToken = false;
     explicitDeadline = false;
     originClockId = NO_ORIGIN_CLOCK;
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
     options.awaitsOwnWrites = false;
+    options.tokenless = false;
     options.bulk = false;
     options.backfill = false;
     options.timeoutNanos = DEFAULT_TIMEOUT_NANOS;
@@ -95,12 +100,14 @@ public final class RequestSettings {
     senderEpoch = source.senderEpoch;
     maxReplyValueBytes = source.maxReplyValueBytes;
     monotonic = source.monotonic;
+    explicitToken = source.explicitToken;
     explicitDeadline = source.explicitDeadline;
     originClockId = source.originClockId;
     originClockNanos = source.originClockNanos;
     options.confidence = source.options.confidence;
     options.quorum = source.options.quorum;
     options.awaitsOwnWrites = source.options.awaitsOwnWrites;
+    options.tokenless = source.options.tokenless;
     options.bulk = source.options.bulk;
     options.backfill = source.options.backfill;
     options.timeoutNanos = source.options.timeoutNanos;
@@ -127,6 +134,7 @@ public final class RequestSettings {
     copy.usesLeases = usesLeases;
     copy.maxReplyValueBytes = maxReplyValueBytes;
     copy.monotonic = monotonic;
+    copy.explicitToken = explicitToken;
     copy.explicitDeadline = explicitDeadline;
     copy.originClockId = originClockId;
     copy.originClockNanos = originClockNanos;

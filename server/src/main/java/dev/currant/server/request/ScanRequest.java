@@ -92,7 +92,28 @@ public final class ScanRequest extends ShardPageRequest {
       return;
     }
     SlotSpan span = SlotSpan.findReadableSpan(replica.slots(), slot, Slots.SLOT_COUNT);
-    readSpan(replica, span, () -> readPage(replica, span.endSlot()), this::completePage);
+    readSpan(
+        replica,
+        span,
+        () -> readPage(replica, span.endSlot()),
+        page -> completeLocalPage(replica, page));
+  }
+
+  private void completeLocalPage(LocalReplicaView replica, Page page) {
+    if (!settings.options.tokenless) {
+      completePage(page);
+      return;
+    }
+    int endSlot =
+        page.nextCursor() == 0 ? Slots.SLOT_COUNT : (int) (page.nextCursor() >>> Integer.SIZE) + 1;
+    replica
+        .reader()
+        .awaitSettledRows(
+            slot,
+            endSlot,
+            deadlineNanos - System.nanoTime(),
+            () -> completePage(page),
+            this::handleFailure);
   }
 
   private boolean hasSkippedOwnSlot() {

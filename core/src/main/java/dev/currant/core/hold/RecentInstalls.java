@@ -1,0 +1,95 @@
+package dev.currant.core.hold;
+
+import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.time.Times;
+import dev.currant.core.time.WindowedMaximum;
+import dev.currant.core.wire.HoldReport;
+import dev.currant.protocol.Slots;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Tells when a visible row is <em>settled</em>, so that no copy can prove an older one current. The
+ * row's W votes precede its installation. One hold later, every promise made before those votes has
+ * expired, and each copy needs a watermark that follows one of them. Written by the replica thread;
+ * the queries are thread-safe. See journal/bug-35-reads-without-token.md.
+ */
+public final class RecentInstalls {
+  private static final long MIN_WINDOW_NANOS = 100 * Times.MILLISECOND;
+
+  /** Limits the effect of a corrupt report. No setting allows a longer hold. */
+  private static final long MAX_REPORTED_HOLD_NANOS = 10 * Times.SECOND;
+
+  private final AtomicLongArray installNanosBySlot = new AtomicLongArray(Slots.SLOT_COUNT);
+
+  /** The lowest version that was installed since all rows of the slot were last settled. */
+  private final AtomicLongArray lowestVersionBySlot = new AtomicLongArray(Slots.SLOT_COUNT);
+
+  private final WindowedMaximum ownHold;
+  private final WindowedMaximum knownHold;
+  private final WindowedMaximum relayedHold;
+  private volatile long settleDelayNanos;
+
+  public RecentInstalls(ReplicaConfig config) {
+    long windowNanos = Math.max(MIN_WINDOW_NANOS, config.maxHoldNanos());
+    ownHold = new WindowedMaximum(windowNanos);
+    knownHold = new WindowedMaximum(windowNanos);
+    relayedHold = new WindowedMaximum(windowNanos);
+    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
+      installNanosBySlot.setPlain(slot, Times.DISTANT_PAST);
+    }
+  }
+
+  /** Call this before the rows are visible, since readers check it after they read a row. */
+  public void recordInstallation(Payload payload, long nowNanos) {
+    for (int index = 0; index < payload.getEntryCount(); index++) {
+      int slot = payload.getEntrySlot(index);
+      if (computeSettleNanos(installNanosBySlot.get(slot)) <= nowNanos
+          || payload.getVersion() < lowestVersionBySlot.get(slot)) {
+        lowestVersionBySlot.setRelease(slot, payload.getVersion());
+      }
+      installNanosBySlot.setRelease(slot, nowNanos);
+    }
+  }
+
+  /**
+   * Returns a time by which a row was installed, or the distant past if it is known to be settled.
+   */
+  public long findInstallNanos(int slot, long version) {
+    long installNanos = installNanosBySlot.get(slot);
+    return version < lowestVersionBySlot.get(slot) ? Times.DISTANT_PAST : installNanos;
+  }
+
+  /** Returns the time of the last installation from {@code firstSlot} to before {@code endSlot}. */
+  public long findLastInstallNanos(int firstSlot, int endSlot) {
+    long lastNanos = Times.DISTANT_PAST;
+    for (int slot = firstSlot; slot < endSlot; slot++) {
+      lastNanos = Math.max(lastNanos, installNanosBySlot.get(slot));
+    }
+    return lastNanos;
+  }
+
+  /** The result grows if a voter reports a longer hold, so compute it again after a wait. */
+  public long computeSettleNanos(long installNanos) {
+    return installNanos + settleDelayNanos;
+  }
+
+  void recordOwnHold(long holdNanos, long nowNanos) {
+    ownHold.addSample(holdNanos, nowNanos);
+    receiveReport(new HoldReport(holdNanos, holdNanos), nowNanos);
+  }
+
+  /** Call this after a promise was announced. */
+  public HoldReport createReport(long nowNanos) {
+    return new HoldReport(ownHold.getMaximum(nowNanos), knownHold.getMaximum(nowNanos));
+  }
+
+  public void receiveReport(HoldReport report, long nowNanos) {
+    knownHold.addSample(report.ownHoldNanos(), nowNanos);
+    relayedHold.addSample(report.knownHoldNanos(), nowNanos);
+    long holdNanos = Math.clamp(relayedHold.getMaximum(nowNanos), 0, MAX_REPORTED_HOLD_NANOS);
+    // A promise's receiver deducts the slew of its own clock and of the voter's, but not of this
+    // one.
+    settleDelayNanos = holdNanos + Times.computeMaxSlew(holdNanos);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.currant.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All votes arrive at once, so a write is acknowledged long before its hold ends. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class TokenlessCommandTest {
+  private static final Duration HOLD = Duration.ofMillis(300);
+
+  @AutoClose private TestCluster cluster;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster =
+        new TestCluster(
+                directory,
+                List.of("a", "b", "c"),
+                2,
+                Map.of("hold_margin_ms", Long.toString(HOLD.toMillis())))
+            .startAllNodes();
+    // The first forwarded request also opens the links.
+    try (TestClient client = cluster.connectTo("b1")) {
+      client.getList("CGET", cluster.findKey("held", 0), "DEADLINE", "20000");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "b0, GET %s",
+    "b1, GET %s",
+    "b1, MGET %1$s %1$s",
+    "b0, TAG 1 CGET %s",
+    "b0, CSCAN 0 MATCH %s WITHVALUES",
+    "b1, CSCAN 0 MATCH %s WITHVALUES"
+  })
+  void newRowIsReturnedOnlyAfterTheHold(String nodeId, String command) throws Exception {
+    String key = cluster.findKey("held", 0);
+    String value = nodeId + command;
+    try (TestClient writer = cluster.connectTo("a0");
+        TestClient reader = cluster.connectTo(nodeId)) {
+      long startNanos = System.nanoTime();
+      writer.getList("CSET", key, value, "DEADLINE", "20000");
+
+      Object reply = reader.runCommand(command.formatted(key).split(" ", -1));
+
+      assertThat(reply.toString()).contains(value);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(HOLD);
+    }
+  }
+}
