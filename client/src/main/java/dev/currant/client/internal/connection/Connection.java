@@ -52,6 +52,11 @@ public final class Connection {
   private boolean established;
   private boolean moving;
   private long probeQueuedNanos;
+
+  /** Since when every poll has left replies in the socket during a backlog, or {@code NEVER}. */
+  private long localLagStartNanos = MonotonicClock.NEVER;
+
+  private long localBacklogEndNanos;
   private String probeError = "";
 
   /** Starts to connect without blocking. */
@@ -185,7 +190,8 @@ public final class Connection {
           detector.getShortestRoundTripNanos(), detector.delay.getStandingNanos(), nowNanos);
     }
     sender.updateBacklog(nowNanos);
-    node.reportBacklog(sender.getBacklogDelayNanos(nowNanos));
+    node.reportBacklog(
+        sender.isOverloadSustained(nowNanos) ? sender.getBacklogDelayNanos(nowNanos) : 0);
     if (sender.window.needsProbe()) {
       detector.requestProbe(nowNanos);
     }
@@ -202,18 +208,33 @@ public final class Connection {
 
   private void refuseOverdueRequests() {
     long nowNanos = clock.getNanos();
-    Request request = sender.pollOverdueRequest(nowNanos);
+    boolean isBacklogLocal = nowNanos < localBacklogEndNanos;
+    Request request = sender.pollOverdueRequest(isBacklogLocal, nowNanos);
     if (request == null) {
       return;
     }
     CurrantException error = node.createBacklogError();
-    for (; request != null; request = sender.pollOverdueRequest(nowNanos)) {
+    for (; request != null; request = sender.pollOverdueRequest(isBacklogLocal, nowNanos)) {
       request.router.handleReply(request, node, error, nowNanos);
     }
   }
 
-  /** Reads once and handles the complete replies. Returns whether any byte had arrived. */
+  /** Reads the socket and handles the complete replies. Returns whether any byte had arrived. */
   public boolean readReplies() throws IOException {
+    boolean hasInput = readSocket();
+    // A second read shows whether this thread is the bottleneck, and not the node.
+    if (hasInput && sender.hasBacklog() && readSocket()) {
+      long nowNanos = clock.getNanos();
+      localLagStartNanos = Math.min(localLagStartNanos, nowNanos);
+      // The backlog gets as long to drain as this thread took to build it up.
+      localBacklogEndNanos = Math.max(localBacklogEndNanos, 2 * nowNanos - localLagStartNanos);
+    } else {
+      localLagStartNanos = MonotonicClock.NEVER;
+    }
+    return hasInput;
+  }
+
+  private boolean readSocket() throws IOException {
     boolean hasInput = readChunk();
     while (tlsChannel != null && tlsChannel.hasBufferedInput()) {
       readChunk();
@@ -305,6 +326,7 @@ public final class Connection {
       return;
     }
     Request request = inFlight.removeRequest(tag);
+    sender.window.confirmBytes(inFlight.getSendOffset(tag));
     request.replyingNode = node;
     // The token of a cancelled write orders the session's later writes at other nodes.
     if (error == null && !request.finished && !(request.isRead() && request.isCancelled())) {

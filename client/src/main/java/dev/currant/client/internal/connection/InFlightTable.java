@@ -20,6 +20,7 @@ public final class InFlightTable {
   private final int maxSize;
   private @Nullable Request[] requests = new Request[0];
   private int[] tags = new int[0];
+  private long[] sendOffsets = new long[0];
 
   /** The elements from {@code size} on are the free indexes. */
   private int[] freeIndexes = new int[0];
@@ -53,6 +54,7 @@ public final class InFlightTable {
       int capacity = Math.min(maxSize, Math.max(16, 2 * size));
       requests = Arrays.copyOf(requests, capacity);
       tags = Arrays.copyOf(tags, capacity);
+      sendOffsets = Arrays.copyOf(sendOffsets, capacity);
       freeIndexes = new int[capacity];
       Arrays.setAll(freeIndexes, index -> index);
     }
@@ -62,6 +64,16 @@ public final class InFlightTable {
     tags[index] = generation << INDEX_BITS | index;
     readCount += request.isRead() ? 1 : 0;
     return tags[index];
+  }
+
+  /** Stores how many of the connection's bytes precede the request with {@code tag}. */
+  void setSendOffset(int tag, long sendOffset) {
+    sendOffsets[tag & INDEX_MASK] = sendOffset;
+  }
+
+  /** Valid until another request takes the entry of {@code tag}. */
+  long getSendOffset(long tag) {
+    return sendOffsets[(int) (tag & INDEX_MASK)];
   }
 
   Request removeRequest(long tag) throws ProtocolException {

@@ -24,6 +24,15 @@ public final class RequestSender {
   /** A request that waits behind a backlog for this fraction of its deadline is refused. */
   private static final int DEADLINE_TO_QUEUE_TIME_RATIO = 4;
 
+  /** The same if the client's own thread caused the backlog, by leaving replies unread. */
+  private static final int DEADLINE_TO_LOCAL_QUEUE_TIME_RATIO = 2;
+
+  /** Overload is sustained once the backlog has lasted this long after a refusal. */
+  private static final long SUSTAINED_OVERLOAD_NANOS = 1000 * MonotonicClock.NANOS_PER_MILLI;
+
+  /** Refusals empty the queue for a moment, so only this much time without one ends overload. */
+  private static final long OVERLOAD_END_NANOS = 250 * MonotonicClock.NANOS_PER_MILLI;
+
   final SendWindow window = new SendWindow();
   private final WritableByteChannel channel;
   private final InFlightTable inFlight;
@@ -37,6 +46,11 @@ public final class RequestSender {
 
   /** Since when no flush has emptied the queue, or {@code NEVER}. */
   private long backlogStartNanos = MonotonicClock.NEVER;
+
+  private long lastBacklogNanos;
+
+  /** The first refusal of the current overload, or {@code NEVER}. */
+  private long firstRefusalNanos = MonotonicClock.NEVER;
 
   /** For each request in the current chunk, its start offset and then its tag. */
   private int[] chunkEntries = new int[16];
@@ -76,6 +90,10 @@ public final class RequestSender {
     return !queuedRequests.isEmpty();
   }
 
+  boolean hasBacklog() {
+    return backlogStartNanos != MonotonicClock.NEVER;
+  }
+
   /** Takes back the attempts of which no byte was sent. */
   public void withdrawQueuedRequests() {
     queuedRequests.forEach(request -> request.attemptMask &= ~attemptBit);
@@ -87,6 +105,15 @@ public final class RequestSender {
   void updateBacklog(long nowNanos) {
     backlogStartNanos =
         hasQueuedRequests() ? Math.min(backlogStartNanos, nowNanos) : MonotonicClock.NEVER;
+    if (backlogStartNanos == nowNanos && nowNanos - lastBacklogNanos > OVERLOAD_END_NANOS) {
+      firstRefusalNanos = MonotonicClock.NEVER;
+    }
+    lastBacklogNanos = hasQueuedRequests() ? nowNanos : lastBacklogNanos;
+  }
+
+  /** Returns false for the backlog of a burst or a stall, which may drain within the deadlines. */
+  boolean isOverloadSustained(long nowNanos) {
+    return firstRefusalNanos < nowNanos - SUSTAINED_OVERLOAD_NANOS;
   }
 
   /** Returns for how long a backlog has kept the oldest request unsent, or 0. */
@@ -100,13 +127,14 @@ public final class RequestSender {
   }
 
   /** Removes the oldest request if a backlog has kept it unsent for too long, or returns null. */
-  @Nullable Request pollOverdueRequest(long nowNanos) {
+  @Nullable Request pollOverdueRequest(boolean isBacklogLocal, long nowNanos) {
     Request request = queuedRequests.peek();
-    return request != null
-            && getBacklogDelayNanos(nowNanos)
-                > request.getTimeoutNanos() / DEADLINE_TO_QUEUE_TIME_RATIO
-        ? queuedRequests.remove()
-        : null;
+    int ratio = isBacklogLocal ? DEADLINE_TO_LOCAL_QUEUE_TIME_RATIO : DEADLINE_TO_QUEUE_TIME_RATIO;
+    if (request == null || getBacklogDelayNanos(nowNanos) <= request.getTimeoutNanos() / ratio) {
+      return null;
+    }
+    firstRefusalNanos = Math.min(firstRefusalNanos, nowNanos);
+    return queuedRequests.remove();
   }
 
   private boolean canSendRequest() {
@@ -154,6 +182,7 @@ public final class RequestSender {
         chunkEntries = Arrays.copyOf(chunkEntries, 2 * entryCount);
       }
       int tag = inFlight.addRequest(request);
+      inFlight.setSendOffset(tag, window.getSentBytes() + encoder.writer.getLength());
       chunkEntries[entryCount++] = encoder.writer.getLength();
       chunkEntries[entryCount++] = tag;
       request.recordSend(attemptBit, leases == null ? null : leases.getLatestRequest());

@@ -2,9 +2,9 @@ package dev.currant.client.internal.connection;
 
 /**
  * Bounds the bytes that a connection has sent and its node has not yet read. Excess load then waits
- * in the client, where refusing it costs the node nothing. A probe's reply confirms every byte
- * before the probe, so requests that wait at the gate take no room. Owned by one I/O thread. See
- * journal/overload.md.
+ * in the client, where refusing it costs the node nothing. A reply confirms every byte before its
+ * command. Probes ensure that requests which wait at the gate take no room. Owned by one I/O
+ * thread. See journal/overload.md.
  */
 public final class SendWindow {
   public static final long MIN_BYTES = 1 << 20;
@@ -30,12 +30,21 @@ public final class SendWindow {
     sentBytes += byteCount;
   }
 
+  long getSentBytes() {
+    return sentBytes;
+  }
+
+  /** Records that the node has read the connection's first {@code byteCount} bytes. */
+  void confirmBytes(long byteCount) {
+    confirmedBytes = Math.max(confirmedBytes, byteCount);
+  }
+
   void recordProbeQueued() {
     sentBytesAtProbe = sentBytes;
   }
 
   void recordProbeReply(long shortestRoundTripNanos) {
-    confirmedBytes = sentBytesAtProbe;
+    confirmBytes(sentBytesAtProbe);
     sizeBytes = MIN_BYTES + shortestRoundTripNanos / ROUND_TRIP_NANOS_PER_BYTE;
   }
 }
