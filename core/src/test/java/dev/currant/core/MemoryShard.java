@@ -38,13 +38,22 @@ final class MemoryShard implements Clock {
   private volatile long nowNanos = 1_000 * Times.SECOND;
 
   MemoryShard(int writeQuorum, AckHold ackHold, long oneWayMillis, SplittableRandom random) {
+    this(writeQuorum, ackHold, oneWayMillis, ReplicaConfig.DEFAULT_MAX_HOLD_NANOS, random);
+  }
+
+  MemoryShard(
+      int writeQuorum,
+      AckHold ackHold,
+      long oneWayMillis,
+      long maxHoldNanos,
+      SplittableRandom random) {
     this.oneWayNanos = oneWayMillis * Times.MILLISECOND;
     for (int index = 0; index < 3; index++) {
       int senderIndex = index;
       sockets.add(new ArrayDeque<>());
       hosts.add(
           new MemoryHost(
-              createConfig(index, writeQuorum, ackHold),
+              createConfig(index, writeQuorum, ackHold, maxHoldNanos),
               this,
               random.split(),
               (receiverIndex, buffer, length) -> {
@@ -101,7 +110,8 @@ final class MemoryShard implements Clock {
     return nowNanos + 1_700_000_000 * Times.SECOND;
   }
 
-  private static ReplicaConfig createConfig(int index, int writeQuorum, AckHold ackHold) {
+  private static ReplicaConfig createConfig(
+      int index, int writeQuorum, AckHold ackHold, long maxHoldNanos) {
     ReplicaConfig base = ReplicaConfig.createDefault(index, ackHold);
     return new ReplicaConfig(
         index,
@@ -116,7 +126,7 @@ final class MemoryShard implements Clock {
         base.idlePolicy(),
         base.holdMarginNanos(),
         base.busyHoldMarginNanos(),
-        base.maxHoldNanos(),
+        maxHoldNanos,
         base.maxEstimateGapNanos(),
         base.streamBufferBytes(),
         base.purgePolicy());

@@ -86,6 +86,8 @@ public record NodeServices(
         .isWarmingCache(config().getSettings().getNanos(Setting.MAX_CACHE_FILL_WAIT_MS))) {
       return "filling the row cache";
     }
-    return instance.replica().isResuming() ? "the node is catching up after a pause" : null;
+    return instance.replica().isResuming()
+        ? "the node is catching up after a pause or a backlog"
+        : null;
   }
 }

@@ -1,0 +1,72 @@
+package dev.currant.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A replica that cannot meet a deadline must say so while another can still take the request. */
+class AvailabilityTest {
+  private final List<String> outcomes = new ArrayList<>();
+
+  @Test
+  void replicaReportsItsBacklogAfterACut() {
+    MemoryShard shard = startShard();
+    MemoryHost healedHost = shard.hosts.getLast();
+    shard.isLinkCut = (sender, receiver) -> sender == 2 || receiver == 2;
+    for (int step = 0; step < 1_000; step++) {
+      shard.hosts.getFirst().startWrite(new byte[] {1}, new byte[2_000], _ -> {});
+      shard.runStep();
+    }
+    shard.isLinkCut = (_, _) -> false;
+    shard.runUntil(() -> !healedHost.replica.isIsolated());
+    assertThat(healedHost.replica.isResuming()).isTrue();
+    assertThat(shard.hosts.getFirst().replica.isResuming()).isFalse();
+
+    shard.runUntil(() -> !healedHost.replica.isResuming());
+    submitWrite(healedHost, 2);
+    shard.runSteps(100);
+    assertThat(outcomes).containsExactly("OK");
+  }
+
+  @Test
+  void replicaThatNoPeerHearsIsNotReady() {
+    MemoryShard shard = startShard();
+    shard.isLinkCut = (sender, _) -> sender == 2;
+    shard.runSteps(4_000);
+    assertThat(shard.hosts)
+        .map(host -> host.replica.isResuming())
+        .containsExactly(false, false, true);
+  }
+
+  private static MemoryShard startShard() {
+    MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 5, new SplittableRandom(1));
+    shard.runUntilServing();
+    shard.runSteps(1_000);
+    return shard;
+  }
+
+  private void submitWrite(MemoryHost host, int keyIndex) {
+    host.replica.submitWrite(
+        new byte[] {(byte) keyIndex},
+        new byte[1],
+        new RequestOptions(),
+        new RequestCallback<>() {
+          @Override
+          public void onSuccess(Long version) {
+            outcomes.add("OK");
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            outcomes.add(code.name());
+          }
+        });
+  }
+}
