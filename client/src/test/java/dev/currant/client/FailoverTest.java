@@ -218,6 +218,18 @@ class FailoverTest {
   }
 
   @Test
+  void readFailsOverIfANodeTakesAStopOfTheClientsClockForQueueing() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(2, 1)) {
+      cluster.getNode(0).handler =
+          command -> command.replyError("DEADLINE the deadline passed before the request was read");
+      cluster.getNode(1).handler = command -> command.replyValue("remote", 2);
+      CurrantClient client = cluster.connectClient(cluster.createConfig().setHedgeBudgetRatio(0));
+
+      assertThat(client.get("key", LONG_DEADLINE).getVersion()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void nodeWithoutHealthCommandGetsRequests() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       cluster.getNode(0).probeReply = "-ERR unknown command 'HEALTH'\r\n";

@@ -31,5 +31,10 @@ public final class ErrorDetails {
   public static final String MAX_VERSION_EXCEEDED =
       "the key's version is above MAXVERSION; nothing was written";
 
+  /**
+   * Follows {@code DEADLINE} or {@code UNAVAILABLE} if {@code CLOCK} shows a request as too old.
+   */
+  public static final String EXPIRED_IN_SOCKET = "the deadline passed before the request was read";
+
   private ErrorDetails() {}
 }

@@ -178,8 +178,7 @@ final class OptionParser {
     long timeoutNanos = settings.options.timeoutNanos;
     if (queuedNanos >= timeoutNanos) {
       throw new CommandException(
-          write ? ErrorCode.UNAVAILABLE : ErrorCode.DEADLINE,
-          "the deadline passed before the request was read");
+          write ? ErrorCode.UNAVAILABLE : ErrorCode.DEADLINE, ErrorDetails.EXPIRED_IN_SOCKET);
     }
     if (queuedNanos > MIN_SHEDDING_NANOS && queuedNanos > timeoutNanos / 2) {
       throw new CommandException(ErrorCode.BUSY, "the request waited for over half its deadline");

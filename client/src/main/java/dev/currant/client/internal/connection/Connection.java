@@ -1,5 +1,7 @@
 package dev.currant.client.internal.connection;
 
+import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.ClientSettings;
 import dev.currant.client.internal.cache.LeaseChannel;
@@ -17,6 +19,7 @@ import dev.currant.client.internal.tls.TlsChannel;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.TopologyRefresher;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.HealthReply;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -338,8 +341,16 @@ public final class Connection {
         throw exception;
       }
     }
-    if (error != null && error.getCode() == ErrorCode.UNAVAILABLE) {
-      // The probe tells whether the node has stopped serving.
+    if (error != null
+        && nowNanos
+            < request.deadlineNanos - request.options.getDeadlineMillis() * NANOS_PER_MILLI / 2
+        && String.valueOf(error.getMessage()).endsWith(ErrorDetails.EXPIRED_IN_SOCKET)) {
+      // The node takes a stop of this client's clock for queueing.
+      error = CurrantException.createForCode(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_IN_SOCKET);
+    }
+    if (error != null
+        && (error.getCode() == ErrorCode.UNAVAILABLE || error.getCode() == ErrorCode.BUSY)) {
+      // The probe tells whether the node has stopped serving, and shows it how long requests queue.
       detector.requestProbe(nowNanos);
     }
     request.router.handleReply(request, node, error, nowNanos);
