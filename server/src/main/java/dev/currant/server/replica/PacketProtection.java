@@ -155,7 +155,7 @@ final class PacketProtection {
       nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
       LOG.warn(
           "dropped a datagram from {} that failed authentication ({} so far); if it is a peer's,"
-              + " compare cluster_secret_file and topology_file on both nodes",
+              + " compare the release, cluster_secret_file and topology_file on both nodes",
           source,
           unauthenticCount);
     }

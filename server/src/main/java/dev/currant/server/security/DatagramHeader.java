@@ -9,8 +9,8 @@ import javax.crypto.Mac;
  * The header of a protected datagram, and its authentication. Owned by one thread.
  *
  * <pre>
- * type (1) | sender's replica index (1) | session id (16) | challenge (8) | header MAC (8)
- * DATA continues with: counter (8) | ciphertext | GCM tag (16)
+ * type (1) | sender's replica index (1) | session id (12) | challenge (8) | header MAC (8)
+ * DATA continues with: counter (8) | packet MAC (6) | ciphertext | GCM tag (16)
  * </pre>
  *
  * The header is constant within a session. Its MAC lets a receiver drop junk before it derives a
@@ -25,7 +25,7 @@ final class DatagramHeader {
   static final int TYPE_OFFSET = 0;
   static final int SENDER_OFFSET = 1;
   static final int SESSION_ID_OFFSET = 2;
-  static final int SESSION_ID_BYTES = 16;
+  static final int SESSION_ID_BYTES = 12;
   static final int CHALLENGE_OFFSET = SESSION_ID_OFFSET + SESSION_ID_BYTES;
   static final int MAC_OFFSET = CHALLENGE_OFFSET + Long.BYTES;
   static final int HEADER_BYTES = MAC_OFFSET + Long.BYTES;

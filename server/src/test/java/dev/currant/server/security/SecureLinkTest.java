@@ -103,6 +103,22 @@ final class SecureLinkTest {
     }
   }
 
+  /** Two sessions with one header stand for a memory snapshot that is resumed twice. */
+  @Test
+  void repeatedCounterDoesNotRepeatTheKeyStream() {
+    byte[] header = new byte[DatagramHeader.HEADER_BYTES];
+    byte[] packet = new byte[200];
+    byte[] first = new byte[packet.length + SecureLink.OVERHEAD_BYTES];
+    byte[] second = first.clone();
+
+    new DatagramSession(secret, header).encryptPacket(7, packet, packet.length, first);
+    packet[0]++;
+    new DatagramSession(secret, header).encryptPacket(7, packet, packet.length, second);
+
+    assertThat(Arrays.copyOfRange(second, 100, 200))
+        .isNotEqualTo(Arrays.copyOfRange(first, 100, 200));
+  }
+
   /** After each restart, every datagram ever sent arrives again, in both directions. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
