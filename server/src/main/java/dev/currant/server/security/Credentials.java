@@ -70,6 +70,10 @@ public record Credentials(
     if (!isLoopback && tls == null) {
       LOG.warn("clients' passwords and data are not encrypted; set tls_ca_file and tls_key_file");
     }
+    if (!isLoopback && settings.findPath(Setting.ADMIN_PASSWORD_FILE) == null) {
+      LOG.warn(
+          "the client password also grants FORCERECOVERY and MERGETOPOLOGY; set admin_password_file");
+    }
     return new Credentials(
         secret.deriveSecret("currant 1 cluster " + config.getTopology().clusterId()),
         passwords,
