@@ -65,6 +65,9 @@ public record TopologyPublisher(ClientCredentials credentials) {
         () -> {
           exchanges.clear();
           exchanges.addAll(exchangeWithNodes(voters, topology));
+          if (exchanges.stream().anyMatch(exchange -> exchange.topology() == null)) {
+            exchanges.replaceAll(this::requireRecoveredNode);
+          }
           return 2 * exchanges.stream().filter(exchange -> exchange.topology() != null).count()
               > voters.size();
         };
@@ -78,6 +81,18 @@ public record TopologyPublisher(ClientCredentials credentials) {
     }
     Topology merged = mergeReplies(topology, exchanges);
     return merged.getReplicas(0).equals(voters) ? merged : exchangeWithMajority(merged, timeout);
+  }
+
+  /** A voter on an old or empty disk may have lost what it stored together with an absent one. */
+  private Exchange requireRecoveredNode(Exchange exchange) {
+    if (exchange.topology() == null) {
+      return exchange;
+    }
+    Topology.Node node = exchange.node();
+    NodeStatus status = NodeProbe.probeNode(node.id(), node.getAddress(node.region()), credentials);
+    return status.info().getOrDefault("replica_state", "").matches("voting|serving")
+        ? exchange
+        : new Exchange(node, null, "it has not caught up: " + status.detail());
   }
 
   public List<Exchange> exchangeWithNodes(List<Topology.Node> nodes, Topology topology) {

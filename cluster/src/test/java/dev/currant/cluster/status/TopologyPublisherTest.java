@@ -1,0 +1,82 @@
+package dev.currant.cluster.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.currant.server.config.Address;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
+import dev.currant.server.membership.TopologyExchange;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class TopologyPublisherTest {
+  private static final List<String> REGIONS = List.of("a", "b", "c");
+
+  private final List<ServerSocket> listeners = new ArrayList<>();
+  private volatile Topology topology;
+
+  @AfterEach
+  void closeListeners() throws IOException {
+    for (ServerSocket listener : listeners) {
+      listener.close();
+    }
+  }
+
+  @Test
+  void voterThatMayHaveLostItsBallotCompletesNoMajority() {
+    assertThatThrownBy(() -> exchangeWithMockNodes("recovering", "serving", "down"))
+        .hasMessageContaining("a0: it has not caught up");
+  }
+
+  @Test
+  void recoveredMajorityOrAllVotersSuffice() throws IOException {
+    assertThat(exchangeWithMockNodes("serving", "voting", "down")).isEqualTo(topology);
+    assertThat(exchangeWithMockNodes("recovering", "stopped", "serving")).isEqualTo(topology);
+  }
+
+  private Topology exchangeWithMockNodes(String... states) throws IOException {
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (String region : REGIONS) {
+      ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+      listeners.add(listener);
+      String state = states[nodes.size()];
+      Thread.ofVirtual().start(new FutureTask<>(() -> serveRequests(listener, state)));
+      nodes.add(
+          new Topology.Node(
+              region + 0,
+              region,
+              0,
+              Map.of(region, new Address("127.0.0.1", listener.getLocalPort())),
+              Map.of(region, new Address("127.0.0.1", 1 + nodes.size()))));
+    }
+    topology = new Topology("test", 1, REGIONS, Topology.createEvenShards(1), nodes);
+    return new TopologyPublisher(ClientCredentials.NONE)
+        .exchangeWithMajority(topology, Duration.ZERO);
+  }
+
+  private Void serveRequests(ServerSocket listener, String state) throws IOException {
+    while (true) {
+      try (Socket socket = listener.accept()) {
+        if (!state.equals("down")) {
+          boolean isProbe = TopologyExchange.readLine(socket.getInputStream()).equals("*1");
+          String body = isProbe ? "replica_state:" + state : TopologyFile.formatTopology(topology);
+          String reply = (isProbe ? "+PONG\r\n$" : "$") + body.length() + "\r\n" + body + "\r\n";
+          socket.getOutputStream().write(reply.getBytes(UTF_8));
+          socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        }
+      }
+    }
+  }
+}
