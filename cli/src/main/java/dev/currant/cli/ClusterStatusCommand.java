@@ -16,8 +16,8 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -138,6 +138,19 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return statuses;
   }
 
+  /** Returns the node count of the newest topology from {@code minVersion} on, or 0. */
+  static int findNodeCount(List<NodeStatus> statuses, long minVersion) {
+    return statuses.stream()
+        .filter(status -> parseTopologyVersion(status) >= minVersion)
+        .max(Comparator.comparingLong(ClusterStatusCommand::parseTopologyVersion))
+        .map(status -> Integer.parseInt(status.info().getOrDefault("topology_nodes", "0")))
+        .orElse(0);
+  }
+
+  private static long parseTopologyVersion(NodeStatus status) {
+    return Long.parseLong(status.info().getOrDefault("topology_version", "-1"));
+  }
+
   private List<NodeStatus> printTopologyStatus(
       Topology topology, ClientCredentials credentials, PrintWriter output) {
     List<Topology.Node> nodes = topology.listAllNodes();
@@ -149,14 +162,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
       rows.add(new StatusTables.NodeRow(status, node.getAddress(node.region()).toString(), pid));
     }
     StatusTables.printNodes(rows, output);
-    // The lowest count, since a node can lag behind the file after a removal.
-    int clusterNodeCount =
-        statuses.stream()
-            .map(status -> status.info().get("topology_nodes"))
-            .filter(Objects::nonNull)
-            .mapToInt(Integer::parseInt)
-            .min()
-            .orElse(0);
+    int clusterNodeCount = findNodeCount(statuses, topology.topologyVersion());
     hasUnlistedNodes = clusterNodeCount > nodes.size();
     if (hasUnlistedNodes) {
       output.printf(
