@@ -8,4 +8,4 @@
 
 **Test.** `PurgeTest.rowsReplaceNoLogForACursorBeforeTheReaderClock`.
 
-**Cost** (reasoned). Rebuilt voters do not know when their rows were committed, so the first purge after the last rebuild expires older cursors, with an explicit error. Avoiding that needs the install history to travel with snapshots.
+**Cost** (reasoned). Rebuilt voters do not know when their rows were committed, so the first purge after the last rebuild [waits](bug-61-cursor-after-rebuilds.md).

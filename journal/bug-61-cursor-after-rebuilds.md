@@ -11,8 +11,8 @@ Leaving out the rows with versions below the cursor would be wrong: an entry can
 
 **Failed attempt.** The first version also relayed the peer's page for a `LOCAL` request, which `ChangesEndToEndTest` caught. Such a request is still refused while a peer has the log.
 
-**Remainder.** The first purge after the last rebuild [can still expire the cursor early](bug-121-rebuilt-feed-late-delete.md).
+**Second cause.** The first purge after the last rebuild [still expired the cursor](bug-121-rebuilt-feed-late-delete.md), since its reader clock was the time of the first rebuild. The proposer now abandons a round whose reader clock is younger than the retention, less a 32nd of it or 1 s: voters record commit times no more exactly. It does so for at most one retention, so that repeated restarts cannot stop all purges.
 
-**Test.** `RebuiltLogChangesTest`.
+**Test.** `RebuiltLogChangesTest`; `PurgeFaultTest.readerClockIsARetentionOldAfterEveryVoterWasRebuilt`.
 
-**Cost** (reasoned). That one pass repeats every key of the shard.
+**Cost** (reasoned). That one pass repeats every key of the shard. After all voters have restarted, tombstones stay for up to one more retention.

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class PurgeAgreement {
   private static final int PROPOSER_INDEX = 0;
   private static final int ROUNDS_PER_RETENTION = 4;
+  private static final int READER_CLOCK_TOLERANCES_PER_RETENTION = 32;
   private static final long MAX_ROUND_INTERVAL_NANOS = 300 * Times.SECOND;
   private static final long MAX_STEP_TIMEOUT_NANOS = 10 * Times.SECOND;
 
@@ -52,6 +53,7 @@ public final class PurgeAgreement {
   private int confirmedMask;
   private long readerClock;
   private long servingStartClock = Long.MAX_VALUE;
+  private long deferralEndNanos = Times.DISTANT_FUTURE;
 
   public PurgeAgreement(
       LocalReplica local, PeerSet peers, EntryTable table, GroupCommit commit, PurgeGossip gossip) {
@@ -122,7 +124,9 @@ public final class PurgeAgreement {
 
   /** Says why this member keeps the next purge from starting, or returns {@code nothing}. */
   public String describeWait(long nowNanos) {
-    return Objects.requireNonNullElse(findBlockingReason(computeCandidate(), nowNanos), "nothing");
+    return Objects.requireNonNullElse(
+        findBlockingReason(computeCandidate(), nowNanos),
+        deferralEndNanos == Times.DISTANT_FUTURE ? "nothing" : "restart");
   }
 
   /** Returns by how much the oldest tombstone above the bound has outlived the retention, or 0. */
@@ -276,6 +280,24 @@ public final class PurgeAgreement {
     }
   }
 
+  /**
+   * Voters know no commit times from before their start or last fetch. If that is recent for all of
+   * them, so is the reader clock, which would expire cursors early. Waits at most one retention.
+   */
+  private boolean deferRoundIfTooRecent(long nowNanos) {
+    long retentionNanos = getLongestRetentionNanos();
+    long toleranceNanos =
+        Math.max(Times.SECOND, retentionNanos / READER_CLOCK_TOLERANCES_PER_RETENTION);
+    deferralEndNanos = Math.min(deferralEndNanos, nowNanos + retentionNanos);
+    if (readerClock <= computeCandidate() + toleranceNanos || nowNanos >= deferralEndNanos) {
+      deferralEndNanos = Times.DISTANT_FUTURE;
+      return false;
+    }
+    nextRoundNanos = nowNanos + getRoundIntervalNanos();
+    abandonRound();
+    return true;
+  }
+
   private void finishStep(PurgeStep step, long nowNanos) {
     long candidate = step.candidate();
     switch (step.phase()) {
@@ -284,6 +306,9 @@ public final class PurgeAgreement {
         setRequest(new PurgeStep(PurgeStep.Phase.HOLD, candidate, voterClock), nowNanos);
       }
       case HOLD -> {
+        if (deferRoundIfTooRecent(nowNanos)) {
+          return;
+        }
         gossip.adoptState(new PurgeState(candidate, step.clock(), readerClock, 0, true));
         setRequest(new PurgeStep(PurgeStep.Phase.PREPARE, candidate, 0), nowNanos);
       }

@@ -52,6 +52,25 @@ class PurgeFaultTest {
     assertThat(shard.getNode(READ_REPLICA).getDiscardCount()).isEqualTo(expectedDiscardCount);
   }
 
+  /** A changes cursor from before the reader clock expires if no log reaches back to it. */
+  @Test
+  void readerClockIsARetentionOldAfterEveryVoterWasRebuilt() {
+    startShard(3, 15_000, 4);
+    purgeKey(KEY);
+    long version = shard.writeKey(OTHER_KEY, null);
+    shard.runFor(8000);
+    for (int index = 0; index < 3; index++) {
+      shard.restartWithDisk(index, new Disk(scenario.keyCount));
+      shard.runUntilServing();
+    }
+
+    awaitPurge(version);
+
+    long readerClock = shard.getNode(0).getDisk().getPurgeState().readerClock();
+    assertThat(shard.getReplica(0).getShardClock() - readerClock)
+        .isGreaterThan(14_000 * MILLISECOND);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void strictestPolicyAmongTheVotersApplies(boolean enabled) {
