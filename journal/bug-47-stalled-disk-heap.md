@@ -20,7 +20,7 @@ From reading the code. The limits were not driven to their maxima together, and 
 | Structure | Limit |
 | --- | --- |
 | Entries queued for the log | 16 MiB, 4 MiB of replies, 8 frames per fetch, and one batch in flight |
-| Pending entries | 64 MiB at each coordinator; an eighth of the heap at a start. Those whose commit notice was lost with a stream stay until the next fetch. |
+| Pending entries | 64 MiB at each coordinator; an eighth of the heap at a start. Those whose commit notice was lost with a stream stay until the next fetch. They stop growing with the streams (`pendingEntriesStopGrowingWhileTheDiskIsStalled`). |
 | Recently visible versions | 1 s; 250,000 at W >= 3 |
 | Reads that wait for a pending entry | **Had none.** Expired reads are now dropped (`InFlightEntryTest`). |
 | Quorum reads | 2,048 sent; unsent ones by `client_memory_mb` |
@@ -33,4 +33,4 @@ From reading the code. The limits were not driven to their maxima together, and 
 | Versions that a fetch remembers | 150,000 |
 | Donor connections | 64, with a frame of 2 MiB each |
 | A purge's lookups | **Was 256 values of 1 MiB.** Now 8 bytes of one; no test of the size. |
-| `CHANGES` pages that wait for a flush | None, but only one small future per timed-out page |
+| `CHANGES` pages that wait for a flush | **Had none:** a future stayed per timed-out page. They now share one per batch (`requestsThatWaitForAStalledDiskShareOneFuture`). |

@@ -20,8 +20,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} that both the server and the simulation run. */
@@ -150,6 +150,7 @@ public final class ReplicaNode implements Replica {
   @Override
   public void forceRecovery() {
     parts.recovery.forceRecovery();
+    parts.mover.permitCopyLoss();
   }
 
   @Override
@@ -199,8 +200,8 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
-  public void flushVisibleRows(LongConsumer listener) {
-    local.executeUnlessStopped(() -> parts.commit.awaitNextBatch(listener));
+  public CompletableFuture<Long> flushVisibleRows() {
+    return parts.commit.requestNextBatch();
   }
 
   @Override

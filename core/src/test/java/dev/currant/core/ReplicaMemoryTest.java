@@ -13,6 +13,7 @@ import dev.currant.protocol.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What peers can make a replica keep in memory. */
@@ -51,6 +52,35 @@ class ReplicaMemoryTest {
     host.diskStalled = false;
     shard.runSteps(100);
     assertThat(readKeys()).isEmpty();
+  }
+
+  @Test
+  void pendingEntriesStopGrowingWhileTheDiskIsStalled() {
+    shard.runUntilServing();
+    host.diskStalled = true;
+    List<String> pendingCounts = new ArrayList<>();
+
+    for (int roundIndex = 0; roundIndex < 200; roundIndex++) {
+      writeKeys();
+      pendingCounts.add(host.replica.describeStatus().get("pending_entries"));
+    }
+
+    assertThat(pendingCounts.getLast()).isEqualTo(pendingCounts.get(120));
+  }
+
+  @Test
+  void requestsThatWaitForAStalledDiskShareOneFuture() {
+    shard.runUntilServing();
+    host.diskStalled = true;
+    shard.runSteps(500);
+    CompletableFuture<Long> flush = host.replica.flushVisibleRows();
+    shard.runSteps(500);
+
+    assertThat(host.replica.flushVisibleRows()).isSameAs(flush).isNotDone();
+    long clock = host.replica.getSessionClock();
+    host.diskStalled = false;
+    shard.runUntil(flush::isDone);
+    assertThat(flush.join()).isGreaterThan(clock);
   }
 
   private void writeKeys() {

@@ -9,8 +9,8 @@ import dev.currant.core.spi.RowBatch;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,11 +100,10 @@ public interface Replica {
   long getSessionClock();
 
   /**
-   * Calls {@code listener} on the replica thread, with the clock of a durable log batch by which
-   * every entry that is visible now is logged as committed. Thread-safe. A stopped replica calls
-   * nothing.
+   * Returns the clock of a durable log batch by which every entry that is visible now is logged as
+   * committed. Callers share the future, which a stopped replica never completes. Thread-safe.
    */
-  void flushVisibleRows(LongConsumer listener);
+  CompletableFuture<Long> flushVisibleRows();
 
   /**
    * Returns the clock from which senders compute {@link RequestOptions#beforeClock}. Thread-safe.

@@ -41,6 +41,7 @@ final class CopyFetcher {
   private final LocalReplica local;
   private final PeerSet peers;
   private final RowStore.HistoryUpdater historyUpdater;
+  private final LostCopies lostCopies;
   private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>();
   private @Nullable SourceCopy sourceCopy;
   private @Nullable ActiveFetch activeFetch;
@@ -50,9 +51,14 @@ final class CopyFetcher {
   private long donorVisibleThrough;
   private long donorProgressNanos = Times.DISTANT_FUTURE;
 
-  CopyFetcher(LocalReplica local, PeerSet peers, RowStore.HistoryUpdater historyUpdater) {
+  CopyFetcher(
+      LocalReplica local,
+      PeerSet peers,
+      RowStore.HistoryUpdater historyUpdater,
+      LostCopies lostCopies) {
     this.local = local;
     this.peers = peers;
+    this.lostCopies = lostCopies;
     this.historyUpdater = historyUpdater;
   }
 
@@ -129,6 +135,7 @@ final class CopyFetcher {
     final @Nullable SourceCopy copy;
 
     final int donorIndex;
+    final long startNanos = local.getNowNanos();
     CatchUpSource.@Nullable Fetch handle;
     private volatile int donorFinalAttempt;
     private boolean isDonorStalled;
@@ -179,6 +186,9 @@ final class CopyFetcher {
             activeFetch = null;
             keepDonorUntilNanos = Times.DISTANT_PAST;
             local.slots.refreshView();
+            if (copy == null) {
+              lostCopies.recordPeerCopy(donorIndex, startNanos);
+            }
             // A source voter with a pending entry never has the final rows, although others do.
             if (!local.slots.hasAllCopies()
                 && donorFinalAttempt < local.slots.getView().known.attempt()) {

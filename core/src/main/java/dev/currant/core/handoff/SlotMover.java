@@ -30,6 +30,7 @@ public final class SlotMover {
   private final ControlEntries entries;
   private final CatchUp catchUp;
   private final LongSupplier causalHorizon;
+  private final LostCopies lostCopies;
   private final CopyFetcher fetcher;
   private @Nullable SlotMove activeMove;
   private @Nullable MoveRole role;
@@ -48,7 +49,8 @@ public final class SlotMover {
     this.peers = peers;
     this.entries = entries;
     this.catchUp = catchUp;
-    this.fetcher = new CopyFetcher(local, peers, historyUpdater);
+    this.lostCopies = new LostCopies(local);
+    this.fetcher = new CopyFetcher(local, peers, historyUpdater, lostCopies);
     this.lastView = local.slots.getView();
   }
 
@@ -80,6 +82,7 @@ public final class SlotMover {
     if (missedMoves != null && missedMoves.advanceRepair(local.slots.getView().known, nowNanos)) {
       missedMoves = null;
     }
+    lostCopies.abandonRowsIfLost(nowNanos);
     updateRole();
     if (role != null) {
       role.advanceMove(nowNanos);
@@ -106,6 +109,11 @@ public final class SlotMover {
     return role == null && missedMoves == null
         ? Times.DISTANT_FUTURE
         : nowNanos + POLL_INTERVAL_NANOS;
+  }
+
+  /** See {@code Replica.forceRecovery}. */
+  public void permitCopyLoss() {
+    lostCopies.permitLoss();
   }
 
   public void cancelFetch() {

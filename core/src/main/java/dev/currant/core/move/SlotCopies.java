@@ -140,6 +140,14 @@ public final class SlotCopies {
         });
   }
 
+  /** Makes the copies of {@code slots} count as complete under {@code state}, in the background. */
+  public void declareCopiesComplete(MoveState state, BitSet slots) {
+    SlotRangeMap<CopyMark> marks =
+        manifest.marks.combineWith(
+            state.ownership(), (_, owner) -> new CopyMark(owner.epoch(), true, owner.attempt()));
+    completeCopiesAsync(SlotManifest.EMPTY.replaceMarks(marks), slots, () -> {});
+  }
+
   private void adoptManifest(SlotManifest next) {
     BitSet clearedSlots = next.selectClearedSlots(manifest);
     unwritten = true;

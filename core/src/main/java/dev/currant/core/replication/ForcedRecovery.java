@@ -100,7 +100,7 @@ final class ForcedRecovery {
     if (!hearsUnaskedVoter && askedCount >= local.config.writeQuorum()) {
       record =
           new LossRecord(
-              agreement.getNextSequence(),
+              local.purgeBound.getState().getNextLossSequence(),
               unaskedVoterMask,
               local.getVisibleThrough(),
               cutoffClock);

@@ -14,6 +14,7 @@ import dev.currant.core.time.WindowedMaximum;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /**
@@ -55,6 +56,7 @@ public final class GroupCommit {
   private List<Payload> queuedCommittedRows = new ArrayList<>();
   private final List<LongConsumer> queuedBatchListeners = new ArrayList<>();
   private final List<LongConsumer> inFlightBatchListeners = new ArrayList<>();
+  private volatile CompletableFuture<Long> nextBatchClock = new CompletableFuture<>();
   private long queuedBytes;
   private long bulkLimitBytes = MIN_BULK_LIMIT_BYTES;
   private final WindowedMaximum negatedFlushDuration = new WindowedMaximum(30 * Times.SECOND);
@@ -147,6 +149,13 @@ public final class GroupCommit {
     requestBatch();
   }
 
+  /** As {@link #awaitNextBatch}, without memory per call while the disk hangs. Thread-safe. */
+  public CompletableFuture<Long> requestNextBatch() {
+    CompletableFuture<Long> batchClock = nextBatchClock;
+    local.executeUnlessStopped(this::requestBatch);
+    return batchClock;
+  }
+
   /** Submits the next batch even if it is empty. */
   void requestBatch() {
     batchRequested = true;
@@ -205,6 +214,8 @@ public final class GroupCommit {
     }
     inFlightBatchListeners.addAll(queuedBatchListeners);
     queuedBatchListeners.clear();
+    inFlightBatchListeners.add(nextBatchClock::complete);
+    nextBatchClock = new CompletableFuture<>();
     queuedEntries.clear();
     queuedCommittedRows = new ArrayList<>();
     inFlightBytes = queuedBytes;

@@ -89,12 +89,6 @@ public final class LossAgreement {
     return local.purgeBound.getState().proposal();
   }
 
-  int getNextSequence() {
-    return Math.max(
-            local.purgeBound.getState().loss().sequence(), getProposal().withdrawnSequence())
-        + 1;
-  }
-
   /** Does nothing if this voter itself cannot accept {@code record}. */
   void proposeRecord(LossRecord record) {
     LossProposal last = getProposal();
@@ -128,7 +122,8 @@ public final class LossAgreement {
         return false;
       }
     }
-    return (contactMask & record.unaskedVoterMask()) == 0 && record.sequence() >= getNextSequence();
+    return (contactMask & record.unaskedVoterMask()) == 0
+        && record.sequence() >= local.purgeBound.getState().getNextLossSequence();
   }
 
   /** A voter that hears no peer, as after its start, cannot relate its clock to a cutoff. */

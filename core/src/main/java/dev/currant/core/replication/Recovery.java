@@ -8,8 +8,6 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.WallClockQuorum;
-import dev.currant.core.spi.LossRecord;
-import dev.currant.core.spi.PurgeState;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
@@ -245,14 +243,11 @@ public final class Recovery {
     }
     LOGGER.warn(
         "This recovery may have given up writes; members that may still hold them are rebuilt");
-    PurgeState state = local.purgeBound.getState();
     local.purgeBound.setState(
-        state.replaceLoss(
-            new LossRecord(
-                lossAgreement.getNextSequence(),
-                /* unaskedVoterMask= */ 0,
-                local.getVisibleThrough(),
-                local.clock.getLastClock())));
+        local
+            .purgeBound
+            .getState()
+            .addReadReplicaLoss(local.getVisibleThrough(), local.clock.getLastClock()));
   }
 
   /** A disk that may be old or empty may have been among the W that held the rows of a move. */

@@ -73,6 +73,16 @@ public record PurgeState(
         sealedClock, voterClock, readerClock, bound, boundCommitted, newLoss, proposal);
   }
 
+  public int getNextLossSequence() {
+    return Math.max(loss.sequence(), proposal.withdrawnSequence()) + 1;
+  }
+
+  /** Adds a record that excludes no voter, and so needs no agreement. */
+  public PurgeState addReadReplicaLoss(long keptClock, long cutoffClock) {
+    return replaceLoss(
+        new LossRecord(getNextLossSequence(), /* unaskedVoterMask= */ 0, keptClock, cutoffClock));
+  }
+
   public PurgeState replaceProposal(LossProposal newProposal) {
     return new PurgeState(
         sealedClock, voterClock, readerClock, bound, boundCommitted, loss, newProposal);

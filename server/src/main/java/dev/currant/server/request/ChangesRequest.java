@@ -167,8 +167,7 @@ public final class ChangesRequest extends ShardPageRequest {
   /** Runs on a worker thread. */
   private Optional<ChangeReader.Page> readPage(LocalReplicaView replica)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    CompletableFuture<Long> flush = new CompletableFuture<>();
-    replica.instance().replica().flushVisibleRows(flush::complete);
+    CompletableFuture<Long> flush = replica.instance().replica().flushVisibleRows();
     long flushedClock = flush.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     return Optional.ofNullable(
         replica.instance().storage().getChangeReader().readPage(cursor, flushedClock, rowLimit));
