@@ -1,7 +1,7 @@
-"""Bug 112: replaced voters whose data disks were erased form a second cluster with the same cluster_id.
+"""Bug 112: replaced voters whose hosts were installed again form a second cluster with the same cluster_id.
 
-All three voters are replaced in turn. The old nodes lose their data directories and start records, keep their
-settings and secrets, and start again. --control keeps the start records.
+All three voters are replaced in turn. The old nodes lose their data disks, get the original conf/ again, and start.
+--control keeps each host's conf/, which has a start record.
 """
 import shutil
 from pathlib import Path
@@ -19,8 +19,9 @@ def run_trial(base_port, directory, is_control):
             deployment.start_nodes([deployment.add_node("replace-node", node_id)])
         for node_id in replaced_ids:
             shutil.rmtree(deployment.get_data_directory(node_id))
+            Path(deployment.get_data_directory(f".{node_id}.started")).unlink(missing_ok=True)
             if not is_control:
-                Path(deployment.get_data_directory(f".{node_id}.started")).unlink(missing_ok=True)
+                shutil.rmtree(deployment.get_host_directory(node_id) + "/.started", ignore_errors=True)
             deployment.start_node(node_id)
         wait_until(lambda: deployment.processes["east-0"].poll() or deployment.send_command("east-0", "PING") == "PONG", 40, 1)
         read_reply = deployment.send_command("east-0", "CGET", "key", "QUORUM", "DEADLINE", 5000)

@@ -75,6 +75,9 @@ final class MissedMoveTest {
     for (String nodeId : nodeIds) {
       wipeNode(nodeId);
     }
+    // Either record suffices: b0 has lost its data disk, and a0 could not write beside its secret.
+    Files.delete(directory.resolve(".b0.started"));
+    Files.deleteIfExists(directory.resolve(".started/a0"));
     for (String nodeId : nodeIds) {
       cluster.startNode(nodeId);
     }
@@ -286,6 +289,68 @@ final class MissedMoveTest {
   }
 
   @Test
+  void forcedRecoveryGivesUpMovedRowsThatNoVoterHas() throws Exception {
+    cluster = new TestCluster(directory, THREE_REGIONS, 2, settings);
+    String readReplicaId = cluster.addReadReplica("b0");
+    cluster.startAllNodes();
+    startServingNode(readReplicaId);
+    runRequest("a1", "CSET", KEY, "lost");
+    cluster.stopNode("a0");
+    moveSlots(1, 0, "b0", "c0", "a1", "b1", "c1", readReplicaId);
+    assertThat(readLocalValue(readReplicaId)).isEqualTo("lost");
+    cluster.stopNode(readReplicaId);
+    cluster.stopNode("c0");
+    deliverOnlyControlRowsToA0();
+    cluster.stopNode("b0");
+    cluster.replaceNode("b0", "b0.v2");
+    cluster.replaceNode("c0", "c0.v2");
+    List<String> nodeIds = List.of("a0", "b0.v2", "c0.v2", readReplicaId);
+    for (String nodeId : nodeIds) {
+      cluster.startNode(nodeId);
+    }
+    waitUntil("b0.v2 waits", () -> getText("b0.v2", "PING").contains("slots that moved"));
+
+    assertThat(getText("b0.v2", "FORCERECOVERY")).isEqualTo("OK");
+
+    for (String nodeId : nodeIds) {
+      assertThat(readLocalValue(nodeId)).as(nodeId).isNull();
+    }
+  }
+
+  @Test
+  void secondForcedReplacementKeepsTheRowsWrittenAfterALostMove() throws Exception {
+    startCluster(THREE_REGIONS);
+    cluster.stopNode("a0");
+    moveSlots(1, 0, "b0", "c0", "a1", "b1", "c1");
+    replacePeersOfA0();
+    runRequest("a0", "CSET", KEY, "value", "LOCAL");
+    cluster.stopNode("a0");
+    moveSlots(0, 1, "b0.v2", "c0.v2", "a1", "b1", "c1");
+    moveSlots(1, 0, "b0.v2", "c0.v2", "a1", "b1", "c1");
+    wipeNode("b0.v2");
+    wipeNode("c0.v2");
+    List<String> nodeIds = List.of("a0", "b0.v2", "c0.v2");
+    for (String nodeId : nodeIds) {
+      cluster.startNode(nodeId);
+    }
+
+    for (String nodeId : nodeIds) {
+      assertThat(readLocalValue(nodeId)).as(nodeId).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void wipedNodeOfTwoRegionsNeedsOneVoterOfShardZero() throws Exception {
+    startCluster(List.of("a", "b"));
+    cluster.stopNode("a0");
+    wipeNode("a1");
+    cluster.enableTopologySync();
+    cluster.startNode("a1");
+
+    cluster.waitUntilWritable("a1");
+  }
+
+  @Test
   void forcedReplacementReleasesTheSlotsOfAMissedMove() throws Exception {
     startCluster(THREE_REGIONS);
     moveSlots(1, 0, "a0", "b0", "c0", "a1", "b1", "c1");
@@ -342,6 +407,38 @@ final class MissedMoveTest {
   private void wipeNode(String nodeId) throws IOException {
     cluster.stopNode(nodeId);
     DurableFiles.deleteDirectory(directory.resolve(nodeId));
+  }
+
+  /** Runs a0 until the stream of b0 has brought the opening of the slots. No fetch connects. */
+  private void deliverOnlyControlRowsToA0() throws Exception {
+    Topology topology = cluster.getTopology();
+    Topology.Node donor = topology.getNode("b0");
+    try (DatagramOnlyRelay relay = new DatagramOnlyRelay(donor.getPeerAddress("b").port())) {
+      cluster.setTopology(
+          topology.putNode(
+              new Topology.Node("b0", "b", 0, donor.addresses(), Map.of("b", relay.getAddress()))));
+      cluster.startNode("a0");
+      waitUntil("a0 knows of the move", () -> "1".equals(getField("a0", "move_epoch")));
+      long flushCount = Long.parseLong(getField("a0", "log_flushes"));
+      waitUntil(
+          "a0 has logged the opening",
+          () -> Long.parseLong(getField("a0", "log_flushes")) > flushCount + 1);
+      cluster.stopNode("a0");
+    }
+    cluster.setTopology(topology);
+  }
+
+  private Object readLocalValue(String nodeId) throws Exception {
+    Object[] reply = new Object[1];
+    try (TestClient client = cluster.connectTo(nodeId)) {
+      waitUntil(
+          nodeId + " reads its own copy",
+          () -> {
+            reply[0] = client.getList("TAG", "1", "CGET", KEY, "QUORUM", "LOCAL").getLast();
+            return reply[0] instanceof List;
+          });
+    }
+    return TestClient.castList(reply[0]).getFirst();
   }
 
   private void replacePeersOfA0() throws Exception {

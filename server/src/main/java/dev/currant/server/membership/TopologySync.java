@@ -93,8 +93,8 @@ public final class TopologySync implements AutoCloseable {
   }
 
   /**
-   * A majority of shard 0 has stored every step of a reshard. A serving majority of the own shard
-   * has been confirmed already.
+   * A majority of shard 0 has stored every step of a reshard, so any half includes one that has. A
+   * serving majority of the own shard has been confirmed already.
    */
   private void confirmTopology() throws InterruptedException {
     int shardIndex = membership.getConfig().getNode().shard();
@@ -105,13 +105,16 @@ public final class TopologySync implements AutoCloseable {
                   .anyMatch(
                       state -> state == TargetState.RECOVERING || state == TargetState.SERVING),
           "a voter that has kept its data, since this node has run before; to start the shard empty, delete %s and restart"
-              .formatted(startRecord.file));
+              .formatted(startRecord.files));
     }
     // Shard 0 is never removed.
     if (shardIndex != 0) {
+      int voterCount = membership.getConfig().getTopology().regions().size();
       exchangeUntil(
-          () -> exchangeWithServingMajority(shardIndex) || exchangeWithServingMajority(0),
-          "a serving majority of this shard or of shard 0 to confirm the topology");
+          () ->
+              exchangeWithServingVoters(shardIndex, voterCount / 2 + 1)
+                  || exchangeWithServingVoters(0, Math.ceilDiv(voterCount, 2)),
+          "a serving majority of this shard, or half of shard 0, to confirm the topology");
     }
     if (!membership.getRetirement().isDone()) {
       waitReason = null;
@@ -127,13 +130,12 @@ public final class TopologySync implements AutoCloseable {
     }
   }
 
-  private boolean exchangeWithServingMajority(int shardIndex) {
-    int majority = membership.getConfig().getTopology().regions().size() / 2 + 1;
+  private boolean exchangeWithServingVoters(int shardIndex, int requiredCount) {
     return exchangeWithVoters(shardIndex)
             .filter(TargetState.SERVING::equals)
-            .limit(majority)
+            .limit(requiredCount)
             .count()
-        == majority;
+        == requiredCount;
   }
 
   /** Each exchange happens when the stream is consumed. */
