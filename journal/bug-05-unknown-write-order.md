@@ -34,3 +34,5 @@ clock it waits for the farthest round trip, or up to 550 ms while a voter is dow
 
 A model tester measured 9bc03b84 and b557a00b once each on a busy machine, with six writers per region on one key. On healthy links the latency was similar. With 450 ms one way into or out of c,
 the median rose from 484 to 691 ms. With round trips that changed by 10 ms every 0.65 s, the slowest write rose from at most 87 ms to between 252 and 337 ms.
+
+The tester's script now meets `UNAVAILABLE`. `reproductions/unknown_write_replaces_later_write.py` is its copy with deadlines on both sides of the wait.

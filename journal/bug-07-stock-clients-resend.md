@@ -41,3 +41,7 @@ It has no request id, and may reach a node that never saw the first. A node that
 ## Cost
 
 None in the nodes. By its source, Jedis Cluster with one attempt reports a `MOVED` as an error, and so does redis-py 4.3.
+
+## Script
+
+`reproductions/ioredis_cluster_resends_write.py` is the tester's script with the settings that are now documented.

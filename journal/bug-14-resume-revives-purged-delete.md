@@ -12,6 +12,10 @@ A run whose attempts were all refused records that nothing was sent, and so resu
 
 Skipping such rows silently would drop up to 100,000 that were never sent. A checkpoint before every send would shrink that set, but not empty it.
 
+No rerun can finish by itself. Kill the importer while a row is in flight. In one history the row is lost, and in the other it commits and a client deletes it. After the purge, the cluster and the checkpoint are the same
+in both, yet the first needs the row and the second forbids it. Only keeping all tombstones until the rerun would tell them apart, and an abandoned import would then end purging.
+The tester's script kills the importer at such a moment and expects exit code 0. `reproductions/resume_revives_purged_delete.py` also accepts the error.
+
 **Test.** `ImporterTest.rerunStopsIfAPurgeMayHideALaterDelete`.
 
 **Cost.** An import of new keys that is resumed after `tombstone_retention_s`, in a cluster with deletes, needs that decision (reasoned).

@@ -12,3 +12,5 @@ The script's disks therefore no longer fill. A copy that fills them with 9bc03b8
 **Tests.** `DiskSpaceTest`: `spaceIsFreedBeforeTheDatabaseIsOpenedForWriting`, `logOfAnySizeYieldsToAShortDisk`.
 
 **Cost** (reasoned). A start on a nearly full disk scans the log twice. Segments after the checkpoint cannot be deleted, so a disk that holds nothing else still needs more space.
+
+**Script.** In `reproductions/nodes_recover_from_full_disks.py`, another program fills the disks.
