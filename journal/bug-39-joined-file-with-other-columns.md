@@ -12,8 +12,22 @@ Stopping at every cell that names the key column would refuse Idaho's `ID` under
 with the first cannot be told from data.
 
 The model tester of the fix got `SKU,quantity` and `item,stock,price,title` past its first version, which wanted the exact spelling or over half of the names. Both now stop the import.
-It also showed valid rows that are refused: `seller:1,Budi,ID` as the first row under `id,name,country`, and `locale,en,de` under `key,en,de`. These are ambiguous, and keep the error.
+It also showed valid rows that are refused: `seller:1,Budi,ID` as the first row under `id,name,country`, and `locale,en,de` under `key,en,de`.
+So did the key `ID` under `id`, and 9bc03b84 had read all three.
 
-**Tests.** `TextFormatTest`: `stopsAtAppendedHeaderWithOtherColumns`, `takesNoTitleForTheHeader` and `readsCellsThatEqualAColumnName`.
+Names alone cannot separate these, so the rows so far now count too. A *numeric column* has a digit in most of them, and none in its name.
+
+| Record | Verdict |
+| --- | --- |
+| Several names, but a digit in every numeric column | Data |
+| The header but for the key, without numeric columns | Data, with a warning. Later rows mean the same either way. |
+| One name with `--key-column`, and no digit in any of two or more numeric columns | Header. One such column suffices for the key's name in the key cell, unless data has had that name. |
+| The key's name in another spelling than the header's and the option's, otherwise | Data, with a warning |
+| All names, at other indexes, as with an index column | Header in another order. It used to be skipped. |
+
+**What remains.** `item,stock` after `id,price` has the form of the row `gift,free`, and is read as data. `id,Indonesian` under `id,language` has the form of a header, and is refused.
+Each file has both readings, so no rule is right for both. `TextFormatTest.expectedFailureMisjudgesAmbiguousLines` shows them.
+
+**Tests.** `TextFormatTest`: `stopsAtAppendedHeaderWithOtherColumns`, `stopsAtAppendedHeaderWithFewOrShiftedNames`, `takesNoTitleForTheHeader`, `readsDataThatResemblesAHeader` and `readsCellsThatEqualAColumnName`.
 
 **Cost.** Data that looks like a header in these ways must be imported as JSON Lines. Exports are exempt.

@@ -4,7 +4,7 @@
 
 **Cause.** Text in any unnamed column was taken for the rest of a value that contains the separator.
 
-**Fix.** That holds only after the last named column. An earlier unnamed one is skipped with a warning.
+**Fix.** That cannot hold before the first named column, so an unnamed one there is skipped with a warning. The first fix skipped more, which was [bug 141](bug-141-unnamed-column-cuts-value.md).
 
 **Test.** `TextFormatTest.skipsUnnamedIndexColumn`.
 

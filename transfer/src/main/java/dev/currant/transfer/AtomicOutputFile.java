@@ -58,7 +58,10 @@ final class AtomicOutputFile implements Closeable {
       }
       sink = Channels.newOutputStream(partialChannel);
     }
-    stream = new BufferedOutputStream(sink, BUFFER_BYTES);
+    stream =
+        partialChannel == null
+            ? new MidLineOutputStream(sink)
+            : new BufferedOutputStream(sink, BUFFER_BYTES);
   }
 
   /** Includes a descriptor that the shell redirected to a file, whose earlier content must stay. */

@@ -1,18 +1,28 @@
 package dev.currant.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.transfer.format.FileFormat;
+import dev.currant.transfer.format.ReadOptions;
+import dev.currant.transfer.format.RowWriter;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AtomicOutputFileTest {
   @TempDir private Path directory;
@@ -72,6 +82,36 @@ class AtomicOutputFileTest {
           descriptors.filter(descriptor -> isSameFile(descriptor, path)).findAny().orElseThrow());
     }
     assertThat(path).hasContent("ab");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  @EnabledOnOs(OS.LINUX)
+  void abandonedStreamEndsInAnIncompleteRow(FileFormat format) throws Exception {
+    Path path = directory.resolve("rows");
+    for (int paddingBytes = 0; paddingBytes < 32; paddingBytes++) {
+      try (var _ = Files.newOutputStream(path);
+          Stream<Path> descriptors = Files.list(Path.of("/dev/fd"));
+          AtomicOutputFile file =
+              new AtomicOutputFile(
+                  descriptors
+                      .filter(descriptor -> isSameFile(descriptor, path))
+                      .findAny()
+                      .orElseThrow())) {
+        RowWriter writer = format.createWriter(file.getStream());
+        writer.writeRow(new byte[] {'k'}, "v".repeat(paddingBytes).getBytes(UTF_8));
+        for (int index = 0; index < 60_000; index++) {
+          writer.writeRow(new byte[] {'k'}, new byte[] {'v'});
+        }
+      }
+      ProgressDisplay display = new ProgressDisplay(new PrintWriter(Writer.nullWriter()), false);
+      try (InputStream input = Files.newInputStream(path)) {
+        format
+            .createReader(input, new ReadOptions(null, false, null, false), display)
+            .readRows(Integer.MAX_VALUE, new ArrayList<>());
+      }
+      assertThat(display.getBadRowCount()).as("paddingBytes=%d", paddingBytes).isEqualTo(1);
+    }
   }
 
   private static boolean isSameFile(Path descriptor, Path path) {

@@ -37,6 +37,7 @@ final class CsvRowReader implements RowReader {
 
   private final HeaderMatcher headerMatcher;
   private final int requiredCellCount;
+  private final int firstNamedIndex;
   private final ByteArrayOutputStream jsonBytes = new ByteArrayOutputStream();
   private final JsonGenerator json = JsonLinesWriter.createGenerator(jsonBytes);
   private final BitSet reportedUnnamedColumns = new BitSet();
@@ -86,6 +87,7 @@ final class CsvRowReader implements RowReader {
       }
     }
     requiredCellCount = lastRequiredIndex + 1;
+    firstNamedIndex = (int) header.names().stream().takeWhile(String::isEmpty).count();
   }
 
   @Override
@@ -127,6 +129,11 @@ final class CsvRowReader implements RowReader {
               getLineNumber(),
               "a cell names the key column; such lines are read as data, here and below");
         }
+        yield false;
+      }
+      case VALUE_NAMES -> {
+        listener.reportWarning(
+            getLineNumber(), "read as data, although it repeats the header but for the key");
         yield false;
       }
       case SAME_COLUMNS -> {
@@ -237,12 +244,12 @@ final class CsvRowReader implements RowReader {
     }
   }
 
-  /** Text after the last named column may be the rest of a value that contains the separator. */
+  /** Text after a named column may be the rest of a value that contains the separator. */
   private void checkUnnamedCell(int index) throws BadRowException {
     if (record.getText(index).isBlank()) {
       return;
     }
-    if (index >= requiredCellCount) {
+    if (index > firstNamedIndex) {
       throw new BadRowException(
           "cell %d, %s, has no column in the header; quote a value that contains the separator"
               .formatted(index + 1, Cells.quoteBytes(record.cells.get(index))));

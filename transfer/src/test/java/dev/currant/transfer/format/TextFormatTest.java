@@ -452,11 +452,65 @@ class TextFormatTest {
 
   @Test
   void readsCellsThatEqualAColumnName() throws IOException {
-    assertThat(readText(FileFormat.CSV, "id,state\n1,IL\n2,ID\nIL,x\n3,state\n", ID_OPTIONS))
+    assertThat(readText(FileFormat.CSV, "id,state\n1,IL\n2,ID\nID,x\n3,state\n", ID_OPTIONS))
         .hasSize(4);
     assertThat(readText(FileFormat.CSV, "key,value\nkey,1\n", DEFAULT_OPTIONS))
         .containsExactly("key=1");
     assertMessages(warnings, "3: a cell names the key column", "2: a cell names the key column");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name,country\nseller:1,Budi,ID\nseller:2,Anna,DE\n",
+        "id,en,de\ncart,Cart,Warenkorb\nlocale,en,de\n",
+        "id,name\nHI,Hawaii\nID,Idaho\n",
+        "id,name,population\nHU,Hungary,9\nID,Indonesia,281\n",
+        "id,name,type,label\n1,email,text,E-mail\n2,name,text,Label\n"
+      })
+  void readsDataThatResemblesAHeader(String text) throws IOException {
+    assertThat(readText(FileFormat.CSV, text, ID_OPTIONS)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,price,stock\na,5,100\nitem,quantity,price\n",
+        "id,price,stock\na,5,100\nsku,price,stock\n",
+        "id,name\na1,lamp\nID,seller\n",
+        "id,2026,2027\na,1,2\nID,2027,2028\n",
+        ",id,price\n0,a,5\nid,price,\n"
+      })
+  void stopsAtAppendedHeaderWithFewOrShiftedNames(String text) {
+    assertThatThrownBy(() -> readText(FileFormat.CSV, text, ID_OPTIONS))
+        .hasMessageContainingAll("line 3", "header");
+  }
+
+  /** Known issue: see journal/bug-39-joined-file-with-other-columns.md. */
+  @Test
+  void expectedFailureMisjudgesAmbiguousLines() throws IOException {
+    List<String> rows = readText(FileFormat.CSV, "id,price\na,5\nitem,stock\nb,200\n", ID_OPTIONS);
+    assertThatThrownBy(() -> assertThat(rows).doesNotContain("b={\"price\":\"200\"}"))
+        .isInstanceOf(AssertionError.class);
+    assertThatThrownBy(
+            () -> readsDataThatResemblesAHeader("id,language\nhu,Hungarian\nid,Indonesian\n"))
+        .hasMessageStartingWith("line 3: this may be a header");
+  }
+
+  /** Known issue: see journal/bug-38-truncated-export-is-imported.md. */
+  @Test
+  void expectedFailureAcceptsExportThatWasCutBetweenRows() throws IOException {
+    assertThat(readText(FileFormat.CSV, "key,value,encoding\r\na,1,\r\n", DEFAULT_OPTIONS))
+        .hasSize(1);
+    assertThatThrownBy(() -> assertThat(badRows).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void refusesTextInAnUnnamedColumnAfterANamedOne() throws IOException {
+    assertThat(
+            readText(FileFormat.CSV, "key,value,,note\nj,hello, world,\nk,1,,x\n", DEFAULT_OPTIONS))
+        .containsExactly("k=1");
+    assertMessages(badRows, "2: cell 3");
   }
 
   @Test
