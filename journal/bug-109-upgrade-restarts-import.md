@@ -8,7 +8,9 @@
 Only `--restart` then starts over.
 
 **Not fixable here.** The tool of 72d2396 takes a purge bound for a later write. Resumed against an upgraded cluster that had purged, it left out 18,041 of 20,000 rows in the tester's run.
-Nodes must report that bound, or sessions would see versions go backwards. Finish imports before the upgrade, and use the new tool after it.
+Nodes must report that bound, or sessions would see versions go backwards: after the purge, an unwritten key cannot be told from one whose delete the session has read.
+Nor can they refuse the tool, whose reads are those of any program on that release's Java client, which must keep working.
+`PurgeFaultTest.expectedFailureUnwrittenKeyPassesTheVersionBoundOfAnImport` applies the old tool's comparison; CI does not build that tool. Finish imports before the upgrade, and use the new tool after it.
 
 **Tests.** `CheckpointFileTest`: `refusesTheCheckpointOfAnEarlierRelease` and `refusesOtherOptionsForAnInterruptedRun`.
 

@@ -5,9 +5,13 @@ That run found no checkpoint, and overwrote live writes.
 
 **Cause.** The advice was wrong, in `RepeatedKeyFinder` and in `CheckpointFile`.
 
-**Fix.** Both say to free space, or to move the directory's files first, and what happens otherwise. A run with an empty directory cannot be told from a first run:
-the cluster holds no record of imports, and the default directory may be the full one.
+**Fix.** Both say to free space, or to move the directory's files first. That alone left the overwrite to anyone who changed or forgot the option.
+So a run without a checkpoint also looks into the default directory, which can be read even when it is full. A run with another directory keeps a symbolic link there. If either leads to an interrupted run
+of the file, the new run stops and names the checkpoint.
 
-**Test.** `CheckpointFileTest.advisesToMoveTheCheckpointIntoAnotherDirectory`.
+Resuming from the other directory was rejected: if that is read-only, its checkpoint could never be removed, and every later import of the file would skip rows.
+A run that cannot write the default directory leaves no link. To later runs with a third directory it is as invisible as a run on another machine.
 
-**Cost.** None.
+**Test.** `CheckpointFileTest.advisesToMoveTheCheckpointIntoAnotherDirectory` and `refusesToStartOverInAnotherDirectory`.
+
+**Cost.** A run with `--checkpoint-dir` also writes one link into the default directory, until it finishes.

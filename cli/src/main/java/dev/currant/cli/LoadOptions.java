@@ -48,6 +48,7 @@ final class LoadOptions {
     if (restart) {
       checkpoint.ignoreCheckpoint();
     }
+    checkpoint.checkOtherDirectories(findDefaultDirectory());
     return checkpoint;
   }
 
@@ -85,15 +86,19 @@ final class LoadOptions {
     } catch (IOException exception) {
       throw new IOException(
           exception.getMessage()
-              + (checkpoint == null ? "" : ". Run the same command again to resume."),
+              + (checkpoint == null
+                  ? ""
+                  : ". Run the same command again%s to resume."
+                      .formatted(restart ? ", without --restart," : "")),
           exception);
     }
   }
 
   Path findDirectory() {
-    if (checkpointDirectory != null) {
-      return checkpointDirectory;
-    }
+    return checkpointDirectory == null ? findDefaultDirectory() : checkpointDirectory;
+  }
+
+  private static Path findDefaultDirectory() {
     String stateHome = System.getenv("XDG_STATE_HOME");
     return stateHome == null || stateHome.isEmpty()
         ? Path.of(System.getProperty("user.home"), ".local", "state", "currant")

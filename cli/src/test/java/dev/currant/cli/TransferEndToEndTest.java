@@ -217,6 +217,16 @@ class TransferEndToEndTest {
     CommandResult export =
         CommandResult.runCommand("export", file, "--since=x", "--address", cluster.getAddress("a"));
     assertThat(export.exitCode()).isEqualTo(2);
+    Path rows = Files.writeString(directory.resolve("restarted.csv"), "key,value\na,1\n");
+    CommandResult.runCommand(
+            "import",
+            rows,
+            "--restart",
+            "--checkpoint-dir",
+            rows,
+            "--address",
+            cluster.getAddress("a"))
+        .assertFailure("again, without --restart, to resume");
   }
 
   private void checkRestore(TestCluster cluster, CurrantClient client, Path backup)

@@ -10,12 +10,16 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -25,10 +29,14 @@ import tools.jackson.databind.json.JsonMapper;
 public final class CheckpointFile {
   /** The remedy for a checkpoint directory that cannot be written. */
   static final String DIRECTORY_REMEDY =
-      "free space there or make it writable. If you pass another --checkpoint-dir instead, first move this one's files into it: without its checkpoint, a run starts at the first row and overwrites later writes";
+      "free space there or make it writable. If you pass another --checkpoint-dir instead, first move this one's files into it: without its checkpoint, a run cannot resume";
 
   private final JsonMapper mapper = new JsonMapper();
   private final Path path;
+
+  /** The checkpoint that a restart discarded, until that run's attempts have expired. */
+  private final Path discardedPath;
+
   private final String inputIdentity;
 
   /** The part of {@link #inputIdentity} that does not depend on options. */
@@ -38,6 +46,12 @@ public final class CheckpointFile {
   private final String legacyIdentityPrefix;
 
   private boolean ignored;
+  private boolean written;
+
+  /** The checkpoints of earlier runs with another directory. */
+  private final List<Path> otherPaths = new ArrayList<>();
+
+  private @Nullable Path linkPath;
 
   /**
    * Creates a handle, and reads all of {@code input}. {@code interpretation} describes the options
@@ -47,6 +61,7 @@ public final class CheckpointFile {
       throws IOException {
     UUID name = UUID.nameUUIDFromBytes((clusterId + "\n" + input.toRealPath()).getBytes(UTF_8));
     this.path = directory.resolve(name + ".json");
+    this.discardedPath = directory.resolve(name + ".discarded");
     this.identityPrefix = "%s, SHA-256 %s, ".formatted(input.toRealPath(), computeDigest(input));
     this.inputIdentity = identityPrefix + interpretation;
     this.legacyIdentityPrefix =
@@ -56,7 +71,11 @@ public final class CheckpointFile {
 
   /** Returns whether an interrupted run may have written rows of this very input. */
   public boolean isResumable() {
-    Checkpoint checkpoint = readCheckpoint();
+    return isResumable(path);
+  }
+
+  private boolean isResumable(Path file) {
+    Checkpoint checkpoint = readCheckpoint(file);
     return checkpoint != null && checkpoint.reservedRowCount() > 0;
   }
 
@@ -67,8 +86,13 @@ public final class CheckpointFile {
 
   /** Returns whether writes of an earlier run may still arrive, even if this one starts anew. */
   public boolean hasUnconfirmedRows() {
+    return Stream.concat(Stream.of(path, discardedPath), otherPaths.stream())
+        .anyMatch(this::hasUnconfirmedRows);
+  }
+
+  private boolean hasUnconfirmedRows(Path file) {
     try {
-      JsonNode fields = readFields();
+      JsonNode fields = readFields(file);
       return !fields.path("confirmedRowCount").equals(fields.path("reservedRowCount"));
     } catch (JacksonException exception) {
       return true;
@@ -80,26 +104,77 @@ public final class CheckpointFile {
     ignored = true;
   }
 
+  /**
+   * Refuses to start at the first row while an interrupted run has its checkpoint in another
+   * directory. That is {@code defaultDirectory}, or the one to which the run left a link there.
+   */
+  public void checkOtherDirectories(Path defaultDirectory) throws IOException {
+    Path defaultPath = defaultDirectory.resolve(path.getFileName());
+    linkPath = Path.of(defaultPath + ".link");
+    for (Path candidate : List.of(defaultPath, linkPath)) {
+      if (Files.exists(candidate) && !(Files.exists(path) && Files.isSameFile(candidate, path))) {
+        otherPaths.add(candidate.toRealPath());
+      }
+    }
+    for (Path otherPath : otherPaths) {
+      if (!isResumable() && isResumable(otherPath)) {
+        throw new IllegalStateException(
+            "an interrupted run of this file has the checkpoint %s. To resume it, pass that directory as --checkpoint-dir, or move the checkpoint into %s. --restart starts at the first row and overwrites later writes"
+                .formatted(otherPath, path.toAbsolutePath().getParent()));
+      }
+    }
+  }
+
+  /** Call it before the run's first wait, so that a rerun finds this run and no earlier one. */
+  void beginRun() throws IOException {
+    if (ignored && Files.exists(path)) {
+      Files.move(path, discardedPath, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Removes the traces of earlier runs, and leaves a link in the default directory if needed. */
+  private void updateOtherDirectories() {
+    try {
+      for (Path otherPath : otherPaths) {
+        Files.deleteIfExists(otherPath);
+      }
+      if (linkPath != null) {
+        Files.deleteIfExists(linkPath);
+        if (Files.exists(path) && !linkPath.resolveSibling(path.getFileName()).equals(path)) {
+          Files.createDirectories(linkPath.toAbsolutePath().getParent());
+          Files.createSymbolicLink(linkPath, path.toAbsolutePath());
+        }
+      }
+    } catch (IOException exception) {
+      // A run with --checkpoint-dir must work while the other directories are full or read-only.
+    }
+  }
+
   public void deleteCheckpoint() throws IOException {
     Files.deleteIfExists(path);
+    updateOtherDirectories();
   }
 
   @Nullable Checkpoint readCheckpoint() {
-    if (ignored || !Files.exists(path)) {
+    return readCheckpoint(path);
+  }
+
+  private @Nullable Checkpoint readCheckpoint(Path file) {
+    if (ignored || !Files.exists(file)) {
       return null;
     }
     try {
-      JsonNode fields = readFields();
+      JsonNode fields = readFields(file);
       String identity = fields.required("inputIdentity").asString();
       if (identity.startsWith(legacyIdentityPrefix)) {
         throw new IllegalStateException(
             "the checkpoint %s is from an earlier release, and does not show which keys were written since. It confirms at least the first %s rows. Pass --restart, which starts at the first row, or load only the other rows from a new file; either overwrites later writes of the rows that it sends"
-                .formatted(path, fields.path("confirmedRowCount")));
+                .formatted(file, fields.path("confirmedRowCount")));
       }
       if (identity.equals(inputIdentity)) {
         return mapper.treeToValue(fields, Checkpoint.class);
       }
-      if (identity.startsWith(identityPrefix) && hasUnconfirmedRows()) {
+      if (identity.startsWith(identityPrefix) && hasUnconfirmedRows(file)) {
         throw new IllegalStateException(
             "an interrupted run of this file had other options (%s). Repeat those to resume it, or pass --restart, which starts at the first row and overwrites later writes"
                 .formatted(identity.substring(identityPrefix.length())));
@@ -107,12 +182,12 @@ public final class CheckpointFile {
       return null;
     } catch (JacksonException exception) {
       throw new IllegalStateException(
-          "cannot read the checkpoint " + path + "; --restart starts at the first row", exception);
+          "cannot read the checkpoint " + file + "; --restart starts at the first row", exception);
     }
   }
 
-  private JsonNode readFields() {
-    return Files.exists(path) ? mapper.readTree(path) : mapper.missingNode();
+  private JsonNode readFields(Path file) {
+    return Files.exists(file) ? mapper.readTree(file) : mapper.missingNode();
   }
 
   /** Leaves standard input open and at its offset, which the row reader shares. */
@@ -152,6 +227,11 @@ public final class CheckpointFile {
       try (AtomicOutputFile file = new AtomicOutputFile(path)) {
         file.getStream().write(mapper.writeValueAsBytes(checkpoint));
         file.commitFile();
+      }
+      if (!written) {
+        written = true;
+        Files.deleteIfExists(discardedPath);
+        updateOtherDirectories();
       }
     } catch (IOException exception) {
       throw new IOException(

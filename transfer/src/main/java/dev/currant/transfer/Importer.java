@@ -91,8 +91,11 @@ public final class Importer {
   /** Saves all rows. The caller deletes the checkpoint once it needs no rerun. */
   public Summary importRows(RowReader source) throws IOException, InterruptedException {
     Checkpoint checkpoint = checkpointFile == null ? null : checkpointFile.readCheckpoint();
-    if (checkpointFile != null && checkpointFile.hasUnconfirmedRows()) {
-      sender.recordUnconfirmedAttempt();
+    if (checkpointFile != null) {
+      checkpointFile.beginRun();
+      if (checkpointFile.hasUnconfirmedRows()) {
+        sender.recordUnconfirmedAttempt();
+      }
     }
     ReadAheadReader parser = new ReadAheadReader(source, "currant-parser");
     LastRowFilter filter = new LastRowFilter(parser, batchRowCount);

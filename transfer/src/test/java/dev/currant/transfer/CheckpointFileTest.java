@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointFileTest {
@@ -64,6 +66,42 @@ class CheckpointFileTest {
       assertThatThrownBy(() -> finder.readRows(100, new ArrayList<>()))
           .hasMessageContaining("first move");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"default,second", "first,second", "first,default"})
+  void refusesToStartOverInAnotherDirectory(String firstName, String secondName)
+      throws IOException {
+    openCheckpointIn(firstName).writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+    assertThatThrownBy(() -> openCheckpointIn(secondName))
+        .hasMessageContaining("an interrupted run");
+    assertThat(openCheckpointIn(firstName).isResumable()).isTrue();
+
+    Path secondDirectory = Files.createDirectories(directory.resolve(secondName));
+    try (Stream<Path> files = Files.list(directory.resolve(firstName))) {
+      Path file = files.findFirst().orElseThrow();
+      Files.copy(file, secondDirectory.resolve(file.getFileName()));
+    }
+    CheckpointFile checkpoint = openCheckpointIn(secondName);
+    assertThat(checkpoint.isResumable()).isTrue();
+    checkpoint.deleteCheckpoint();
+    assertThat(openCheckpointIn(firstName).isResumable()).isFalse();
+    assertThat(directory.resolve("default")).isEmptyDirectory();
+  }
+
+  @Test
+  void needsNoWritableDefaultDirectory() throws IOException {
+    Files.createFile(directory.resolve("default"));
+    openCheckpointIn("first").writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+    assertThat(openCheckpointIn("first").isResumable()).isTrue();
+  }
+
+  private CheckpointFile openCheckpointIn(String directoryName) throws IOException {
+    Path input = Files.writeString(directory.resolve("input"), "a,10");
+    CheckpointFile checkpoint =
+        new CheckpointFile(directory.resolve(directoryName), "cluster", input, "");
+    checkpoint.checkOtherDirectories(directory.resolve("default"));
+    return checkpoint;
   }
 
   private CheckpointFile openCheckpoint(String content, long modifiedMillis) throws IOException {

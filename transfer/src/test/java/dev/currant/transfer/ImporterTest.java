@@ -266,6 +266,27 @@ class ImporterTest {
     assertThat(summary.supersededRowCount()).isEqualTo(1);
   }
 
+  @Test
+  void rerunContinuesARestartThatWasInterruptedInItsWait(@TempDir Path directory) throws Exception {
+    Path input = Files.createFile(directory.resolve("input"));
+    checkpoint = new CheckpointFile(directory, "mock", input, "");
+    interruptAtLastRow("a1", "b1");
+    node.setValue("a", "wrong");
+    checkpoint.ignoreCheckpoint();
+    writeDeadline = Duration.ofHours(1);
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(() -> importRows("a1", "b1"))
+        .isInstanceOfAny(InterruptedException.class, IOException.class);
+    boolean _ = Thread.interrupted();
+
+    checkpoint = new CheckpointFile(directory, "mock", input, "");
+    assertThat(checkpoint.hasUnconfirmedRows()).isTrue();
+    writeDeadline = Duration.ZERO;
+    importRows("a1", "b1");
+    assertThat(node.getValue("a")).isEqualTo("a1");
+    assertThat(checkpoint.hasUnconfirmedRows()).isFalse();
+  }
+
   /** The key "\0" is in slot 0, and so has a shard of its own. */
   private void connectToTwoShards(long firstSlotLeadNanos) {
     writeDeadline = Duration.ZERO;
