@@ -11,6 +11,14 @@ The clock proofs of other quorums were not used: at W = N a replica serves witho
 
 A stop of under 20 ms plus a one-way delay is not noticed this way.
 
+## What remains
+A second model tester showed the same at 2 of 3, in 10 of 10 trials, and at 9bc03b84 too. a0 and b0 were suspended together, and a write at c0 got `UNKNOWN`. They resumed, did not hear c0 for 50 ms, and acknowledged a lower version.
+The two cannot tell that run from one without a suspend, so only c0 could prevent it, by not trusting its estimate of their clocks.
+
+**Tried:** `CommitWait` released a write only once W-1 peers' packets showed a clock within 8 ms of its stamp. That ended the simulated case. But two scripted fault runs then failed 1.1 and 1.6% of the requests to a healthy quorum,
+and write p50 beside read replicas rose to between 107 and 117 ms, against a limit of 90. It was undone: failures after an ordinary restart are worse than this case, in which the released promise already excepts a coordinator whose clock lags.
+`ClockKnownIssuesTest` has the expected failure.
+
 ## Test
 `VersionOrderTest.resumedNodeOfTwoDoesNotAcknowledgeAWriteBelowAnUnknownOne`
 

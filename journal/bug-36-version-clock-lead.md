@@ -19,7 +19,7 @@ follows would break version order.
 A step can still be legitimate, as when slots arrive from a shard that leads. So the retention is measured with the lowest shard offset of the last retention period.
 
 ## What remains
-- A wall clock that is ahead by less than the one-way delay cannot be told from an asymmetric link, and moves the shard by that much.
+- A wall clock that is ahead by less than the one-way delay cannot be told from an asymmetric link, and moves the shard by that much. `ClockKnownIssuesTest` has the expected failure.
 - A majority of wrong wall clocks moves the shard. If the proposing voter then restarts, it takes that step for downtime, and can purge early.
 
 ## Tests

@@ -1,0 +1,100 @@
+package dev.currant.simulation.node;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Entry;
+import dev.currant.simulation.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Expected failures: each test asserts that a known issue of the README still shows. */
+class ClockKnownIssuesTest {
+  private static final int FAR_NODE = 2;
+  private static final byte[] VALUE = {1};
+
+  private final Scenario scenario = new Scenario(1, 3, 2);
+
+  ClockKnownIssuesTest() {
+    scenario.setRoundTripsMillis(12, 70, 62);
+  }
+
+  /** Bug 118. */
+  @Test
+  void writeOfTwoResumedVotersLosesToAnEarlierUnknownOne() {
+    ScriptedShard shard = startShard();
+    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount++);
+    shard.suspendNode(0, 400, true);
+    shard.suspendNode(1, 400, true);
+    shard.runFor(200);
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = 100 * MILLISECOND;
+    CompletableFuture<Long> first = shard.startWrite(FAR_NODE, 0, VALUE, options);
+    shard.runFor(200);
+    assertThat(first).isCompletedExceptionally();
+
+    long version = shard.writeKey(0, VALUE);
+    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount--);
+
+    assertThat(isReplaced(shard, version)).isTrue();
+  }
+
+  /** Bug 127. A delay that grows by as much hides the stop. */
+  @Test
+  void writeAfterAShortSuspendIsBelowAnAcknowledgedOneOfAnotherKey() {
+    scenario.ackHold = AckHold.OFF;
+    ScriptedShard shard = startShard();
+    shard.changeLinksTo(FAR_NODE, link -> link.extraDelayNanos = 25 * MILLISECOND);
+    shard.runFor(35);
+    shard.suspendNode(FAR_NODE, 25, true);
+    CompletableFuture<Long> first = shard.startWrite(0, 0, VALUE, new RequestOptions());
+    shard.runFor(25);
+    assertThat(first).isCompleted();
+    CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 1, VALUE, new RequestOptions());
+    shard.runUntil(second::isDone);
+    assertThat(second.join()).isLessThan(first.join());
+  }
+
+  /** Bug 36. */
+  @Test
+  void oneWallClockThatIsSlightlyAheadMovesTheVersions() {
+    scenario.wallSkewNanos[FAR_NODE] = 25 * MILLISECOND;
+
+    assertThat(startShard().getClockLeadNanos(FAR_NODE)).isGreaterThan(10 * MILLISECOND);
+  }
+
+  /** Bug 138. */
+  @Test
+  void slewFailsWritesOfAContendedKey() {
+    ScriptedShard shard = startShard();
+    shard.getNode(FAR_NODE).getClock().changeSlew(-83_333);
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      writes.add(shard.startWrite(index % 3, 0, VALUE, new RequestOptions()));
+      shard.runFor(2);
+    }
+    shard.runFor(2000);
+
+    assertThat(writes)
+        .anyMatch(
+            write ->
+                write.isCompletedExceptionally()
+                    && write.exceptionNow().toString().contains("did not confirm the clock"));
+  }
+
+  private static boolean isReplaced(ScriptedShard shard, long version) {
+    shard.runFor(4000);
+    Entry row = shard.getProcess(0).getStorage().getRowStore().getVisibleRows().getRow(0);
+    return row.getVersion() > version;
+  }
+
+  private ScriptedShard startShard() {
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+    return shard;
+  }
+}
