@@ -379,6 +379,19 @@ final class MissedMoveTest {
   }
 
   @Test
+  void forcedReplacementKeepsTheRowsOfASurvivorThatSawNoMove() throws Exception {
+    startCluster(THREE_REGIONS);
+    runRequest("a1", "CSET", KEY, "value");
+    cluster.stopNode("a1");
+    moveSlots(1, 0, "a0", "b0", "c0", "b1", "c1");
+    moveSlots(0, 1, "a0", "b0", "c0", "b1", "c1");
+    replacePeers(1);
+    for (String nodeId : List.of("a1", "b1.v2", "c1.v2")) {
+      assertThat(readLocalValue(nodeId)).as(nodeId).isEqualTo("value");
+    }
+  }
+
+  @Test
   void slotsMoveBetweenShardsWithDifferentWriteQuorums() throws Exception {
     cluster = new TestCluster(directory, THREE_REGIONS, 2, settings);
     for (Topology.Node node : cluster.getTopology().nodes()) {
@@ -442,13 +455,19 @@ final class MissedMoveTest {
   }
 
   private void replacePeersOfA0() throws Exception {
-    for (String nodeId : List.of("b0", "c0")) {
-      cluster.stopNode(nodeId);
+    replacePeers(0);
+  }
+
+  private void replacePeers(int shardIndex) throws Exception {
+    for (String nodeId : List.of("b" + shardIndex, "c" + shardIndex)) {
+      if (cluster.getNode(nodeId) != null) {
+        cluster.stopNode(nodeId);
+      }
       cluster.replaceNode(nodeId, nodeId + ".v2");
     }
-    cluster.startNode("b0.v2");
-    cluster.startNode("c0.v2");
-    startServingNode("a0");
+    cluster.startNode("b" + shardIndex + ".v2");
+    cluster.startNode("c" + shardIndex + ".v2");
+    startServingNode("a" + shardIndex);
   }
 
   /** Moves the upper half of the slots, and tells {@code nodeIds} of its start and end. */

@@ -6,6 +6,7 @@ import dev.currant.server.config.ReshardState.MovedRange;
 import dev.currant.server.config.Topology.SlotRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** A topology's owner and history of each slot, as tables. Immutable outside this package. */
@@ -64,6 +65,15 @@ public final class SlotMap {
 
   public int countInitialShards() {
     return Arrays.stream(initialOwners).max().orElseThrow() + 1;
+  }
+
+  /** Returns the slots of a shard before its first move. An added shard has none. */
+  public BitSet selectInitialSlots(int shardIndex) {
+    BitSet slots = new BitSet();
+    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
+      slots.set(slot, initialOwners[slot] == shardIndex && shards.get(shardIndex).addedStep() == 0);
+    }
+    return slots;
   }
 
   int[] getInitialOwners() {

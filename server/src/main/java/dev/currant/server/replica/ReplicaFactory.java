@@ -6,7 +6,6 @@ import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.ReplicaEnvironment;
-import dev.currant.protocol.Slots;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.SlotMap;
@@ -16,7 +15,6 @@ import dev.currant.storage.peer.PeerNetwork;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -63,7 +61,7 @@ final class ReplicaFactory {
     MoveEnvironment moves =
         new MoveEnvironment(
             config.getNode().shard(),
-            listUnmovedSlots(),
+            new SlotMap(config.getTopology()).selectInitialSlots(config.getNode().shard()),
             storage.getSlotCopies(),
             storage.createMoveTransport(network, links::createShardNetwork));
     Replica replica =
@@ -79,6 +77,7 @@ final class ReplicaFactory {
                   if (storage.isDiskLost()) {
                     created.markDiskLost();
                   }
+                  ReplicaInstance.createTopologyUpdate(created, links.getLatestConfig()).run();
                   loop.attachReplica(created);
                   return created;
                 },
@@ -92,16 +91,5 @@ final class ReplicaFactory {
             () -> yieldsWhenSaturated && ioThreads.stream().anyMatch(IoThread::isLagging));
     storage.startPeerServices(network, started);
     return started;
-  }
-
-  /** The control rows decide about every slot that has ever moved. */
-  private BitSet listUnmovedSlots() {
-    SlotMap slotMap = new SlotMap(config.getTopology());
-    BitSet slots = new BitSet();
-    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-      slots.set(
-          slot, slotMap.getEpoch(slot) == 0 && slotMap.getOwner(slot) == config.getNode().shard());
-    }
-    return slots;
   }
 }

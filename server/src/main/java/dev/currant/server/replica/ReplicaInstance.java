@@ -47,15 +47,19 @@ public record ReplicaInstance(
 
   /** Tells the replica its shard's moves, and the size of the cluster. */
   void applyTopology(NodeConfig config) {
+    executor.execute(createTopologyUpdate(replica, config));
+  }
+
+  /** The result runs on the replica thread. */
+  static Runnable createTopologyUpdate(Replica replica, NodeConfig config) {
     SlotMove activeMove = config.getTopology().findActiveMove(config.getNode().shard());
     SlotMap map = new SlotMap(config.getTopology());
     CompletedMoves completedMoves =
         new CompletedMoves(slot -> map.getOwner(slot) == config.getNode().shard(), map::getEpoch);
-    executor.execute(
-        () -> {
-          replica.setAnsweringNodeCount(config.getTopology().countAnsweringNodes());
-          replica.setActiveMove(activeMove, completedMoves);
-        });
+    return () -> {
+      replica.setAnsweringNodeCount(config.getTopology().countAnsweringNodes());
+      replica.setActiveMove(activeMove, completedMoves);
+    };
   }
 
   @Override

@@ -220,7 +220,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
       }
       try {
         ReplicaInstance started = factory.startReplica(storage, loop);
-        started.applyTopology(links.getLatestConfig());
         outageReason = CATCHING_UP;
         instance = started;
         watchReplica(started, failure);
