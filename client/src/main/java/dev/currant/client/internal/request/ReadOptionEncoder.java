@@ -3,6 +3,7 @@ package dev.currant.client.internal.request;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.resp.RespWriter;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Arrays;
 
 /** Encodes the options of reads, and caches the text of recent confidences. Not thread-safe. */
@@ -12,6 +13,9 @@ public final class ReadOptionEncoder {
 
   private static final byte[] QUORUM = RespWriter.encodeArguments("QUORUM");
   private static final int CACHE_SIZE = 61;
+
+  /** A node rounds up likewise, and limits the length of the text. */
+  private static final int CONFIDENCE_DECIMAL_COUNT = 9;
 
   private final double[] confidences = new double[CACHE_SIZE];
   private final byte[][] encodedConfidences = new byte[CACHE_SIZE][];
@@ -38,7 +42,12 @@ public final class ReadOptionEncoder {
     if (confidences[index] != confidence) {
       confidences[index] = confidence;
       encodedConfidences[index] =
-          RespWriter.encodeArguments("CONFIDENCE", BigDecimal.valueOf(confidence).toPlainString());
+          RespWriter.encodeArguments(
+              "CONFIDENCE",
+              BigDecimal.valueOf(confidence)
+                  .setScale(CONFIDENCE_DECIMAL_COUNT, RoundingMode.CEILING)
+                  .stripTrailingZeros()
+                  .toPlainString());
     }
     return encodedConfidences[index];
   }
