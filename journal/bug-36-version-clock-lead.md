@@ -20,7 +20,7 @@ A step can still be legitimate, as when slots arrive from a shard that leads. So
 
 ## What remains
 - A wall clock that is ahead by less than the one-way delay cannot be told from an asymmetric link, and moves the shard by that much. `ClockKnownIssuesTest` has the expected failure.
-- A majority of wrong wall clocks moves the shard. If the proposing voter then restarts, it takes that step for downtime, and can purge early.
+- A majority of wrong wall clocks moves the shard. If all voters then restart, they take that step for downtime, and [can purge early](bug-139-step-and-restart-end-retention.md).
 
 ## Tests
 `VersionClockTest` and `ReopeningClockTest`

@@ -177,6 +177,17 @@ public final class PurgeAgreement {
     return Versions.computePurgeBound(clock - getLongestRetentionNanos());
   }
 
+  /** A proposer that has restarted takes a step of the shard's clock for its downtime. */
+  private boolean isCandidateFromClockStep(long candidate) {
+    return local.clock.getShardOffsetNanos() - lowestShardOffsetNanos > getToleranceNanos()
+        && candidate > computeCandidate() + getToleranceNanos();
+  }
+
+  private long getToleranceNanos() {
+    return Math.max(
+        Times.SECOND, getLongestRetentionNanos() / READER_CLOCK_TOLERANCES_PER_RETENTION);
+  }
+
   private long getLongestRetentionNanos() {
     return Arrays.stream(retentionNanosByVoter).max().orElseThrow();
   }
@@ -232,6 +243,7 @@ public final class PurgeAgreement {
         && !purgeBound.isSealed(candidate)
         && table.getLowestPendingStamp() > candidate
         && findBlockingReason(candidate, nowNanos) == null
+        && !isCandidateFromClockStep(candidate)
         && !table.hasPendingBackfill()) {
       purgeBound.sealCandidate(candidate);
     }
@@ -286,10 +298,8 @@ public final class PurgeAgreement {
    */
   private boolean deferRoundIfTooRecent(long nowNanos) {
     long retentionNanos = getLongestRetentionNanos();
-    long toleranceNanos =
-        Math.max(Times.SECOND, retentionNanos / READER_CLOCK_TOLERANCES_PER_RETENTION);
     deferralEndNanos = Math.min(deferralEndNanos, nowNanos + retentionNanos);
-    if (readerClock <= computeCandidate() + toleranceNanos || nowNanos >= deferralEndNanos) {
+    if (readerClock <= computeCandidate() + getToleranceNanos() || nowNanos >= deferralEndNanos) {
       deferralEndNanos = Times.DISTANT_FUTURE;
       return false;
     }

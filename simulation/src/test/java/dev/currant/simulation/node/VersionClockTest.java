@@ -81,6 +81,25 @@ class VersionClockTest {
   }
 
   @Test
+  void stepAtTheRestartOfTheProposerDoesNotShortenTheRetention() {
+    scenario.purgePolicy = new PurgePolicy(true, 10 * SECOND);
+    ScriptedShard shard = new ScriptedShard(scenario);
+    long firstVersion = shard.writeKey(0, null);
+    shard.runUntil(() -> shard.getReplica(0).getPurgeBound() >= firstVersion);
+    for (int nodeIndex = 0; nodeIndex <= FAR_NODE; nodeIndex++) {
+      shard.getNode(nodeIndex).getClock().stepWallClock(600 * SECOND);
+    }
+    long version = shard.writeKey(1, null);
+    shard.runFor(1000);
+
+    shard.killNode(0, 1500);
+    shard.runFor(8000);
+
+    assertThat(shard.getReplica(0).getPurgeBound()).isLessThan(version);
+    shard.runUntil(() -> shard.getReplica(0).getPurgeBound() >= version);
+  }
+
+  @Test
   void nodeThatOnceStartedWithItsClockAheadOpensOnlyOnce() {
     Scenario pair = new Scenario(1, 2, 2);
     pair.setRoundTripsMillis(70);
