@@ -3,8 +3,10 @@ package dev.currant.server.request;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.ConfigException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -15,6 +17,8 @@ import java.util.function.Consumer;
  * @param ioExecutor runs the callbacks
  */
 public record BlockingTasks(Executor workers, Executor ioExecutor) {
+  /** An idle worker starts a task within this time. */
+  private static final long MIN_QUEUE_TIMEOUT_NANOS = 100_000_000;
 
   /** Calls exactly one of the callbacks; a full queue calls {@code onFailure} inline. */
   public <T> void runTask(
@@ -24,6 +28,59 @@ public record BlockingTasks(Executor workers, Executor ioExecutor) {
     } catch (RejectedExecutionException exception) {
       onFailure.accept(ErrorCode.BUSY, "too many scans and operator commands are in progress");
     }
+  }
+
+  /**
+   * As {@link #runTask}, but fails if no worker has started {@code task} by {@code deadlineNanos}.
+   */
+  <T> void runTaskBefore(
+      long deadlineNanos,
+      Callable<T> task,
+      Consumer<T> onSuccess,
+      BiConsumer<ErrorCode, String> onFailure) {
+    Executor expiringWorkers =
+        command -> {
+          CompletableFuture<Boolean> start = new CompletableFuture<>();
+          workers.execute(
+              () -> {
+                if (start.complete(true)) {
+                  command.run();
+                }
+              });
+          awaitFuture(
+              start,
+              Math.max(MIN_QUEUE_TIMEOUT_NANOS, deadlineNanos - System.nanoTime()),
+              _ -> {},
+              () -> {
+                if (start.complete(false)) {
+                  onFailure.accept(
+                      ErrorCode.DEADLINE,
+                      "other scans and operator commands occupied all workers until the deadline");
+                }
+              });
+        };
+    new BlockingTasks(expiringWorkers, ioExecutor).runTask(task, onSuccess, onFailure);
+  }
+
+  /** Calls exactly one of the callbacks, and occupies no worker. {@code future} must not fail. */
+  <T> void awaitFuture(
+      CompletableFuture<T> future, long timeoutNanos, Consumer<T> onSuccess, Runnable onTimeout) {
+    CompletableFuture<Boolean> timer =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, timeoutNanos, TimeUnit.NANOSECONDS);
+    // Unlike other dependents, that of anyOf leaves a shared future once the timer has expired.
+    var _ =
+        CompletableFuture.anyOf(future, timer)
+            .thenRunAsync(
+                () -> {
+                  timer.complete(false);
+                  if (future.isDone()) {
+                    onSuccess.accept(future.resultNow());
+                  } else {
+                    onTimeout.run();
+                  }
+                },
+                ioExecutor);
   }
 
   private static <T> Runnable callTask(

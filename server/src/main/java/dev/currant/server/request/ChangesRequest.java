@@ -15,10 +15,8 @@ import dev.currant.storage.rows.RowScanner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
 /** One page of {@code CHANGES}, from the cursor's current slot range. Owned by one I/O thread. */
 public final class ChangesRequest extends ShardPageRequest {
@@ -30,6 +28,8 @@ public final class ChangesRequest extends ShardPageRequest {
     /** The range's owner asks for the keys that this shard logged before the handoff. */
     FORMER_OWNER_LOG
   }
+
+  private static final long MAX_FLUSH_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final boolean isFormerOwner;
   private final boolean isLogOnly;
@@ -88,7 +88,13 @@ public final class ChangesRequest extends ShardPageRequest {
   void readLocalPage(LocalReplicaView replica) {
     Range range = cursor.getCurrentRange();
     if (isFormerOwner) {
-      readRows(replica, () -> readPage(replica), page -> completeLogPage(page, range.epoch()));
+      awaitFlush(
+          replica,
+          clock ->
+              readRows(
+                  replica,
+                  () -> readPage(replica, clock),
+                  page -> completeLogPage(page, range.epoch())));
       return;
     }
     SlotMap map = dispatcher.getSlotMap();
@@ -108,7 +114,14 @@ public final class ChangesRequest extends ShardPageRequest {
         && replica.instance().storage().getChangeReader().wasRebuiltAfter(range.position())) {
       readPeerLog(moved, span);
     } else if (range.epoch() == span.epoch() || range.position().equals(ChangePosition.NOW)) {
-      readSpan(replica, span, () -> readPage(replica), page -> completeLogPage(page, span.epoch()));
+      awaitFlush(
+          replica,
+          clock ->
+              readSpan(
+                  replica,
+                  span,
+                  () -> readPage(replica, clock),
+                  page -> completeLogPage(page, span.epoch())));
     } else if (!moved.isScanning() && map.hasPreviousOwner(slot, range.epoch())) {
       readFormerLog(moved, span, map.getPreviousOwner(slot), rowLimit);
     } else {
@@ -164,11 +177,25 @@ public final class ChangesRequest extends ShardPageRequest {
         (code, detail) -> handleLogError(moved, span, code, detail));
   }
 
+  /** Leaves time for another replica to answer if the local disk is stalled. */
+  private void awaitFlush(LocalReplicaView replica, Consumer<Long> onFlushed) {
+    long timeoutNanos = deadlineNanos - System.nanoTime();
+    if (!dispatcher.isOnlyVoter()) {
+      timeoutNanos =
+          Math.min(timeoutNanos / 2, mayForward() ? MAX_FLUSH_WAIT_NANOS : Long.MAX_VALUE);
+    }
+    blockingTasks.awaitFuture(
+        replica.instance().replica().flushVisibleRows(),
+        timeoutNanos,
+        onFlushed,
+        () ->
+            handleFailure(
+                ErrorCode.UNAVAILABLE, "the disk is too slow for the request's deadline"));
+  }
+
   /** Runs on a worker thread. */
-  private Optional<ChangeReader.Page> readPage(LocalReplicaView replica)
-      throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    CompletableFuture<Long> flush = replica.instance().replica().flushVisibleRows();
-    long flushedClock = flush.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  private Optional<ChangeReader.Page> readPage(LocalReplicaView replica, long flushedClock)
+      throws IOException {
     return Optional.ofNullable(
         replica.instance().storage().getChangeReader().readPage(cursor, flushedClock, rowLimit));
   }

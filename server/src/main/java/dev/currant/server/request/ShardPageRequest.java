@@ -20,7 +20,7 @@ abstract class ShardPageRequest extends BarrierReply {
   final Dispatcher dispatcher;
   final RequestSettings settings;
   final int slot;
-  private final BlockingTasks blockingTasks;
+  final BlockingTasks blockingTasks;
   long deadlineNanos;
 
   ShardPageRequest(
@@ -86,7 +86,8 @@ abstract class ShardPageRequest extends BarrierReply {
 
   /** Runs {@code task} on a worker thread, and makes the session cover the rows that it read. */
   final <T> void readRows(LocalReplicaView replica, Callable<T> task, Consumer<T> onSuccess) {
-    blockingTasks.runTask(
+    blockingTasks.runTaskBefore(
+        deadlineNanos,
         task,
         result -> {
           dispatcher.mergeSessionClock(settings.token, replica);
