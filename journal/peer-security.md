@@ -18,7 +18,7 @@ Only the last option was built; the others fell on paper.
 | Request, offer, data | Two round trips after a receiver's restart: it must first say that it has lost the session. |
 | **Data is the request** | Chosen. One round trip, no timers. |
 
-The sender draws a 128-bit session id, and the key is derived from it, so nonces are unique whatever the receiver says. Each datagram
+The sender draws a session id ([now 96 bits](bug-155-repeated-nonces.md)), and the key is derived from it, so nonces are unique whatever the receiver says. Each datagram
 carries the receiver's 64-bit challenge. The receiver adopts a session only if the challenge is its present one, and then draws the
 next; so a session is adopted once, and only if it was created after the current one was adopted. Any other session gets the
 challenge as a reply. The sender obeys a reply only if it names the current session id, and changes the id at once, so a replayed
