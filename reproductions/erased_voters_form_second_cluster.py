@@ -19,7 +19,8 @@ def run_trial(base_port, directory, is_control):
             deployment.start_nodes([deployment.add_node("replace-node", node_id)])
         for node_id in replaced_ids:
             shutil.rmtree(deployment.get_data_directory(node_id))
-            Path(deployment.get_data_directory(f".{node_id}.started")).unlink(missing_ok=True)
+            for record_file in Path(deployment.get_data_directory("")).glob(f".{node_id}.started*"):
+                record_file.unlink()
             if not is_control:
                 shutil.rmtree(deployment.get_host_directory(node_id) + "/.started", ignore_errors=True)
             deployment.start_node(node_id)

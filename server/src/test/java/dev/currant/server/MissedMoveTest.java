@@ -11,6 +11,7 @@ import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.server.membership.Membership;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -88,6 +89,20 @@ final class MissedMoveTest {
     cluster.stopNode("a0");
     Files.delete(directory.resolve(".a0.started"));
     startServingNode("a0");
+  }
+
+  @Test
+  void emptiedShardWithItsFirstTopologyDoesNotClaimMovedSlots() throws Exception {
+    startCluster(List.of("a"));
+    Topology initial = cluster.getTopology();
+    moveSlots(1, 0, "a0", "a1");
+    runRequest("a0", "CSET", KEY, "value");
+    wipeNode("a1");
+    cluster.setTopology(initial);
+    cluster.setTopology(Membership.recoverConfig(cluster.createConfig("a1")).getTopology());
+    startServingNode("a1");
+
+    assertThat(runRequest("a1", "CGET", KEY, "QUORUM").getFirst()).isEqualTo("value");
   }
 
   @Test

@@ -410,13 +410,19 @@ public record Topology(
    * merges does not matter, so concurrent changes converge and none is undone.
    */
   public Topology mergeChanges(Topology other) {
+    return mergeChanges(other, _ -> true);
+  }
+
+  /** As {@link #mergeChanges(Topology)}, without the changed nodes that fail {@code nodeFilter}. */
+  public Topology mergeChanges(Topology other, Predicate<Node> nodeFilter) {
     if (!hasSameOrigin(other)) {
       throw new ConfigException("the topologies differ in cluster_id, regions or shards");
     }
     Topology merged = ShardChanges.mergeResharding(this, other);
     for (Node node : other.listChangedEntries()) {
       Node counterpart = merged.findEntry(node.getPosition());
-      if (merged.hasSameShard(other, node.shard())
+      if (nodeFilter.test(node)
+          && merged.hasSameShard(other, node.shard())
           && (counterpart == null || CHANGE_ORDER.compare(node, counterpart) > 0)) {
         merged = merged.putNode(node);
       }

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's current configuration. Only changes of nodes, shards and slots alter it, and they are
- * never undone: each is on disk before it takes effect. Thread-safe. See
- * journal/node-replacement.md.
+ * never undone: a change of this shard's members is on disk before it takes effect. Thread-safe.
+ * See journal/node-replacement.md.
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -34,13 +34,18 @@ public final class Membership {
   /** Ahead of {@code config} once this node is retired. Guarded by this. */
   private Topology storedTopology;
 
+  /** Ahead of {@code storedTopology} while the disk fails. Guarded by this. */
+  private Topology latestTopology;
+
   public Membership(NodeConfig config) {
     this.config = config;
     this.storedTopology = config.getTopology();
+    this.latestTopology = storedTopology;
   }
 
   /**
-   * Adds the changes that the data directory records to {@code config}, and the reverse.
+   * Adds the changes that the data directory and the {@link StartRecord} hold to {@code config},
+   * and the reverse.
    *
    * @throws IOException if this node was replaced or removed
    */
@@ -52,11 +57,15 @@ public final class Membership {
       // The storage refuses this directory, and says why.
       return config;
     }
-    Topology merged = stored == null ? topology : topology.mergeChanges(stored);
+    StartRecord startRecord = new StartRecord(config);
+    Topology merged =
+        startRecord.addRecordedChanges(stored == null ? topology : topology.mergeChanges(stored));
     boolean hasChanges =
         !merged.listChangedEntries().isEmpty() || !merged.resharding().equals(ReshardState.INITIAL);
     if (hasChanges && !merged.equals(stored)) {
       storeTopology(merged, config);
+    } else if (hasChanges) {
+      startRecord.writeTopology(merged);
     }
     requireMember(merged, config);
     return new NodeConfig(config.getSettings(), merged);
@@ -81,28 +90,50 @@ public final class Membership {
     return retirement;
   }
 
-  /** Adopts the changes in {@code other}, and returns the result. Waits for the disk. */
+  /**
+   * Adopts the changes in {@code other}, and returns the result. Waits for the disk.
+   *
+   * @throws IOException if they were not stored; the slot map and the other shards are adopted even
+   *     then
+   */
   public synchronized Topology mergeTopology(Topology other) throws IOException {
-    Topology merged = storedTopology.mergeChanges(other);
+    Topology merged = latestTopology.mergeChanges(other);
     if (merged.equals(storedTopology)) {
       return merged;
     }
     if (config.getSettings().isNone(Setting.CLUSTER_SECRET_FILE)) {
       throw new IOException("without cluster_secret_file, a replaced node could not be shut out");
     }
+    latestTopology = merged;
     try {
       storeTopology(merged, config);
       storedTopology = merged;
     } finally {
       retireIfReplaced(merged);
-    }
-    if (!retirement.isDone()) {
-      NodeConfig changed = new NodeConfig(config.getSettings(), merged);
-      listeners.forEach(listener -> listener.accept(changed));
-      config = changed;
-      LOG.info("adopted topology version {}", merged.topologyVersion());
+      adoptTopology(
+          storedTopology.mergeChanges(merged, node -> node.shard() != config.getNode().shard()));
     }
     return merged;
+  }
+
+  /** Repeats a failed {@link #mergeTopology}. */
+  synchronized void storePendingChanges() {
+    try {
+      if (!latestTopology.equals(storedTopology)) {
+        mergeTopology(latestTopology);
+      }
+    } catch (IOException exception) {
+      LOG.debug("the topology was not stored", exception);
+    }
+  }
+
+  private void adoptTopology(Topology topology) {
+    if (!retirement.isDone() && !topology.equals(config.getTopology())) {
+      NodeConfig changed = new NodeConfig(config.getSettings(), topology);
+      listeners.forEach(listener -> listener.accept(changed));
+      config = changed;
+      LOG.info("adopted topology version {}", topology.topologyVersion());
+    }
   }
 
   private void retireIfReplaced(Topology topology) {
@@ -143,6 +174,7 @@ public final class Membership {
     DurableFiles.createDirectory(config.getStorageOptions().dataDirectory());
     DurableFiles.writeFileAtomically(
         getTopologyFile(config), TopologyFile.formatTopology(topology).getBytes(UTF_8));
+    new StartRecord(config).writeTopology(topology);
   }
 
   private static Path getTopologyFile(NodeConfig config) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
 import dev.currant.storage.NodeIdentity;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
@@ -16,7 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a deleted data directory from the first start of a node. One copy lies beside that
- * directory, and one beside the cluster secret, which may be on another disk. Immutable.
+ * directory, and one beside the cluster secret, which may be on another disk. Beside each is the
+ * node's last topology, without which an emptied shard would claim slots that have moved.
+ * Immutable.
  */
 final class StartRecord {
   private static final Logger LOG = LoggerFactory.getLogger(StartRecord.class);
@@ -41,28 +45,51 @@ final class StartRecord {
 
   boolean isPresent() throws IOException {
     for (Path file : files) {
-      if (hasContent(file)) {
+      if (hasContent(file, content)) {
         return true;
       }
     }
     return false;
   }
 
-  /** A node needs no write access beyond its data directory, so a failure does not stop it. */
   void writeRecord() {
+    files.forEach(file -> writeFile(file, content));
+  }
+
+  void writeTopology(Topology topology) {
+    byte[] encoded = TopologyFile.formatTopology(topology).getBytes(UTF_8);
+    files.forEach(file -> writeFile(getTopologyFile(file), encoded));
+  }
+
+  /** Returns {@code topology} with the changes that {@link #writeTopology} has recorded. */
+  Topology addRecordedChanges(Topology topology) throws IOException {
+    Topology merged = topology;
     for (Path file : files) {
-      try {
-        if (!hasContent(file)) {
-          DurableFiles.createDirectory(file.resolveSibling(""));
-          DurableFiles.writeFileAtomically(file, content);
-        }
-      } catch (IOException exception) {
-        LOG.warn("cannot write {}: {}", file, exception.toString());
+      if (Files.exists(getTopologyFile(file))) {
+        Topology recorded = TopologyFile.readTopology(getTopologyFile(file));
+        merged = recorded.hasSameOrigin(merged) ? merged.mergeChanges(recorded) : merged;
       }
+    }
+    return merged;
+  }
+
+  private static Path getTopologyFile(Path recordFile) {
+    return recordFile.resolveSibling(recordFile.getFileName() + ".json");
+  }
+
+  /** A node needs no write access beyond its data directory, so a failure does not stop it. */
+  private static void writeFile(Path file, byte[] content) {
+    try {
+      if (!hasContent(file, content)) {
+        DurableFiles.createDirectory(file.resolveSibling(""));
+        DurableFiles.writeFileAtomically(file, content);
+      }
+    } catch (IOException exception) {
+      LOG.warn("cannot write {}: {}", file, exception.toString());
     }
   }
 
-  private boolean hasContent(Path file) throws IOException {
+  private static boolean hasContent(Path file, byte[] content) throws IOException {
     return Files.exists(file) && Arrays.equals(Files.readAllBytes(file), content);
   }
 }

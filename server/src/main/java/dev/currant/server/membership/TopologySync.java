@@ -161,6 +161,7 @@ public final class TopologySync implements AutoCloseable {
           startRecord.writeRecord();
           isStartRecorded = true;
         }
+        membership.storePendingChanges();
         long sleepStartNanos = System.nanoTime();
         Thread.sleep(CHECK_INTERVAL);
         int mask = silentPeerMasks.getAsInt();

@@ -1,0 +1,29 @@
+"""Bug 192: shard 0, installed again from the conf/ of before a reshard, answers for slots that have moved.
+
+--control keeps the host's conf/, which has a copy of the last topology.
+"""
+import shutil
+from pathlib import Path
+
+from operator_deployment import Deployment, print_log, run_script
+
+
+def run_trial(base_port, directory, is_control):
+    with Deployment(base_port, directory, region_count=1, settings=["warm_up=false", "drain_delay_ms=0"]) as deployment:
+        deployment.start_nodes()
+        deployment.reshard_cluster(2, 1)
+        deployment.write_rows("east-1", {"{a}": "value"})  # Slot 15495 is shard 1's.
+        # A running east-1 would send the topology within a minute.
+        deployment.stop_nodes(["east-0", "east-1"])
+        shutil.rmtree(deployment.get_data_directory("east-0"))
+        for record_file in Path(deployment.get_data_directory("")).glob(".east-0.started*"):
+            record_file.unlink()
+        if not is_control:
+            shutil.rmtree(deployment.get_host_directory("east-0") + "/.started")
+        deployment.start_nodes(["east-0"])
+        reply = deployment.send_command("east-0", "CGET", "{a}", "QUORUM", "DEADLINE", 5000)
+        print_log(f"QUORUM read of shard 1's key at east-0: {reply}")
+        return isinstance(reply, list) and reply[0] is None
+
+
+run_script(run_trial)

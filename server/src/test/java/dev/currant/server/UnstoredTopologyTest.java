@@ -1,0 +1,55 @@
+package dev.currant.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.currant.core.move.SlotMove;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.ReshardStep;
+import dev.currant.server.config.Topology;
+import dev.currant.server.membership.Membership;
+import dev.currant.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class UnstoredTopologyTest {
+  @TempDir private Path directory;
+
+  @Test
+  void unwritableDirectoryDefersOwnMembersButNotTheSlotMap() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 2, Map.of())) {
+      Topology initial = cluster.getTopology();
+      Membership membership = new Membership(cluster.createConfig("a0"));
+      List<NodeConfig> adoptedConfigs = new ArrayList<>();
+      membership.addListener(adoptedConfigs::add);
+      SlotMove move =
+          new SlotMove(1, 1, 0, Topology.SlotRange.buildSlotSet(initial.shards().get(1).slots()));
+      Topology changed =
+          cluster
+              .replaceNode("b0", "b0.v2")
+              .applyStep(new ReshardStep(1, 0, 2, List.of(), List.of(move)))
+              .completeMove(move);
+      Path topologyFile = directory.resolve("a0/members.json");
+      Files.createDirectories(topologyFile.resolve("child"));
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatIOException().isThrownBy(() -> membership.mergeTopology(changed));
+      }
+
+      assertThat(adoptedConfigs).hasSize(1);
+      assertThat(membership.getConfig().getTopology().shards()).isEqualTo(changed.shards());
+      assertThat(membership.getConfig().getTopology().nodes()).isEqualTo(initial.nodes());
+
+      DurableFiles.deleteDirectory(topologyFile);
+      assertThat(membership.mergeTopology(initial)).isEqualTo(changed);
+      assertThat(adoptedConfigs.getLast().getTopology()).isEqualTo(changed);
+      assertThat(topologyFile).isRegularFile();
+    }
+  }
+}
