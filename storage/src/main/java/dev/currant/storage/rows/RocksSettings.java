@@ -4,6 +4,7 @@ import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
@@ -16,7 +17,7 @@ import org.rocksdb.WriteOptions;
 final class RocksSettings implements AutoCloseable {
   private static final long MEBIBYTE = 1 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final long FILE_BYTES_PER_SYNC = 4 * MEBIBYTE;
+  private static final long FILE_BYTES_PER_SYNC = MEBIBYTE;
 
   // Level 0 is compacted at this many files, or at the size of the base level.
   private static final int LEVEL_0_FILE_COUNT = 4;
@@ -54,7 +55,9 @@ final class RocksSettings implements AutoCloseable {
         .setHardPendingCompactionBytesLimit(0)
         .setMaxBackgroundJobs(jobCount)
         .setMaxSubcompactions(Math.clamp(coreCount / 2, 1, 4))
-        .setBytesPerSync(MEBIBYTE)
+        .setBytesPerSync(FILE_BYTES_PER_SYNC)
+        // Unlimited writeback fills the disk's queue, in which the log's flushes then wait.
+        .setStrictBytesPerSync(true)
         .setAllowFAllocate(false)
         .setAvoidFlushDuringShutdown(true)
         .setMaxBgErrorResumeCount(0)
@@ -77,7 +80,9 @@ final class RocksSettings implements AutoCloseable {
   }
 
   SstFileWriter createFileWriter() {
-    try (EnvOptions envOptions = new EnvOptions()) {
+    // EnvOptions has no setter for strictBytesPerSync.
+    try (DBOptions fileOptions = new DBOptions().setStrictBytesPerSync(true);
+        EnvOptions envOptions = new EnvOptions(fileOptions)) {
       envOptions.setBytesPerSync(FILE_BYTES_PER_SYNC);
       return new SstFileWriter(envOptions, options);
     }
