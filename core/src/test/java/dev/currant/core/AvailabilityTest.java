@@ -16,6 +16,37 @@ class AvailabilityTest {
   private final List<String> outcomes = new ArrayList<>();
 
   @Test
+  void writesBehindTheFirstSlowFlushAreRefusedInTimeAndNeverAppear() {
+    MemoryShard shard = startShard();
+    MemoryHost host = shard.hosts.getFirst();
+    host.diskStalled = true;
+    submitWrite(host, 1);
+    shard.runSteps(20);
+    submitWrite(host, 2);
+    shard.runSteps(530);
+    assertThat(outcomes).containsExactly("UNAVAILABLE");
+
+    host.diskStalled = false;
+    shard.runSteps(500);
+    assertThat(outcomes).containsExactly("UNAVAILABLE", "OK");
+    assertThat(shard.hosts)
+        .allSatisfy(other -> assertThat(other.tryRead(new byte[] {2}).row.version).isZero());
+  }
+
+  @Test
+  void writesWaitOutAStallOfEveryDisk() {
+    MemoryShard shard = startShard();
+    shard.hosts.forEach(host -> host.diskStalled = true);
+    shard.hosts.forEach(host -> submitWrite(host, 1));
+    shard.runSteps(20);
+    submitWrite(shard.hosts.getFirst(), 2);
+    shard.runSteps(700);
+    shard.hosts.forEach(host -> host.diskStalled = false);
+    shard.runSteps(300);
+    assertThat(outcomes).containsExactly("OK", "OK", "OK", "OK");
+  }
+
+  @Test
   void replicaReportsItsBacklogAfterACut() {
     MemoryShard shard = startShard();
     MemoryHost healedHost = shard.hosts.getLast();

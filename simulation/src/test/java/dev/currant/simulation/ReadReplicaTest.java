@@ -45,8 +45,8 @@ class ReadReplicaTest {
   private static final long FARTHEST_ROUND_TRIP_NANOS = 70 * MILLISECOND;
 
   private final Scenario scenario = new Scenario(1, VOTER_COUNT, 2);
-  private final EventQueue events = new EventQueue();
-  private final Shard shard;
+  private EventQueue events;
+  private Shard shard;
 
   /** Each voter writes one value per millisecond. */
   private final int[] valueBytesByVoter = {500, 500, 500};
@@ -59,9 +59,14 @@ class ReadReplicaTest {
     scenario.networkProfile = NetworkProfile.createWithLoss(0.01);
 
     IntStream.range(0, VOTER_COUNT).forEach(scenario::addReadReplica);
+    createShard(1);
+  }
+
+  private void createShard(long seed) {
+    events = new EventQueue();
     shard =
         new Cluster(
-                new SimulationContext(events, new SplittableRandom(1), new Trace(events, null)),
+                new SimulationContext(events, new SplittableRandom(seed), new Trace(events, null)),
                 scenario)
             .getShard(0);
   }
@@ -84,6 +89,24 @@ class ReadReplicaTest {
   @EnumSource(
       names = {"EMPTY_DISK", "FREEZE", "OVERLOADED_ROW_STORE", "THROTTLED_DISK", "HEAVY_LOSS"})
   void impairedReadReplicasDelayNoWriteBeyondTheHold(FaultKind kind) {
+    // Under loss, one seed's median varies by more than its distance from the limit.
+    int seedCount = kind == FaultKind.HEAVY_LOSS ? 8 : 1;
+    List<Long> pooledLatencyNanos = new ArrayList<>();
+    for (int seed = 1; seed <= seedCount; seed++) {
+      scenario.faults.clear();
+      writeLatencyNanos.clear();
+      createShard(seed);
+      runSaleWithImpairedReadReplicas(kind);
+      assertThat(getQuantile(writeLatencyNanos, 0.98))
+          .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 40 * MILLISECOND);
+      pooledLatencyNanos.addAll(writeLatencyNanos);
+    }
+
+    assertThat(getQuantile(pooledLatencyNanos, 0.5))
+        .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 20 * MILLISECOND);
+  }
+
+  private void runSaleWithImpairedReadReplicas(FaultKind kind) {
     valueBytesByVoter[0] =
         5000; // Above the rate that a voter admits while a voting peer is behind.
     long magnitude = kind == FaultKind.HEAVY_LOSS ? 700 : SECOND;
@@ -100,11 +123,6 @@ class ReadReplicaTest {
     startSale();
 
     events.runUntil(END_NANOS + 2 * SECOND);
-
-    assertThat(getQuantile(writeLatencyNanos, 0.5))
-        .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 20 * MILLISECOND);
-    assertThat(getQuantile(writeLatencyNanos, 0.98))
-        .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 40 * MILLISECOND);
   }
 
   /** {@code deadIndex} is -1 if every voter is alive. */

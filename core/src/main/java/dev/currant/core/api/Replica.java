@@ -77,7 +77,8 @@ public interface Replica {
 
   /**
    * Returns whether the replica is still applying what it missed in a pause, for at most two
-   * seconds. It answers by quorum meanwhile, so clients do better to stay away. Thread-safe.
+   * seconds, or its streams lag by over half a second. It answers by quorum meanwhile, so clients
+   * do better to stay away. Thread-safe.
    */
   boolean isResuming();
 

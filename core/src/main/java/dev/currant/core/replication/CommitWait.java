@@ -19,7 +19,8 @@ import java.util.function.ToLongFunction;
 /**
  * Keeps a stamped write out of the log and the streams until every coordinator would stamp a higher
  * version. A write that gets {@code UNKNOWN} then replaces no later one, and one that fails while
- * it waits here never appears. Owned by the replica thread. See
+ * it waits here never appears. A write also waits here for the flush in flight, so that it can go
+ * to another replica if that is slow. Owned by the replica thread. See
  * journal/bug-05-unknown-write-order.md.
  */
 public final class CommitWait {
@@ -33,6 +34,7 @@ public final class CommitWait {
 
   private final LocalReplica local;
   private final PeerSet peers;
+  private final GroupCommit commit;
   private final VoteHold hold;
   private final Replicator replicator;
   private final SendBacklog backlog;
@@ -47,12 +49,14 @@ public final class CommitWait {
   CommitWait(
       LocalReplica local,
       PeerSet peers,
+      GroupCommit commit,
       VoteHold hold,
       Replicator replicator,
       SendBacklog backlog,
       ReplicaReader reader) {
     this.local = local;
     this.peers = peers;
+    this.commit = commit;
     this.hold = hold;
     this.replicator = replicator;
     this.backlog = backlog;
@@ -80,6 +84,8 @@ public final class CommitWait {
       StampedWrite write = writes.element();
       if (nowNanos >= write.request.deadlineNanos) {
         write.request.refuseUnlessReplicating();
+      } else if (commit.isFlushInFlight()) {
+        break;
       } else {
         long releaseNanos =
             computeReleaseNanos(Versions.getStamp(write.payload.getHighestVersion()), nowNanos);
@@ -133,6 +139,7 @@ public final class CommitWait {
   }
 
   private void updateBacklog(long nowNanos) {
+    commit.setWithheldBytes(commit.isFlushInFlight() ? waitingBytes : 0);
     backlog.setWaitingWrites(
         waitingBytes, writes.isEmpty() ? nowNanos : writes.element().stampNanos);
   }

@@ -58,6 +58,10 @@ public final class GroupCommit {
   private final List<LongConsumer> inFlightBatchListeners = new ArrayList<>();
   private volatile CompletableFuture<Long> nextBatchClock = new CompletableFuture<>();
   private long queuedBytes;
+
+  /** The size of the writes that {@link CommitWait} will queue when the flush in flight ends. */
+  private long withheldBytes;
+
   private long bulkLimitBytes = MIN_BULK_LIMIT_BYTES;
   private final WindowedMaximum negatedFlushDuration = new WindowedMaximum(30 * Times.SECOND);
   private long inFlightBytes;
@@ -77,12 +81,13 @@ public final class GroupCommit {
 
   /** Returns whether more bulk writes would delay ordinary ones in the log. */
   public boolean isBulkLimitExceeded() {
-    return queuedBytes > bulkLimitBytes;
+    return queuedBytes + withheldBytes > bulkLimitBytes;
   }
 
   /** Returns whether the disk is so far behind that no more entries should be accepted. */
   public boolean isBacklogged() {
-    return queuedBytes > MAX_QUEUED_BYTES || local.environment.rowStore().isBacklogged();
+    return queuedBytes + withheldBytes > MAX_QUEUED_BYTES
+        || local.environment.rowStore().isBacklogged();
   }
 
   /**
@@ -101,7 +106,15 @@ public final class GroupCommit {
 
   /** Returns the size of the entries that wait for the disk. */
   public long getUnflushedBytes() {
-    return queuedBytes + inFlightBytes;
+    return queuedBytes + withheldBytes + inFlightBytes;
+  }
+
+  void setWithheldBytes(long withheldBytes) {
+    this.withheldBytes = withheldBytes;
+  }
+
+  boolean isFlushInFlight() {
+    return inFlightClock != 0;
   }
 
   /** Returns whether everything that was queued before {@code clock} is on the disk. */

@@ -16,6 +16,7 @@ import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
+import dev.currant.core.wire.Watermark;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
@@ -38,6 +39,10 @@ public final class WriteCoordinator {
 
   private static final long REFUSAL_AFTER_PAUSE_NANOS = 50 * MILLISECOND;
   private static final long MAX_FLUSH_AGE_NANOS = 500 * MILLISECOND;
+  private static final String STALLED_DISK_MESSAGE = "the disk is stalled";
+
+  /** A peer's watermark clock stands still during a flush. A longer lag shows a slow disk. */
+  private static final long MAX_HEALTHY_FLUSH_NANOS = 100 * MILLISECOND;
 
   /** A shorter predicted wait for the disk refuses no write, whatever the write's deadline. */
   private static final long MIN_REFUSED_FLUSH_WAIT_NANOS = 100 * MILLISECOND;
@@ -92,7 +97,8 @@ public final class WriteCoordinator {
             bulkPacer,
             new RowBatchQueue(local, peers),
             this::resumeQueuedWrite);
-    this.commitWait = new CommitWait(local, peers, hold, replicator, admission.backlog, reader);
+    this.commitWait =
+        new CommitWait(local, peers, commit, hold, replicator, admission.backlog, reader);
     this.lastActivityNanos = local.getNowNanos();
   }
 
@@ -132,6 +138,11 @@ public final class WriteCoordinator {
 
   /** Admits and stamps the writes that are ready, and returns when to call it again. */
   public long pollWrites(long nowNanos) {
+    // All of them, since a sender cannot repeat a write once a later one of its key is accepted.
+    if (commit.getFlushAgeNanos(nowNanos) > MAX_FLUSH_AGE_NANOS
+        && peers.countPeers(peer -> hasHealthyDisk(peer, nowNanos)) >= local.config.writeQuorum()) {
+      refuseQueuedWrites(STALLED_DISK_MESSAGE);
+    }
     long nextNanos = inbox.deliverRequests(nowNanos);
     boolean writesWait = admission.admitWrites(nowNanos);
     long stampNanos = local.getNowNanos();
@@ -139,6 +150,16 @@ public final class WriteCoordinator {
     nextNanos = Math.min(nextNanos, commitWait.releaseDueWrites(stampNanos));
     stampVerifier.pollWrites(stampNanos);
     return writesWait ? Math.min(nextNanos, nowNanos + local.config.heartbeatNanos()) : nextNanos;
+  }
+
+  private static boolean hasHealthyDisk(Peer peer, long nowNanos) {
+    Watermark watermark = peer.getTrustedWatermark();
+    PeerStatus status = peer.getStatus();
+    return watermark != null
+        && status != null
+        && !peer.isSuspectedVoter(nowNanos)
+        && watermark.sendNanos() + status.shardOffsetNanos() - watermark.clock()
+            < MAX_HEALTHY_FLUSH_NANOS;
   }
 
   /** Notes that the replica thread is running, in order to detect pauses. */
@@ -224,7 +245,7 @@ public final class WriteCoordinator {
       return "the deadline passed before the write was accepted";
     }
     if (commit.getFlushAgeNanos(nowNanos) > MAX_FLUSH_AGE_NANOS) {
-      return "the disk is stalled";
+      return STALLED_DISK_MESSAGE;
     }
     // The peers' flushes need the other half. A refused write can go to another replica.
     long allowedWaitNanos = (request.deadlineNanos - nowNanos) / 2;
