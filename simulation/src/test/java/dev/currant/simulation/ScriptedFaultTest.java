@@ -251,6 +251,42 @@ class ScriptedFaultTest {
     runAndCheck(scenario);
   }
 
+  /** As above, but node 0 keeps voting, and its clock leads since those of the other two stop. */
+  @Test
+  void sessionDoesNotRelyOnAClockThatSuspendedDonorsLack() {
+    Scenario scenario = new Scenario(1, 4, 3);
+    scenario.setRoundTripsMillis(4, 4, 4, 4, 4, 4);
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    scenario.keyCount = 5;
+    scenario.sessionHopProbability = 0.5;
+    addTraffic(scenario, 6, 2000, 300);
+    long stopNanos = 800 * MILLISECOND;
+    long wipeNanos = 2 * SECOND + stopNanos;
+    scenario.faults.add(new Fault(FaultKind.PARTITION, 2 * SECOND, stopNanos, 0, 0, 0b0011));
+    scenario.faults.add(new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, 2 * SECOND, stopNanos, 2));
+    scenario.faults.add(new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, 2 * SECOND, stopNanos, 3));
+    scenario.faults.add(new Fault(FaultKind.PARTITION, wipeNanos, SECOND, 0, 0, 0b0010));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, wipeNanos, MILLISECOND, 0));
+
+    runAndCheck(scenario);
+  }
+
+  /** Nodes 0 to 2 commit writes alone. Two lose their disks, and the third is cut off. */
+  @Test
+  void wipedVotersDoNotCountEachOtherAsDonors() {
+    Scenario scenario = new Scenario(1, 5, 3);
+    scenario.setRoundTripsMillis(4, 4, 4, 4, 4, 4, 4, 4, 4, 4);
+    addTraffic(scenario, 6, 500, 300);
+    long wipeNanos = 2300 * MILLISECOND;
+    scenario.faults.add(
+        new Fault(FaultKind.PARTITION, 2 * SECOND, 300 * MILLISECOND, 0, 0, 0b00111));
+    scenario.faults.add(new Fault(FaultKind.PARTITION, wipeNanos, SECOND, 0, 0, 0b00100));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, wipeNanos, MILLISECOND, 0));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, wipeNanos, MILLISECOND, 1));
+
+    runAndCheck(scenario);
+  }
+
   @Test
   void heavyLossOnOneLinkStopsNoBulkWrite() {
     Scenario scenario = createThreeRegionScenario();

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -151,11 +152,16 @@ class StoppedClockTest {
    * their watermarks are delayed by the length of the stop, so each new one seems to be on time.
    */
   @ParameterizedTest
-  @ValueSource(longs = {200, 300})
-  void peerThatStoppedTooDoesNotValidateDelayedWatermarks(long stopMillis) {
+  @CsvSource({"200, 0", "300, 0", "200, 120"})
+  void peerThatStoppedTooDoesNotValidateDelayedWatermarks(long stopMillis, long cutMillis) {
     configureScenario(5, 3);
     scenario.setRoundTripsMillis(2, 2, 2, 2, 2, 2, 2, 2, 2, 2);
     long stopNanos = stopMillis * MILLISECOND;
+    if (cutMillis > 0) {
+      // The others are then suspected, so the confirmation does not wait for them.
+      scenario.faults.add(
+          new Fault(FaultKind.PARTITION, STOP_START_NANOS, cutMillis * MILLISECOND, 0, 0, 0b11000));
+    }
     for (int nodeIndex = 3; nodeIndex < 5; nodeIndex++) {
       scenario.faults.add(
           new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, STOP_START_NANOS, stopNanos, nodeIndex));

@@ -8,16 +8,18 @@ import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.TimingModel;
 import dev.currant.simulation.scenario.TrafficPhase;
 import org.junit.jupiter.api.Test;
 
-/** Scripts at N = W = 3, where one vote that is lost or wrongly counted decides a write. */
+/** Scripts at W = 3, where one vote that is lost or wrongly counted decides a write. */
 class VoteCountingTest {
   private static final int WIPED_NODE = 0;
   private static final int DONOR = 1;
   private static final int COORDINATOR = 2;
+  private static final int SECOND_DONOR = 3;
 
-  private final Scenario scenario = new Scenario(1, 3, 3);
+  private Scenario scenario = new Scenario(1, 3, 3);
 
   /** The coordinator hears the successor, which has not yet flushed the entry again. */
   @Test
@@ -64,6 +66,45 @@ class VoteCountingTest {
     runAndCheck();
   }
 
+  /** A restarted donor votes only once it hears W-1 peers, so both donors must forget. */
+  @Test
+  void voteOfAWipedDiskIsNotCountedAfterTwoDonorsRestart() {
+    configureFourVoters();
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 2200, 3500);
+    addRestart(FaultKind.EMPTY_DISK, WIPED_NODE, 2200);
+    for (int donorIndex : new int[] {DONOR, SECOND_DONOR}) {
+      addLinkFault(FaultKind.LINK_CUT, COORDINATOR, donorIndex, 2000, 2700);
+      addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, donorIndex, 2000, 2200);
+      addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, donorIndex, 2500, 3500);
+      addRestart(FaultKind.CRASH, donorIndex, 2550);
+    }
+
+    runAndCheck();
+  }
+
+  /** The second donor accepts the higher incarnation, which lets it vote, and then forgets it. */
+  @Test
+  void voteOfAWipedDiskIsNotCountedWhenADonorForgetsItsHigherIncarnation() {
+    configureFourVoters();
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    addLinkFault(FaultKind.ONE_WAY_CUT, COORDINATOR, DONOR, 2000, 3500);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 2000, 3100);
+    addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, DONOR, 2000, 3100);
+    addRestart(FaultKind.CRASH, WIPED_NODE, 2050);
+    addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, COORDINATOR, 2900, 4200);
+    addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, WIPED_NODE, 2900, 3100);
+    addRestart(FaultKind.CRASH, SECOND_DONOR, 3000);
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 3090, 4200);
+    addRestart(FaultKind.EMPTY_DISK, WIPED_NODE, 3090);
+    scenario.faults.add(
+        new Fault(
+            FaultKind.WALL_CLOCK_STEP, 3090 * MILLISECOND, SECOND, WIPED_NODE, 0, -2 * SECOND));
+    addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 3450, 4200);
+    addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, DONOR, 3450, 4200);
+
+    runAndCheck();
+  }
+
   @Test
   void writesAreAcknowledgedAfterTheStreamWithTheirVotesOverflows() {
     scenario.setRoundTripsMillis(10, 180, 180);
@@ -75,6 +116,11 @@ class VoteCountingTest {
         TrafficPhase.createFlashSale(3 * SECOND, 3200 * MILLISECOND, 0, 100, 3000));
 
     assertThat(runAndCheck().eligibleFailureCount()).isZero();
+  }
+
+  private void configureFourVoters() {
+    scenario = new Scenario(1, 4, 3);
+    scenario.setRoundTripsMillis(4, 4, 4, 4, 4, 4);
   }
 
   private void addLinkFault(
