@@ -26,6 +26,11 @@ public final class Recovery {
   /** Without clock offsets the replica serves all the same after this time, by quorum reads. */
   private static final long MAX_OFFSET_WAIT_NANOS = 1_500 * MILLISECOND;
 
+  /** A cold process on a busy machine can fall seconds behind its packets, and fail every read. */
+  private static final long MAX_PACKET_LAG_NANOS = 100 * MILLISECOND;
+
+  private static final long MAX_LAG_WAIT_NANOS = 10 * Times.SECOND;
+
   private static final long NOT_CAUGHT_UP = Long.MAX_VALUE;
 
   private final LocalReplica local;
@@ -149,9 +154,18 @@ public final class Recovery {
       earliestServingNanos = Math.min(earliestServingNanos, nowNanos + HOLD_START_NANOS);
     }
     // A session may have read, from the last incarnation, an entry that is now pending.
-    if (local.getVisibleThrough() >= votingStartClock && nowNanos >= earliestServingNanos) {
+    if (local.getVisibleThrough() >= votingStartClock
+        && nowNanos >= earliestServingNanos
+        && (arePacketsCurrent(nowNanos) || nowNanos - earliestServingNanos > MAX_LAG_WAIT_NANOS)) {
       local.setState(ReplicaState.SERVING);
     }
+  }
+
+  private boolean arePacketsCurrent(long nowNanos) {
+    long echoDelayNanos =
+        peers.getLongestRoundTripNanos(nowNanos)
+            + 2 * (local.getMaxReplyDelayNanos() + local.config.getIdleExtensionNanos());
+    return peers.getQuorumEchoNanos() >= nowNanos - echoDelayNanos - MAX_PACKET_LAG_NANOS;
   }
 
   /** Thread-safe. */
