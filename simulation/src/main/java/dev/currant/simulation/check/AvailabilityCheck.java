@@ -119,7 +119,7 @@ public final class AvailabilityCheck {
     return failureCount;
   }
 
-  private boolean isEligible(int shardMask, int nodeIndex, long sentNanos) {
+  public boolean isEligible(int shardMask, int nodeIndex, long sentNanos) {
     for (int shardIndex = 0; shardIndex < nodeHealthySinceNanos.length; shardIndex++) {
       if ((shardMask >> shardIndex & 1) != 0
           && nodeHealthySinceNanos[shardIndex][nodeIndex] > sentNanos - SETTLE_NANOS) {

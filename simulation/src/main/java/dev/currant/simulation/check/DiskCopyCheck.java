@@ -5,6 +5,7 @@ import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.storage.Disk;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Checks durability directly on the disks. A version that a client was told about must be on W
@@ -53,11 +54,34 @@ public final class DiskCopyCheck {
   }
 
   private void checkCopyCount(int keyIndex, long version, String exposure) {
-    Shard holder = shard.getCluster().getHolder(keyIndex);
+    List<Shard> holders = shard.getCluster().listHolders(keyIndex);
+    Shard owner = shard.getCluster().getOwner(keyIndex);
+    for (Shard holder : holders) {
+      // Until the release, the source's disks keep the purge bound for the destination.
+      long sourceBound =
+          holders.size() == 1 || holder.equals(owner)
+              ? 0
+              : owner.getVoters().stream()
+                  .mapToLong(node -> getPurgeBound(node.getDisk(), keyIndex))
+                  .max()
+                  .orElseThrow();
+      checkHolder(holder, keyIndex, version, sourceBound, exposure);
+    }
+  }
+
+  private long getPurgeBound(Disk disk, int keyIndex) {
+    return Math.max(
+        disk.getPurgeState().bound(),
+        disk.getInheritedPurgeBound(shard.getKeySpace().getSlot(keyIndex)));
+  }
+
+  private void checkHolder(
+      Shard holder, int keyIndex, long version, long sourceBound, String exposure) {
     int holderMask = 0;
     int lostMask = 0;
     for (Node node : holder.getVoters()) {
-      holderMask |= holdsVersion(node.getDisk(), keyIndex, version) ? 1 << node.getIndex() : 0;
+      holderMask |=
+          holdsVersion(node.getDisk(), keyIndex, version, sourceBound) ? 1 << node.getIndex() : 0;
       lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
     }
     if (Integer.bitCount(holderMask | lostMask) < shard.getScenario().writeQuorum) {
@@ -75,15 +99,12 @@ public final class DiskCopyCheck {
   }
 
   /** A purge bound stands for a missing row only if it covers a delete from {@code version} on. */
-  private boolean holdsVersion(Disk disk, int keyIndex, long version) {
+  private boolean holdsVersion(Disk disk, int keyIndex, long version, long sourceBound) {
     boolean isPurgeBound = Versions.isPurgeBound(version);
     if (!isPurgeBound && disk.holdsVersion(keyIndex, version)) {
       return true;
     }
-    long bound =
-        Math.max(
-            disk.getPurgeState().bound(),
-            disk.getInheritedPurgeBound(shard.getKeySpace().getSlot(keyIndex)));
+    long bound = Math.max(sourceBound, getPurgeBound(disk, keyIndex));
     return isPurgeBound
         ? bound >= version
         : !disk.hasRow(keyIndex)

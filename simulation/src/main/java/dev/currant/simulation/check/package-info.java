@@ -3,7 +3,8 @@
  *
  * <p>Four seeds in five keep the timing assumption: either wall clocks agree within the clock
  * error, or link delays are symmetric within it. A stopped clock is within the assumption if the
- * clients send their own.
+ * clients send their own. Otherwise only the reads at that node in the next two seconds are exempt,
+ * unless the seed has near caches.
  *
  * <ul>
  *   <li>{@code DISK_COPIES}: all seeds. Condition: When a version is acknowledged or read, and
@@ -28,6 +29,8 @@
  *       acknowledgement gets the higher version.
  *   <li>{@code CERTAIN_READS}: seeds that keep the timing assumption. Condition: Path {@code
  *       watermark} and confidence 1 are never stale.
+ *   <li>{@code TOKENLESS_ORDER}: seeds that keep the timing assumption. Condition: Proven reads
+ *       without a token never go backwards, at any copy.
  *   <li>{@code STALE_BOUND}: seeds that keep the timing assumption. Condition: Every window of
  *       100,000 reads keeps its budget: overall, per region and per p.
  *   <li>{@code BUDGET_SHARE}: seeds that keep the timing assumption. Condition: At each p, the

@@ -38,6 +38,8 @@ final class Call extends RecordedCall {
   // Clients.sendCall sets these.
   long clientClockNanos;
   long foreignSessionClock;
+  boolean isTokenless;
+  long floorVersion;
   int shardIndex;
   boolean isRerouted;
 
@@ -72,6 +74,7 @@ final class Call extends RecordedCall {
   public void copyOptionsTo(RequestOptions options) {
     options.confidence = confidence;
     options.quorum = mode != ReadRecord.Mode.DYNAMIC;
+    options.tokenless = isTokenless;
     options.backfill = isBackfill;
     options.timeoutNanos = timeoutNanos;
     options.sessionClock = foreignSessionClock;

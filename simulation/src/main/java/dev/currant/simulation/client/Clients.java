@@ -7,6 +7,7 @@ import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ReadPath;
 import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
+import dev.currant.simulation.check.TokenlessOrderCheck;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Request;
@@ -27,10 +28,14 @@ public final class Clients {
   private static final long REROUTE_DELAY_NANOS = Durations.MILLISECOND;
   private static final long MAX_REROUTE_NANOS = 5 * Durations.SECOND;
 
+  /** By then a resumed node has a fresh packet, or its old watermarks have expired. */
+  private static final long MAX_UNNOTICED_STOP_NANOS = 2 * Durations.SECOND;
+
   private final Shard shard;
   private final SimulationContext context;
   private final DiskCopyCheck diskCopyCheck;
   private final AvailabilityCheck availabilityCheck;
+  private final TokenlessOrderCheck tokenlessOrderCheck;
   private final WrittenValues writtenValues;
   private final OperationBuffer history = new OperationBuffer();
   private final long[] clockSkewNanos;
@@ -48,6 +53,7 @@ public final class Clients {
     this.context = shard.getContext();
     this.diskCopyCheck = diskCopyCheck;
     this.availabilityCheck = availabilityCheck;
+    this.tokenlessOrderCheck = new TokenlessOrderCheck(shard.getScenario());
     this.writtenValues = new WrittenValues(context, shard.getScenario());
     int regionCount = shard.getScenario().replicaCount;
     long clockErrorNanos = shard.getScenario().clockErrorNanos;
@@ -119,6 +125,9 @@ public final class Clients {
     }
     if (call.isWrite) {
       call.writeId = writtenValues.createWrite(call.keyIndex);
+    } else if (call.session == null && shard.getScenario().sendsTokenlessReads) {
+      call.isTokenless = true;
+      call.floorVersion = tokenlessOrderCheck.getReturnedVersion(call.keyIndex);
     }
     openCallCount++;
   }
@@ -131,6 +140,17 @@ public final class Clients {
     }
     if (call.hasSucceeded()) {
       diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
+      if (!shard.getScenario().clientsSendClock && hasJustResumed(call)) {
+        call.exemptFromStaleness();
+      }
+      if (call.isTokenless && call.path != ReadPath.ESTIMATE) {
+        tokenlessOrderCheck.checkVersion(
+            call.version,
+            call.floorVersion,
+            call.nodeIndex,
+            availabilityCheck.isEligible(computeShardMask(call), call.nodeIndex, call.sentNanos),
+            call);
+      }
     }
     boolean isCounted =
         call.timeoutNanos == Call.DEFAULT_TIMEOUT_NANOS
@@ -143,6 +163,13 @@ public final class Clients {
     }
     long delayNanos = shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex);
     context.events().scheduleAfter(delayNanos, () -> finishCall(call));
+  }
+
+  /** The open part of journal/bug-10-stopped-clock-without-clock-option.md. */
+  private boolean hasJustResumed(Call call) {
+    long stopEndNanos =
+        shard.getCluster().getShard(call.shardIndex).getStopEndNanos(call.nodeIndex);
+    return stopEndNanos > 0 && context.getNowNanos() < stopEndNanos + MAX_UNNOTICED_STOP_NANOS;
   }
 
   /**
@@ -188,8 +215,20 @@ public final class Clients {
       } else if (call.mode == ReadRecord.Mode.DYNAMIC) {
         countDynamicRead(call.path);
       }
+      if (call.isTokenless && tokenlessOrderCheck.recordVersion(call.keyIndex, call.version)) {
+        followNewVersion(call.keyIndex);
+      }
     }
     call.completionListener.accept(call);
+  }
+
+  private void followNewVersion(int keyIndex) {
+    if (context.getNowNanos() < shard.getScenario().getTrafficEndNanos()) {
+      int regionIndex = context.random().nextInt(shard.getScenario().replicaCount);
+      context
+          .events()
+          .scheduleAfter(1, () -> sendCall(new Call(this, false, keyIndex, regionIndex)));
+    }
   }
 
   /** Returns null if the node is down or cut off from the region. */

@@ -67,6 +67,15 @@ public abstract class RecordedCall implements Request {
     statedConfidence = result.confidence;
   }
 
+  /** Records a read as one at confidence 0, unless it rests on no clock. */
+  final void exemptFromStaleness() {
+    if (path != ReadPath.QUORUM && statedConfidence >= confidence) {
+      path = ReadPath.ESTIMATE;
+      confidence = 0;
+      statedConfidence = 0;
+    }
+  }
+
   /** Adds this completed call to {@code history}, unless it is a failed read. */
   protected final void addRecord(
       OperationBuffer history, long receivedNanos, int sessionId, boolean isDelete) {

@@ -1,6 +1,7 @@
 package dev.currant.simulation.client;
 
 import dev.currant.history.ReadRecord;
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.load.Flow;
 import dev.currant.simulation.load.LoadGenerator;
@@ -123,8 +124,20 @@ public final class Workload {
           followInSession(call);
           if (call.hasSucceeded()) {
             generator.maybeScheduleFollower(flow, () -> followWrite(call));
+          } else if (scenario.rewritesUnknownWrites
+              && call.errorCode == ErrorCode.UNKNOWN
+              && context.getNowNanos() < scenario.getTrafficEndNanos()) {
+            rewriteKey(call);
           }
         };
+  }
+
+  private void rewriteKey(Call unknownWrite) {
+    Call call =
+        new Call(clients, true, unknownWrite.keyIndex, drawOtherRegion(unknownWrite.nodeIndex));
+    call.session = unknownWrite.session;
+    call.isBackfill = unknownWrite.isBackfill;
+    context.events().scheduleAfter(1, () -> clients.sendCall(call));
   }
 
   private Call createRoutedCall(boolean isWrite, int keyIndex, int regionIndex) {

@@ -12,6 +12,9 @@ public final class Link {
   /** Loss on top of the scenario's, in packets per thousand. */
   public long extraLossPermille;
 
+  /** Longer datagrams are dropped, so a stream can stall while heartbeats arrive. */
+  public int maxPacketBytes = Integer.MAX_VALUE;
+
   // The datagrams sent so far, lost ones included.
   public long packetCount;
   public long byteCount;

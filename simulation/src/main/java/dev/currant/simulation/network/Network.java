@@ -48,7 +48,7 @@ public final class Network {
     context.trace().recordValue(length);
     links[fromIndex][toIndex].packetCount++;
     links[fromIndex][toIndex].byteCount += length;
-    if (drawLoss(links[fromIndex][toIndex])) {
+    if (length > links[fromIndex][toIndex].maxPacketBytes || drawLoss(links[fromIndex][toIndex])) {
       return;
     }
     byte[] payload = Arrays.copyOf(packet, length);

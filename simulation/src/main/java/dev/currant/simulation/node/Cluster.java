@@ -82,12 +82,13 @@ public final class Cluster {
             : 0);
   }
 
-  /** Returns the shard that must have a key on W disks: in a move, the source until its release. */
-  public Shard getHolder(int keyIndex) {
+  /** Returns the shards that answer reads of a key, and so must have it on W disks. */
+  public List<Shard> listHolders(int keyIndex) {
     Shard owner = getOwner(keyIndex);
-    return isMoving(keyIndex) && hasReachedPhase(MovePhase.RELEASED)
-        ? getShard(1 - owner.getIndex())
-        : owner;
+    if (!isMoving(keyIndex) || !hasReachedPhase(MovePhase.READABLE)) {
+      return List.of(owner);
+    }
+    return hasReachedPhase(MovePhase.RELEASED) ? List.of(getShard(1 - owner.getIndex())) : shards;
   }
 
   public boolean isMoving(int keyIndex) {
@@ -120,6 +121,11 @@ public final class Cluster {
     if (shards.size() > 1) {
       long delayNanos =
           Durations.drawLogUniform(context.random(), Durations.MILLISECOND, MAX_GOSSIP_NANOS);
+      if (completedMoveCount > 0
+          && scenario.oldTopologyNodeIndex >= 0
+          && process.equals(getShard(0).getNode(scenario.oldTopologyNodeIndex).getProcess())) {
+        delayNanos += Math.max(0, scenario.getTrafficEndNanos() - context.getNowNanos());
+      }
       Runnable update =
           () ->
               process

@@ -17,6 +17,7 @@ import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.Slots;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
@@ -43,6 +44,7 @@ public final class RequestHandler {
   private final ProcessScheduler scheduler;
   private final Replica replica;
   private final double scanProbability;
+  private final double quorumScanProbability;
 
   private final SimulatedThread thread;
   private final ReplicaReader reader;
@@ -61,6 +63,7 @@ public final class RequestHandler {
     this.scheduler = scheduler;
     this.replica = replica;
     this.scanProbability = shard.getScenario().scanProbability;
+    this.quorumScanProbability = shard.getScenario().quorumScanProbability;
     this.thread = scheduler.createThread(MAX_UNREAD_REQUEST_COUNT, this::handleBatch);
     this.reader = replica.createReader(thread);
   }
@@ -137,6 +140,7 @@ public final class RequestHandler {
 
   private void handleExchange(Exchange exchange) {
     Request request = exchange.request;
+    options.tokenless = false;
     request.copyOptionsTo(options);
     long clientClockNanos = request.getClientClockNanos();
     options.lostNanos = 0;
@@ -158,13 +162,19 @@ public final class RequestHandler {
       options.bulk = context.drawBoolean(BULK_PROBABILITY);
       replica.submitWrite(
           key, request.getValue(), options, exchange.createCallback(request::replyToWrite));
-    } else if (options.confidence == 1 && !options.quorum && context.drawBoolean(scanProbability)) {
+    } else if (!options.tokenless && drawScan()) {
       scanKey(key, exchange.createCallback(request::replyToRead));
     } else if (!reader.tryRead(key, 0, key.length, slot, options, result)) {
       reader.readAsync(key, slot, options, exchange.createCallback(request::replyToRead));
     } else {
       exchange.sendReply(result, request::replyToRead);
     }
+  }
+
+  private boolean drawScan() {
+    return options.quorum
+        ? quorumScanProbability > 0 && context.drawBoolean(quorumScanProbability)
+        : options.confidence == 1 && context.drawBoolean(scanProbability);
   }
 
   private void submitBatchedRows() {
@@ -215,6 +225,7 @@ public final class RequestHandler {
           ReadResult scanResult = new ReadResult();
           scanResult.row = row;
           scanResult.confidence = 1;
+          scanResult.path = scanOptions.quorum ? ReadPath.QUORUM : ReadPath.WATERMARK;
           callback.onSuccess(scanResult);
         };
     reader.awaitCurrentShard(

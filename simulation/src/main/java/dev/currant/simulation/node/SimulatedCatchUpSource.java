@@ -15,7 +15,6 @@ import java.util.List;
 final class SimulatedCatchUpSource implements CatchUpSource {
   private static final int SNAPSHOT_CHUNK_COUNT = 3;
   private static final int MAX_DELIVERY_COUNT = 3;
-  private static final double VOLUNTARY_SNAPSHOT_PROBABILITY = 0.05;
 
   private final Shard shard;
   private final SimulationContext context;
@@ -61,7 +60,7 @@ final class SimulatedCatchUpSource implements CatchUpSource {
     void serveFirstRequest(NodeProcess donorProcess) {
       if (donorProcess.getStorage().getDisk().getReplayFloor() > sinceClock
           || sinceClock < storage.getDisk().getPurgeState().readerClock()
-          || context.drawBoolean(VOLUNTARY_SNAPSHOT_PROBABILITY)) {
+          || context.drawBoolean(shard.getScenario().voluntarySnapshotProbability)) {
         serveChunk(donorProcess);
       } else {
         serveReplay(donorProcess);

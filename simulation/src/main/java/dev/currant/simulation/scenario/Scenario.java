@@ -59,6 +59,9 @@ public final class Scenario {
   /** The probability that a step of a catch-up fetch fails, until the last fault has ended. */
   public double fetchFailureProbability;
 
+  /** The probability that a fetch takes a snapshot although the donor's log would do. */
+  public double voluntarySnapshotProbability = 0.05;
+
   /** The mean number of preemption points between short preemptions; 0 for none. */
   public int meanPointsPerPreemption;
 
@@ -94,6 +97,15 @@ public final class Scenario {
   /** The share of reads at confidence 1 that wait for the whole shard, as a scan does. */
   public double scanProbability = 0.02;
 
+  /** The same share of the quorum reads. */
+  public double quorumScanProbability;
+
+  /** Whether a session repeats a write that got {@code UNKNOWN} at once, in another region. */
+  public boolean rewritesUnknownWrites;
+
+  /** Whether reads without a session are ordered among themselves, as those of stock clients. */
+  public boolean sendsTokenlessReads;
+
   /** If positive, further clients give up on writes, and this share stalls on a new connection. */
   public double stalledWriteProbability;
 
@@ -113,6 +125,9 @@ public final class Scenario {
 
   /** With any move, the run has a second shard, which starts without slots. */
   public final List<ScheduledMove> moves = new ArrayList<>();
+
+  /** A node of shard 0 whose topology has no completed move until the traffic ends, or -1. */
+  public int oldTopologyNodeIndex = -1;
 
   public final List<MoveFault> moveFaults = new ArrayList<>();
   private final List<Integer> readReplicaRegions = new ArrayList<>();
@@ -209,9 +224,13 @@ public final class Scenario {
     return timingModel != TimingModel.UNCONSTRAINED;
   }
 
-  /** Returns whether the promises about staleness apply. */
+  /**
+   * Returns whether the promises about staleness apply. Without {@link #clientsSendClock}, the
+   * clocks of caching clients may stop together with a node's.
+   */
   public boolean isWithinTimingAssumption() {
-    return promisesVersionOrder() && (clientsSendClock || !stopsNodeClock());
+    return promisesVersionOrder()
+        && (clientsSendClock || cachedCallsPerSecond == 0 || !stopsNodeClock());
   }
 
   public boolean purgesTombstones() {

@@ -31,6 +31,7 @@ public final class ScenarioGenerator {
   private static final double MOVE_PROBABILITY = 0.2;
   private static final double PURGE_PROBABILITY = 0.4;
   private static final double CLOCK_PATTERN_PROBABILITY = 0.15;
+  private static final double TOKENLESS_READ_PROBABILITY = 0.3;
   private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5);
   private static final List<Double> CONFIDENCES = List.of(0.0, 0.9, 0.99, 0.999, 0.9999, 1.0);
   private static final List<double[]> NAMED_ROUND_TRIPS_MILLIS =
@@ -92,6 +93,14 @@ public final class ScenarioGenerator {
       // few reads are estimated.
       generator.scenario.reconnectProbability /= 100;
     }
+    if (generator.scenario.replicaCount > 1
+        && generator.choices.drawBoolean(CLOCK_PATTERN_PROBABILITY)) {
+      new TargetedPatterns(generator.choices, generator.scenario).addClockSequence();
+      generator.scenario.rewritesUnknownWrites = true;
+      generator.scenario.quorumScanProbability = 0.2;
+    }
+    generator.scenario.sendsTokenlessReads =
+        !generator.hasCatalog && generator.choices.drawBoolean(TOKENLESS_READ_PROBABILITY);
     return generator.scenario;
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Draws sequences of four or more faults that independent draws almost never align. Each attacks
- * one argument of the protocol, with random roles and times. Needs at least three replicas.
+ * one argument of the protocol, with random roles and times. Most need three replicas.
  */
 final class TargetedPatterns {
   private final RandomChoices choices;
@@ -52,6 +52,61 @@ final class TargetedPatterns {
       case 2 -> addSlowLinksFromCoordinator();
       default -> addClockStopBesideOneWayCuts();
     }
+  }
+
+  /** Draws clock faults that follow each other, at any members. Two replicas are enough. */
+  void addClockSequence() {
+    scenario.shortTimeoutProbability = choices.drawOneOf(scenario.shortTimeoutProbability, 0.1);
+    if (scenario.timingModel.allowsWallClockSkew() && choices.drawBoolean(0.4)) {
+      addRestartsWithWrongClock();
+    } else {
+      addSuccessiveSuspends();
+    }
+  }
+
+  /** Equal stops restore the old offsets. A suspended machine may lose its packets. */
+  private void addSuccessiveSuspends() {
+    long stopNanos = choices.drawLogUniform(10 * MILLISECOND, SECOND);
+    long fromNanos = startNanos;
+    for (int count = choices.drawInt(1, 3); count > 0; count--) {
+      int drawnIndex = choices.drawInt(0, scenario.getNodeCount() - 1);
+      boolean stopsRegion = choices.drawBoolean(0.5);
+      boolean dropsPackets = choices.drawBoolean(0.5);
+      for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
+        if (nodeIndex == drawnIndex
+            || (stopsRegion && scenario.getRegion(nodeIndex) == scenario.getRegion(drawnIndex))) {
+          addSuspend(nodeIndex, fromNanos, stopNanos, dropsPackets);
+        }
+      }
+      fromNanos += choices.drawLong(stopNanos / 2, stopNanos + longestRoundTripNanos);
+    }
+  }
+
+  private void addSuspend(int stoppedIndex, long fromNanos, long stopNanos, boolean dropsPackets) {
+    scenario.faults.add(
+        new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, fromNanos, stopNanos, stoppedIndex));
+    for (int senderIndex : otherIndexes) {
+      if (dropsPackets && senderIndex != scenario.getRegion(stoppedIndex)) {
+        long cutNanos = fromNanos - scenario.delayNanos[senderIndex][stoppedIndex];
+        addLinkFault(
+            FaultKind.ONE_WAY_CUT, senderIndex, stoppedIndex, cutNanos, cutNanos + stopNanos, 0);
+      }
+    }
+  }
+
+  /** A node starts with a wrong wall clock, which is slewed, then stepped back, and it restarts. */
+  private void addRestartsWithWrongClock() {
+    int nodeIndex = choices.drawInt(0, scenario.getNodeCount() - 1);
+    long errorNanos = choices.drawSigned(100 * MILLISECOND, 100 * SECOND);
+    long durationNanos = drawRecoveryNanos();
+    long partsPerMillion = -Long.signum(errorNanos) * FaultGenerator.MAX_SLEW_PPM;
+    scenario.faults.add(
+        new Fault(FaultKind.WALL_CLOCK_STEP, startNanos, durationNanos, nodeIndex, 0, errorNanos));
+    scenario.faults.add(
+        new Fault(FaultKind.CLOCK_SLEW, startNanos, durationNanos, nodeIndex, 0, partsPerMillion));
+    List<FaultKind> kinds = List.of(FaultKind.CRASH, FaultKind.REBOOT, FaultKind.EMPTY_DISK);
+    addRestart(choices.drawElement(kinds), nodeIndex, startNanos);
+    addRestart(choices.drawElement(kinds), nodeIndex, startNanos + durationNanos);
   }
 
   /** A reader's last packets leave just as its own clock and its peers' begin to slew. */
