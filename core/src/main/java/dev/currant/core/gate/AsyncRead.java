@@ -9,7 +9,6 @@ import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ReadPath;
-import java.util.function.Consumer;
 
 /** One read that needs the disk or more replicas. Every method runs on the reader's thread. */
 final class AsyncRead implements RequestCallback<ReadResult> {
@@ -21,6 +20,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   private final RequestCallback<ReadResult> callback;
   private final ReadResult result = new ReadResult();
   private boolean awaitsPurgeBound;
+  private long installNanos;
 
   AsyncRead(
       ReaderContext context,
@@ -43,7 +43,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     if (context.shared.local.config.readFanOut() == ReadFanOut.EAGER && check.gapNanos <= 0) {
       awaitPermit(0);
     } else if (check.mayAnswer()) {
-      readRow(this::scoreFirstAnswer);
+      context.readRow(key, result.row, this::scoreFirstAnswer, this);
     } else {
       awaitPermit(getInitialToleratedGap());
     }
@@ -81,13 +81,13 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   }
 
   private void scoreFirstAnswer(Row row) {
-    result.row = row;
+    recordRow(row);
     if (!check.isSlotServed(row)) {
       retryOrRefuseSlot();
     } else if (check.awaitsPurgeBound(row)) {
       awaitPurgeBound();
     } else if (context.scorer.tryAccept(result, check)) {
-      context.executor.execute(() -> onSuccess(result));
+      context.executor.execute(this::answerOnceSettled);
     } else {
       awaitPermit(0);
     }
@@ -112,24 +112,31 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   private void usePermit(WaitingRead.Permit permit) {
     check.beginRowRead();
-    readRow(row -> scoreAgain(row, permit));
+    context.readRow(key, result.row, row -> scoreAgain(row, permit), this);
   }
 
-  private void readRow(Consumer<Row> onRead) {
-    context.readRow(
-        key, result.row, options.tokenless ? row -> awaitSettledRow(row, onRead) : onRead, this);
+  private void recordRow(Row row) {
+    result.row = row;
+    if (options.tokenless) {
+      installNanos = context.shared.local.recentInstalls.findInstallNanos(check.slot, row.version);
+    }
   }
 
-  private void awaitSettledRow(Row row, Consumer<Row> onSettled) {
-    context.unsettledReads.addRead(
-        context.shared.local.recentInstalls.findInstallNanos(check.slot, row.version),
-        arrivalNanos + options.timeoutNanos,
-        () -> onSettled.accept(row),
-        this::onFailure);
+  /** The answer is accepted before this wait, or each purge during it would restart the read. */
+  private void answerOnceSettled() {
+    if (options.tokenless) {
+      context.unsettledReads.addRead(
+          installNanos,
+          arrivalNanos + options.timeoutNanos,
+          () -> onSuccess(result),
+          this::onFailure);
+    } else {
+      onSuccess(result);
+    }
   }
 
   private void scoreAgain(Row row, WaitingRead.Permit permit) {
-    result.row = row;
+    recordRow(row);
     check.nowNanos = context.shared.local.getNowNanos();
     check.snapshot = context.shared.gate.getSnapshot();
     check.gapNanos = permit.gapNanos();
@@ -140,9 +147,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     } else if (permit.gapNanos() == 0) {
       context.scorer.acceptAfterWait(
           result, check, permit.quorum() ? ReadPath.QUORUM : ReadPath.WATERMARK);
-      onSuccess(result);
+      answerOnceSettled();
     } else if (context.scorer.tryAcceptAfterWait(result, check)) {
-      onSuccess(result);
+      answerOnceSettled();
     } else {
       awaitPermit(0);
     }
