@@ -5,6 +5,7 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.PurgePolicy;
 import dev.currant.protocol.ReadPath;
 import dev.currant.simulation.network.NetworkProfile;
 import dev.currant.simulation.scenario.Fault;
@@ -372,6 +373,53 @@ class ScriptedFaultTest {
     scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 1400 * MILLISECOND, MILLISECOND, 0));
     scenario.faults.add(
         new Fault(FaultKind.OLD_DISK, 1900 * MILLISECOND, MILLISECOND, 0, 0, 501 * MILLISECOND));
+
+    runAndCheck(scenario);
+  }
+
+  /** As above, but node 0 keeps voting, and its clock leads since its peer's stops. */
+  @Test
+  void diskFromBeforeAWipeClaimsNoClockThatItsSuspendedPeerLacks() {
+    Scenario scenario = new Scenario(1, 2, 2);
+    scenario.setRoundTripsMillis(2);
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    // A pending entry would hold the disk's clock back.
+    scenario.trafficPhases.add(
+        new TrafficPhase(2 * SECOND, 7 * SECOND, 1000, 300, 0, scenario.keyCount, 0, 0, 0.2));
+    scenario.faults.add(new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, SECOND, 2 * SECOND, 1));
+    scenario.faults.add(new Fault(FaultKind.LINK_CUT, SECOND, 2 * SECOND, 0, 1, 0));
+    scenario.faults.add(new Fault(FaultKind.EMPTY_DISK, 3 * SECOND, MILLISECOND, 0));
+    scenario.faults.add(
+        new Fault(FaultKind.OLD_DISK, 3500 * MILLISECOND, MILLISECOND, 0, 0, 501 * MILLISECOND));
+
+    runAndCheck(scenario);
+  }
+
+  @Test
+  void purgesDuringItsHoldDoNotRestartAReadWithoutAToken() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(2, 2, 2);
+    scenario.holdMarginNanos = 350 * MILLISECOND;
+    scenario.purgePolicy = new PurgePolicy(true, 10 * MILLISECOND);
+    scenario.backfillEndNanos = 0;
+    scenario.keyCount = 2;
+    scenario.deleteProbability = 1;
+    scenario.sendsTokenlessReads = true;
+    addTraffic(scenario, 4, 600, 100);
+
+    runAndCheck(scenario);
+  }
+
+  /** Nodes 1 and 2 apply no stream, so their quorum reads commit single rows of batches. */
+  @Test
+  void rowOfAPendingBatchMovesNoReadWithoutATokenBackwards() {
+    Scenario scenario = createThreeRegionScenario();
+    scenario.sendsTokenlessReads = true;
+    scenario.confidences = List.of(1.0);
+    addTraffic(scenario, 5, 3000, 600);
+    for (int nodeIndex = 1; nodeIndex < 3; nodeIndex++) {
+      scenario.faults.add(new Fault(FaultKind.OVERLOADED_ROW_STORE, 3 * SECOND, SECOND, nodeIndex));
+    }
 
     runAndCheck(scenario);
   }

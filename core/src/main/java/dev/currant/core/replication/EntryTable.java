@@ -2,6 +2,7 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
+import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
@@ -56,6 +57,7 @@ public final class EntryTable {
   /** Counts the gating entries with {@link InFlightEntry#gateAdvanced}. */
   private final AtomicInteger advancedCount = new AtomicInteger();
 
+  private final AtomicInteger pendingBatchCount = new AtomicInteger();
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private final AtomicIntegerArray ownCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private long pendingBytes;
@@ -93,10 +95,11 @@ public final class EntryTable {
 
   /**
    * Returns whether an entry pending in {@code slot} can have been settled at another copy before
-   * {@code cutoffNanos}. It lacks a vote here, which follows its voter's last promise. Thread-safe.
+   * {@code cutoffNanos}. It lacks a vote here, which follows its voter's last promise. No promise
+   * covers a batch, since a quorum read can commit one row with votes of its own. Thread-safe.
    */
   public boolean mayHaveSettledEntry(int slot, long cutoffNanos) {
-    return unvotedGateNanos < cutoffNanos && isSlotPending(slot);
+    return (unvotedGateNanos < cutoffNanos || pendingBatchCount.get() > 0) && isSlotPending(slot);
   }
 
   /**
@@ -104,11 +107,15 @@ public final class EntryTable {
    * or for every key if that is null.
    */
   public List<InFlightEntry> listSettledPending(byte @Nullable [] key, long cutoffNanos) {
-    if (unvotedGateNanos >= cutoffNanos) {
+    boolean isCovered = unvotedGateNanos >= cutoffNanos;
+    if (isCovered && pendingBatchCount.get() == 0) {
       return List.of();
     }
     // An own entry without a vote waits for the local disk, and is in no stream.
-    Predicate<InFlightEntry> isSent = inFlight -> inFlight.gating || inFlight.voterMask != 0;
+    Predicate<InFlightEntry> isSent =
+        inFlight ->
+            (inFlight.gating || inFlight.voterMask != 0)
+                && (!isCovered || inFlight.payload instanceof EntryBatch);
     return key == null
         ? listPendingEntries().stream().filter(isSent).toList()
         : Stream.of(ownByKey, gatingByKey)
@@ -274,6 +281,9 @@ public final class EntryTable {
         inFlight.version);
     pendingByVersion.addEntry(inFlight);
     pendingBytes += payload.getSizeBytes();
+    if (payload instanceof EntryBatch) {
+      pendingBatchCount.incrementAndGet();
+    }
     return inFlight;
   }
 
@@ -303,6 +313,9 @@ public final class EntryTable {
     inFlight.visible = true;
     pendingByVersion.removeEntry(inFlight);
     pendingBytes -= payload.getSizeBytes();
+    if (payload instanceof EntryBatch) {
+      pendingBatchCount.decrementAndGet();
+    }
     if (inFlight.gating) {
       if (inFlight.gateAdvanced) {
         advancedCount.decrementAndGet();
