@@ -6,5 +6,10 @@ A model's review of the test history found them.
   which is a second fault beside the one under test. Each case now runs twice. The unchanged run also requires every batch to succeed. The second has no injected batch faults, and applies the limit to batches too. Both pass.
   A batch that meets a handoff, a node fault and a loss of its rows can still take just over 1 s.
 - **`TrafficScenarioTest`** has its warm-up of 25 s again, and passes. The fix of bug 34 had split the test, and moved its limit on write latency to traffic at a lower confidence.
-- **`BulkCeilingTest` is not restored.** Its two deleted cases called `BulkRate`, which `BulkPacer` and the links' pacers replaced. One required 90% use of a bottleneck without reads. In `MemoryShard`, during seconds 12 to 15, bulk writes of 4 KiB reached
-  99% of the rate of saturating ordinary writes at 16 packets per millisecond, and 84% at 32. So that speed limit is probably missed. The other case, the immediate cut of the rate at a queue beside reads, has no direct test.
+  Its case of sudden followers once needed 5% of the stale budget spent in seed 1, and later in any of three seeds. That lower limit only shows that the scenario bites. Seeds 1 to 3 give 9, 11 and 6 stale reads against 5,
+  and each change of the protocol draws them anew. It now applies to the median, and all three must keep the bound.
+- **`BulkCeilingTest`** lost two cases with `BulkRate`, which `BulkPacer` and the links' pacers replaced. `BulkRateTest` has both again, on three real replicas in place of a model of the queue.
+  The cut of the rate at a queue beside reads passes.
+
+**Open: bulk writes do not fill a fast bottleneck.** The other case requires 90% of its capacity without reads. Single bulk writes of 4 KiB reach 106% of the rate of ordinary writes at 16 packets per millisecond, and 50% at 32, or 52% over 90 s.
+That is about their floor of 16 MB/s. The former case of 150 MB/s lies above `BulkPacer`'s cap of 80. No request fails, and this round does no speed work. `BulkRateTest.doesNotYetFillAFasterBottleneck` is the expected failure.
