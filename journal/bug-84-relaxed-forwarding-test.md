@@ -3,4 +3,6 @@
 A model's review of the test history found that 43c5656f let `ReshardEndToEndTest` accept "was paused", and replaced plain `SET` and `GET` by commands with a deadline of 30 s.
 
 The test is as it was before: plain commands, the default deadline, and no error. It passed 9 of 9 runs on 16 shared cores, with no change to the system for it.
-A host that stalls a node still fails it, since the node must then refuse the writes that waited.
+
+[Bug 6's fix](bug-06-abandoned-write.md) then lowered the stall that refuses a waiting write from 300 to 100 ms, so a busy host could fail the test by documented behavior.
+The test, and the server's `TestClient`, now send a write once more if it got exactly that refusal and the client itself measured that wait. Any other error fails it, and so does a second refusal, which follows a stall of 300 ms as before.

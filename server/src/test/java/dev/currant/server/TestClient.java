@@ -2,6 +2,7 @@ package dev.currant.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.currant.server.io.AbandonmentDetector;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -50,7 +51,18 @@ public final class TestClient implements AutoCloseable {
     sendText(encodeCommand(arguments));
   }
 
+  /**
+   * Resends a write once if a stall of the host refused it, as documented, and it really waited
+   * that long.
+   */
   public Object runCommand(String... arguments) throws IOException {
+    long startNanos = System.nanoTime();
+    sendCommand(arguments);
+    Object reply = readReply();
+    if (!("-UNAVAILABLE " + AbandonmentDetector.DELAYED_WRITE_MESSAGE).equals(reply)
+        || System.nanoTime() - startNanos < AbandonmentDetector.MIN_REFUSED_WAIT_NANOS) {
+      return reply;
+    }
     sendCommand(arguments);
     return readReply();
   }

@@ -3,6 +3,7 @@ package dev.currant.server.command;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.config.Topology;
+import dev.currant.server.io.AbandonmentDetector;
 import dev.currant.server.io.CommandHandler;
 import dev.currant.server.io.Connection;
 import dev.currant.server.io.IoThread;
@@ -198,8 +199,7 @@ public final class CommandExecutor {
     if (type.access == CommandType.Access.WRITE
         && !settings.tagged
         && session.connection.getAbandonmentDetector().isInputDelayed()) {
-      throw new CommandException(
-          ErrorCode.UNAVAILABLE, "the node was paused, and the write waited meanwhile");
+      throw new CommandException(ErrorCode.UNAVAILABLE, AbandonmentDetector.DELAYED_WRITE_MESSAGE);
     }
     return type;
   }
