@@ -76,6 +76,16 @@ class LeaseTest {
   }
 
   @Test
+  void timeThatTheNodeMayHaveLostShortensItsLease() {
+    startLeasing();
+    RequestOptions options = new RequestOptions();
+    options.lostNanos = Times.SECOND;
+
+    assertThat(requestLease().durationNanos()).isPositive();
+    assertThat(grantor.reader.grantLease(cursor, options).durationNanos()).isZero();
+  }
+
+  @Test
   void repairedRowIsListedAsChanged() {
     startLeasing();
     grantor.replica.repairRows(List.of(new Entry(KEY, KEY, 8)), 0, 0, () -> {});

@@ -120,6 +120,7 @@ class SlotMoveTest {
     addTraffic(6);
     addFault(MovePhase.SEALED, SOURCE, new Fault(FaultKind.OVERLOADED_ROW_STORE, 0, 3 * SECOND, 2));
     runAndCheck();
+    repeatWithOldTopology(2);
   }
 
   /** Voter 1 votes for the release, and then applies no stream, so it never sees the last vote. */
@@ -132,6 +133,20 @@ class SlotMoveTest {
         MovePhase.RELEASED,
         SOURCE,
         new Fault(FaultKind.OVERLOADED_ROW_STORE, 30 * MILLISECOND, 2 * SECOND, 1));
+    runAndCheck();
+
+    // On shorter links, the destination takes writes before voter 1 writes the release itself.
+    scenario.setRoundTripsMillis(2, 20, 20);
+    addFault(
+        MovePhase.RELEASED,
+        SOURCE,
+        new Fault(FaultKind.OVERLOADED_ROW_STORE, 15 * MILLISECOND, 2 * SECOND, 1));
+    repeatWithOldTopology(1);
+  }
+
+  /** The topology's completed moves are a second guard against an old slot map. */
+  private void repeatWithOldTopology(int nodeIndex) {
+    scenario.oldTopologyNodeIndex = nodeIndex;
     runAndCheck();
   }
 

@@ -152,16 +152,12 @@ class StoppedClockTest {
    * their watermarks are delayed by the length of the stop, so each new one seems to be on time.
    */
   @ParameterizedTest
-  @CsvSource({"200, 0", "300, 0", "200, 120"})
-  void peerThatStoppedTooDoesNotValidateDelayedWatermarks(long stopMillis, long cutMillis) {
+  @CsvSource({"200, 0", "300, 0", "200, 100"})
+  void peerThatStoppedTooDoesNotValidateDelayedWatermarks(long stopMillis, long gapMillis) {
     configureScenario(5, 3);
     scenario.setRoundTripsMillis(2, 2, 2, 2, 2, 2, 2, 2, 2, 2);
     long stopNanos = stopMillis * MILLISECOND;
-    if (cutMillis > 0) {
-      // The others are then suspected, so the confirmation does not wait for them.
-      scenario.faults.add(
-          new Fault(FaultKind.PARTITION, STOP_START_NANOS, cutMillis * MILLISECOND, 0, 0, 0b11000));
-    }
+    long gapNanos = gapMillis * MILLISECOND;
     for (int nodeIndex = 3; nodeIndex < 5; nodeIndex++) {
       scenario.faults.add(
           new Fault(FaultKind.FREEZE_WITH_STOPPED_CLOCK, STOP_START_NANOS, stopNanos, nodeIndex));
@@ -169,6 +165,10 @@ class StoppedClockTest {
         scenario.faults.add(
             new Fault(
                 FaultKind.SLOW_LINK, STOP_START_NANOS, SECOND, peerIndex, nodeIndex, stopNanos));
+        // In a gap the others are suspected, so the confirmation does not wait for them.
+        scenario.faults.add(
+            new Fault(
+                FaultKind.SLOW_LINK, STOP_START_NANOS, gapNanos, peerIndex, nodeIndex, gapNanos));
       }
     }
 

@@ -72,6 +72,8 @@ class VoteCountingTest {
     configureFourVoters();
     addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 2200, 3500);
     addRestart(FaultKind.EMPTY_DISK, WIPED_NODE, 2200);
+    addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, COORDINATOR, 2650, 3500);
+    addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, DONOR, 2650, 3500);
     for (int donorIndex : new int[] {DONOR, SECOND_DONOR}) {
       addLinkFault(FaultKind.LINK_CUT, COORDINATOR, donorIndex, 2000, 2700);
       addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, donorIndex, 2000, 2200);

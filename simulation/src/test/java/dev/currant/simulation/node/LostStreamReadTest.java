@@ -8,7 +8,7 @@ import dev.currant.simulation.scenario.Scenario;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Reads at a read replica whose streams overflowed, and whose catch-up has not ended. */
+/** Reads at a read replica that has lost streams. */
 class LostStreamReadTest {
   private static final int READ_REPLICA = 3;
   private static final int STREAM_BUFFER_BYTES = 64 << 10;
@@ -30,6 +30,20 @@ class LostStreamReadTest {
     long version = shard.writeKey(0, new byte[1]);
 
     assertThat(shard.awaitSuccess(startReadAfterHealing()).row.version).isEqualTo(version);
+  }
+
+  @Test
+  void answerOfOneVoterProvesNothing() {
+    shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
+    shard.getLink(2, READ_REPLICA).cutCount--;
+    shard.getLink(0, 2).cutCount++;
+    shard.getLink(1, 2).cutCount++;
+    shard.writeKey(0, new byte[1]);
+
+    CompletableFuture<ReadResult> read = shard.startRead(READ_REPLICA, 0, Runnable::run);
+    shard.runUntil(read::isDone);
+
+    assertThat(read).isCompletedExceptionally();
   }
 
   private void loseStreamsAfterOneVote() {

@@ -367,6 +367,7 @@ class PurgeFaultTest {
   /** Voter 2 fetches the row from a restarted voter 1, and handles the reply after its purge. */
   private void purgeDuringFetch(boolean takesSnapshot) {
     startShard(3, 10, 20);
+    scenario.voluntarySnapshotProbability = 0;
     shard.changeLinksTo(2, link -> link.cutCount++);
     shard.writeKey(KEY, VALUE);
     shard.killNode(1, 0);

@@ -1,0 +1,35 @@
+package dev.currant.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.AckHold;
+import dev.currant.core.api.ReadResult;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class ReadOrderTest {
+  private static final byte[] KEY = {1};
+
+  @Test
+  void watermarkThatArrivesAfterTheRowWasReadDoesNotProveIt() {
+    MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 2, new SplittableRandom(1));
+    MemoryHost readerHost = shard.hosts.getLast();
+    shard.runUntilServing();
+    shard.runSteps(1000);
+    readerHost.threadStalled = true;
+    AtomicLong version = new AtomicLong();
+    shard.hosts.getFirst().startWrite(KEY, KEY, version::set);
+    shard.runUntil(() -> version.get() > 0);
+    readerHost.rowReadListener =
+        () -> {
+          readerHost.rowReadListener = () -> {};
+          readerHost.threadStalled = false;
+          shard.runSteps(100);
+        };
+
+    ReadResult result = readerHost.tryRead(KEY);
+
+    assertThat(result == null || result.row.version == version.get()).isTrue();
+  }
+}
