@@ -1,14 +1,28 @@
-# Bug 131: four simulation seeds miss the availability limit (open)
+# Bug 131: four simulation seeds missed the availability limit
 
-**Found by** `./currant simulate --seed 7000000 --count 12000` at b61930cb. No seed broke a safety check. None of the four was traced, or shown on real processes.
+**Found by** `./currant simulate --seed 7000000 --count 12000` at b61930cb. No answer was wrong. The three causes were traced in the simulation, and not shown on real processes.
+`RecordedScenarioTest` keeps the scenarios as JSON. Before the fixes, each failed there exactly as its seed did.
 
-| Seed | Failed requests | First error |
+| Seed | Failed requests | Cause |
 | --- | --- | --- |
-| 7003547 | 4 of 296 | `UNKNOWN`: the peers did not confirm the clock that stamped the write. This is a cost of [bug 10's fix](bug-10-stopped-clock-without-clock-option.md). |
-| 7004845 | 27 of 2,088 | `DEADLINE` for a read at confidence 1 |
-| 7009399 | 1 of 96 | `UNAVAILABLE`: `BEFORE` has passed |
-| 7010132 | 28 of 2,073 | `UNAVAILABLE`: the shard's clock is behind the write's `AFTER` |
+| 7003547, 7010132 | 4 of 296; 28 of 2,073 | A clock step at W = N |
+| 7009399 | 1 of 96 | A cut-off replica's clock |
+| 7004845 | 27 of 2,088 | [Bug 74](bug-74-importing-read-replica.md) |
 
-The generator and the availability check had just become stricter, so it is unknown whether 9bc03b84 has the last three.
+## A clock step at W = N
 
-**Test.** `./currant simulate --seed SEED --trace` at that commit. CI has none, since a seed's course changes with the code.
+[Bug 118's fix](bug-118-stopped-clock-at-full-quorum.md) took every step of the shard's clock for a stop, and gave the contended writes in flight `UNKNOWN`. That clock also steps when a link is first measured after a restart, and when a move arrives.
+
+A step now counts only if some peer's monotonic clock has also gained 20 ms on the local one since the stamp, or a peer is new. Each status is compared with the lowest since the last rise, so neither a gradual backlog nor a later stop of the peer hides a rise.
+Attributing each step to its source was rejected by reasoning: a peer that stopped too can pass the step on first. Another remainder of bug 118 follows: a link that slows by the length of the stop hides it.
+
+Test: `VersionOrderTest.clockStepWithoutAStopFailsNoWriteAtFullQuorum`. The first error of 7010132, a refusal for `AFTER`, was a wrong lead: it occurred once, outside the timing assumption.
+
+## A cut-off replica's clock
+
+A voter that was cut off from its peers missed a step of the shard's clock, while a client still reached it. Each of its probes lowered the client's estimate again, so the healthy voters refused writes for their `BEFORE`.
+The Java client and a forwarding node retry such a write, and the simulated client does not.
+
+Both now ignore the clock in a `DEGRADED` reply for two seconds after a healthy one. A wrong estimate causes only refusals. Test: `WriteFenceTest.degradedReplicaReplacesNoRecentSampleOfAHealthyOne`.
+
+**Cost.** By reasoning, two comparisons per status.

@@ -9,5 +9,5 @@ A model's review of the test history found these exemptions. Only checkers chang
 | `check_abandoned_writes` | Any acknowledged delete of the key excused a read of the bound. | The highest known version up to the bound must be a delete. | `test_purge_checks.py` |
 | Refused backfills in the promise check | Exempt throughout a purging scenario | `check_backfill_refusals` fails on one before the backfills were suspended. | `test_purge_checks.py` |
 
-Two exemptions stay. Backfill refusals after the suspension are not matched to the shard that purged.
+Two exemptions stay, since both follow the promises. Once backfills have paused for the retention, any shard may purge and refuse them for good.
 And `check_durability` does not compare the purge bounds of two final reads, since the bound rises between them; `check_purged_keys` still judges each.
