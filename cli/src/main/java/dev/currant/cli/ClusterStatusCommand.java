@@ -37,7 +37,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--check",
-      description = "Exits with 1 unless all nodes serve, and hear their shard's voters.")
+      description =
+          "Exits with 1 unless all nodes serve, hear their shard's voters, and have all moved rows.")
   private boolean shouldCheck;
 
   @Option(
@@ -71,9 +72,26 @@ final class ClusterStatusCommand implements Callable<Integer> {
       output.println(
           "These nodes do not hear a voter of their shard: " + String.join(", ", cutNodeIds));
     }
-    return shouldCheck && (hasUnlistedNodes || !areAllServing || !cutNodeIds.isEmpty())
+    List<String> incompleteNodeIds = listIncompleteNodes(statuses);
+    if (!incompleteNodeIds.isEmpty()) {
+      output.println(
+          "These nodes lack rows of slots that moved to their shard: "
+              + String.join(", ", incompleteNodeIds));
+    }
+    return shouldCheck
+            && (hasUnlistedNodes
+                || !areAllServing
+                || !cutNodeIds.isEmpty()
+                || !incompleteNodeIds.isEmpty())
         ? ExitCode.SOFTWARE
         : ExitCode.OK;
+  }
+
+  static List<String> listIncompleteNodes(List<NodeStatus> statuses) {
+    return statuses.stream()
+        .filter(status -> !status.info().getOrDefault("move_incomplete_slots", "0").equals("0"))
+        .map(NodeStatus::nodeId)
+        .toList();
   }
 
   private static boolean hasUnreachablePeer(NodeStatus status) {

@@ -20,6 +20,15 @@ final class ClusterStatusCommandTest {
     assertThat(ClusterStatusCommand.findNodeCount(List.of(grown), 3)).isZero();
   }
 
+  @Test
+  void servingNodeWithoutItsMovedRowsIsIncomplete() {
+    NodeStatus incomplete =
+        new NodeStatus("b0", NodeState.SERVING, "", Map.of("move_incomplete_slots", "1"));
+
+    assertThat(ClusterStatusCommand.listIncompleteNodes(List.of(createStatus(1, 3), incomplete)))
+        .containsExactly("b0");
+  }
+
   private static NodeStatus createStatus(int version, int nodeCount) {
     return new NodeStatus(
         "a0",

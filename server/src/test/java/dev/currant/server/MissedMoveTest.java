@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.currant.core.move.MoveMessage;
 import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.config.ReshardStep;
@@ -407,6 +408,56 @@ final class MissedMoveTest {
   }
 
   @Test
+  void sourceThatLostItsHandoffDoesNotServeTheSlots() throws Exception {
+    startCluster(THREE_REGIONS);
+    cluster.stopNode("a1");
+    Topology duringMove = moveSlots(1, 0, "a0", "b0", "c0", "b1", "c1");
+    cluster.setTopology(duringMove);
+    replacePeers(1);
+
+    assertThat(getText("a1", "CGET", KEY, "QUORUM", "LOCAL")).startsWith("-UNAVAILABLE");
+    assertThat(getText("a1", "CSET", KEY, "value", "LOCAL")).startsWith("-UNAVAILABLE");
+
+    MoveMessage readableStatus =
+        new MoveMessage.DestinationStatus(
+            1,
+            0,
+            2,
+            /* following= */ false,
+            1,
+            /* hasFinalRows= */ true,
+            /* readable= */ true,
+            /* open= */ false);
+    cluster
+        .getNode("a1")
+        .getSupervisor()
+        .getInstance()
+        .receiveMoveMessage(readableStatus.encodeMessage());
+    waitUntil("the release", () -> getField("a1", "move_phase").equals("released"));
+  }
+
+  @Test
+  void forcedRecoveryEndsAMoveWhoseDestinationLostTheReleasedRows() throws Exception {
+    startCluster(THREE_REGIONS);
+    cluster.stopNode("a0");
+    Topology duringMove = moveSlots(1, 0, "b0", "c0", "a1", "b1", "c1");
+    cluster.setTopology(duringMove);
+    List<String> sourceIds = List.of("a1", "b1", "c1");
+    sourceIds.forEach(cluster::stopNode);
+    replacePeersOfA0();
+    for (String nodeId : sourceIds) {
+      cluster.startNode(nodeId);
+    }
+
+    waitUntil("a0 lacks the rows", () -> "8192".equals(getField("a0", "move_incomplete_slots")));
+    assertThat(getText("a0", "FORCERECOVERY")).isEqualTo("OK");
+    runRequest("a0", "CSET", KEY, "value", "LOCAL");
+    for (String nodeId : List.of("a0", "b0.v2", "c0.v2")) {
+      assertThat(readLocalValue(nodeId)).as(nodeId).isEqualTo("value");
+    }
+  }
+
+  @Test
   void slotsMoveBetweenShardsWithDifferentWriteQuorums() throws Exception {
     cluster = new TestCluster(directory, THREE_REGIONS, 2, settings);
     for (Topology.Node node : cluster.getTopology().nodes()) {
@@ -485,11 +536,15 @@ final class MissedMoveTest {
     startServingNode("a" + shardIndex);
   }
 
-  /** Moves the upper half of the slots, and tells {@code nodeIds} of its start and end. */
-  private void moveSlots(int source, int destination, String... nodeIds) throws Exception {
+  /**
+   * Moves the upper half of the slots, and tells {@code nodeIds} of its start and end. Returns the
+   * topology of the start.
+   */
+  private Topology moveSlots(int source, int destination, String... nodeIds) throws Exception {
     BitSet slots = Topology.SlotRange.buildSlotSet(Topology.createEvenShards(2).get(1).slots());
     SlotMove move = new SlotMove(getNextStep(), source, destination, slots);
     applyStep(2, List.of(move), nodeIds);
+    Topology duringMove = cluster.getTopology();
     waitUntil(
         "the move ends",
         () -> {
@@ -497,6 +552,7 @@ final class MissedMoveTest {
           return cluster.getTopology().listActiveMoves().isEmpty();
         });
     exchangeTopology(nodeIds);
+    return duringMove;
   }
 
   private int getNextStep() {

@@ -43,7 +43,7 @@ final class DestinationRole implements MoveRole {
     // Shard time follows during the copy already, since a step in it delays votes for a while.
     local.clock.raiseShardOffset(status.clock() - nowNanos);
     local.clock.observeClock(status.clock());
-    if (status.state().phase().isBetween(MovePhase.COMMITTED, MovePhase.RELEASED)) {
+    if (status.state().hasCommittedAttempt()) {
       committedState = status.state();
     }
     releaseClock = Math.max(releaseClock, status.releaseClock());
@@ -60,9 +60,14 @@ final class DestinationRole implements MoveRole {
             local.config.writeQuorum(),
             copy.isFollowing(nowNanos),
             copy.getCompleteAttempt(),
+            copy.hasFinalRows() || committedState != null || view.known.getEpoch() >= move.epoch(),
             view.known.getEpoch() == move.epoch() && writer.hasPropagated(view.known, nowNanos),
             move.equals(local.slots.findCompletedMove()));
     sender.sendIfDue(move.sourceShard(), status, status, nowNanos);
+  }
+
+  boolean hasSourceReleased() {
+    return releaseClock != 0;
   }
 
   private @Nullable ControlValue findStep() {

@@ -21,6 +21,7 @@ final class LostCopies {
   private SlotView roundView;
   private long[] roundIncarnations = {};
   private long roundStartNanos;
+  private boolean roundFollowsRelease;
   private int fetchedPeerMask;
 
   /** That of the record which rebuilds the read replicas, or 0. */
@@ -41,21 +42,24 @@ final class LostCopies {
     }
   }
 
-  void abandonRowsIfLost(long nowNanos) {
+  /** {@code hasSourceReleased} refers to a move to this shard that is not open yet. */
+  void abandonRowsIfLost(boolean hasSourceReleased, long nowNanos) {
     isLossPermitted &= !local.isVoting() || !local.slots.hasAllCopies();
     if (!isLossPermitted || !local.isVoting()) {
       return;
     }
     SlotView view = local.slots.getView();
     if (!view.known.equals(roundView.known)
+        || hasSourceReleased != roundFollowsRelease
         || !Arrays.equals(roundIncarnations, local.incarnations)) {
+      roundFollowsRelease = hasSourceReleased;
       roundView = view;
       roundIncarnations = local.incarnations.clone();
       roundStartNanos = nowNanos;
       fetchedPeerMask = 0;
     }
     if (Integer.bitCount(fetchedPeerMask) < local.config.replicaCount() - 1
-        || view.committed.getSettledEpoch() < view.known.getEpoch()) {
+        || (view.committed.getSettledEpoch() < view.known.getEpoch() && !hasSourceReleased)) {
       return;
     }
     if (lossSequence == 0) {
@@ -67,8 +71,9 @@ final class LostCopies {
       local.purgeBound.setState(state);
       lossSequence = state.loss().sequence();
     } else if (local.purgeBound.getDurableState().loss().sequence() >= lossSequence) {
-      local.slots.copies.declareCopiesComplete(view.committed, view.incompleteSlots);
+      local.slots.copies.declareCopiesComplete(view.known, view.incompleteSlots);
       isLossPermitted = false;
+      lossSequence = 0;
     }
   }
 }

@@ -31,6 +31,7 @@ public final class SlotMover {
   private final CatchUp catchUp;
   private final LongSupplier causalHorizon;
   private final LostCopies lostCopies;
+  private final SourceFence sourceFence;
   private final CopyFetcher fetcher;
   private @Nullable SlotMove activeMove;
   private @Nullable MoveRole role;
@@ -50,6 +51,7 @@ public final class SlotMover {
     this.entries = entries;
     this.catchUp = catchUp;
     this.lostCopies = new LostCopies(local);
+    this.sourceFence = new SourceFence(local);
     this.fetcher = new CopyFetcher(local, peers, historyUpdater, lostCopies);
     this.lastView = local.slots.getView();
   }
@@ -58,6 +60,7 @@ public final class SlotMover {
   public void setActiveMove(@Nullable SlotMove move, CompletedMoves completedMoves) {
     activeMove = move;
     local.slots.setCompletedMoves(completedMoves);
+    sourceFence.setActiveMove(move);
     missedMoves =
         new MissedMoves(
             completedMoves,
@@ -79,10 +82,12 @@ public final class SlotMover {
   /** Takes the steps that are due, and returns when to call it again. */
   public long advanceMove(long nowNanos) {
     local.slots.refreshView();
+    sourceFence.updateFence();
     if (missedMoves != null && missedMoves.advanceRepair(local.slots.getView().known, nowNanos)) {
       missedMoves = null;
     }
-    lostCopies.abandonRowsIfLost(nowNanos);
+    lostCopies.abandonRowsIfLost(
+        role instanceof DestinationRole current && current.hasSourceReleased(), nowNanos);
     updateRole();
     if (role != null) {
       role.advanceMove(nowNanos);
@@ -133,6 +138,9 @@ public final class SlotMover {
     status.put("move_attempt", Integer.toString(state.attempt()));
     status.put("move_total_slots", Integer.toString(slotCount));
     status.put(
+        "move_incomplete_slots",
+        Integer.toString(local.slots.getView().incompleteSlots.cardinality()));
+    status.put(
         "move_copied_slots",
         Integer.toString(
             role instanceof DestinationRole destination ? destination.copy.countCopiedSlots() : 0));
@@ -146,7 +154,10 @@ public final class SlotMover {
       if (move.destinationShard() == local.slots.shardIndex) {
         role = new DestinationRole(move, local, peers, entries);
       } else {
-        role = local.config.isReadReplica() ? null : new SourceRole(move, local, peers, entries);
+        role =
+            local.config.isReadReplica()
+                ? null
+                : new SourceRole(move, local, peers, entries, sourceFence);
       }
     }
   }

@@ -120,6 +120,10 @@ final class SourceCopy {
         && peers.countReachableVoters(nowNanos) >= local.config.getWriteQuorumPeerCount();
   }
 
+  boolean hasFinalRows() {
+    return finalAttempt > 0 || getCompleteAttempt() > 0;
+  }
+
   int getCompleteAttempt() {
     return local.slots.copies.getManifest().getCompleteAttempt(move);
   }

@@ -32,12 +32,15 @@ final class SourceRole implements MoveRole {
   private final StatusSender sender;
   private final DestinationProgress destination;
   private final FinalRows finalRows;
+  private final SourceFence fence;
   private MoveState state;
   private long phaseStartNanos;
   private long sealNanos;
 
-  SourceRole(SlotMove move, LocalReplica local, PeerSet peers, ControlEntries entries) {
+  SourceRole(
+      SlotMove move, LocalReplica local, PeerSet peers, ControlEntries entries, SourceFence fence) {
     this.move = move;
+    this.fence = fence;
     this.local = local;
     this.peers = peers;
     this.entries = entries;
@@ -59,6 +62,7 @@ final class SourceRole implements MoveRole {
   public void receiveMessage(MoveMessage message, long nowNanos) {
     if (message instanceof MoveMessage.DestinationStatus status && status.epoch() == move.epoch()) {
       destination.recordStatus(status, nowNanos);
+      fence.recordStatus(status);
       if (status.open()) {
         local.slots.recordOpening(move.epoch());
       }
@@ -96,6 +100,11 @@ final class SourceRole implements MoveRole {
   private @Nullable ControlValue findStep(long nowNanos) {
     if (state.getEpoch() < move.epoch()) {
       return writer.requireBallot(state.beginAttempt(move, 1), nowNanos);
+    }
+    if (fence.isActive()
+        && destination.isReadable()
+        && state.phase().isBetween(MovePhase.COPYING, MovePhase.PROPOSED)) {
+      return state.releaseAfterLoss(local.clock.advanceClock(nowNanos, 0));
     }
     return switch (state.phase()) {
       case COPYING ->

@@ -24,6 +24,7 @@ public final class LocalSlots implements SlotAccess {
   private volatile SlotView view;
   private final Map<Integer, Integer> finalAttemptsByEpoch = new ConcurrentHashMap<>();
   private CompletedMoves completedMoves = CompletedMoves.NONE;
+  private BitSet fencedSlots = new BitSet();
   private volatile int openedEpoch;
   private long highestBallot;
   private long knownVersion;
@@ -36,7 +37,8 @@ public final class LocalSlots implements SlotAccess {
     this.initialState = MoveState.createInitial(environment.initialSlots());
     this.leaseBreaker = leaseBreaker;
     this.transport = environment.transport();
-    this.view = new SlotView(initialState, initialState, copies.getManifest(), completedMoves);
+    this.view =
+        new SlotView(initialState, initialState, copies.getManifest(), completedMoves, fencedSlots);
     getControlRows().forEach(this::observePayload);
   }
 
@@ -48,6 +50,13 @@ public final class LocalSlots implements SlotAccess {
   public void setCompletedMoves(CompletedMoves moves) {
     completedMoves = moves;
     publishView(view.known);
+  }
+
+  /** Sets the slots that another shard may own, whatever the control rows say. */
+  public void setFencedSlots(BitSet slots) {
+    fencedSlots = slots;
+    publishView(view.known);
+    leaseBreaker.run();
   }
 
   /** Returns the committed control rows. */
@@ -139,7 +148,7 @@ public final class LocalSlots implements SlotAccess {
     return payload.getEntries().stream().filter(row -> !hasObsoleteRow(row)).toList();
   }
 
-  /** Returns whether the disk has the rows of every move to this shard. */
+  @Override
   public boolean hasAllCopies() {
     return view.incompleteSlots.isEmpty();
   }
@@ -196,7 +205,8 @@ public final class LocalSlots implements SlotAccess {
             known,
             manifest.state == null ? initialState : manifest.state,
             manifest,
-            completedMoves);
+            completedMoves,
+            fencedSlots);
     if (!releasedSlots.isEmpty() || raisesPurgeBound) {
       leaseBreaker.run();
     }

@@ -23,6 +23,7 @@ public sealed interface MoveMessage {
    * @param writeQuorum the destination's, which may differ from the source's
    * @param following whether it lacks only the latest changes
    * @param completeAttempt the last attempt whose final rows are on its disk, or 0
+   * @param hasFinalRows whether it has received those of any attempt, or knows of a commit
    * @param readable whether {@link MovePhase#READABLE} was acknowledged
    * @param open whether {@link MovePhase#OPEN} is committed
    */
@@ -32,6 +33,7 @@ public sealed interface MoveMessage {
       int writeQuorum,
       boolean following,
       int completeAttempt,
+      boolean hasFinalRows,
       boolean readable,
       boolean open)
       implements MoveMessage {}
@@ -54,6 +56,7 @@ public sealed interface MoveMessage {
         output.writeInt(status.writeQuorum());
         output.writeBoolean(status.following());
         output.writeInt(status.completeAttempt());
+        output.writeBoolean(status.hasFinalRows());
         output.writeBoolean(status.readable());
         output.writeBoolean(status.open());
       }
@@ -69,6 +72,7 @@ public sealed interface MoveMessage {
             input.getInt(),
             input.get() != 0,
             input.getInt(),
+            input.get() != 0,
             input.get() != 0,
             input.get() != 0);
   }

@@ -97,6 +97,16 @@ public record MoveState(
     return changeOwner(MovePhase.RELEASED, fenceClock);
   }
 
+  /** Returns the release by a source that has lost the commit. It follows every attempt. */
+  public MoveState releaseAfterLoss(long releaseClock) {
+    return beginAttempt(move, CopyMark.LOST).proposeOutcome(0, releaseClock).releaseSlots();
+  }
+
+  /** Returns whether this state of a source names the attempt whose rows are final. */
+  public boolean hasCommittedAttempt() {
+    return phase.isBetween(MovePhase.COMMITTED, MovePhase.RELEASED) && attempt != CopyMark.LOST;
+  }
+
   /** Returns the destination's state after the source's {@code committed} one. */
   public MoveState acceptSlots(MoveState committed) {
     SlotRangeMap<PurgeHistory> sourcePurges =

@@ -53,6 +53,9 @@ public interface SlotAccess {
   /** Returns this shard's last move if its destination is known to have opened the slots. */
   @Nullable SlotMove findCompletedMove();
 
+  /** Returns whether the disk has the rows of every move to this shard. */
+  boolean hasAllCopies();
+
   /** Returns whether a copy of slots relies on this shard's tombstones. */
   boolean blocksPurge();
 

@@ -144,7 +144,8 @@ public final class SlotCopies {
   public void declareCopiesComplete(MoveState state, BitSet slots) {
     SlotRangeMap<CopyMark> marks =
         manifest.marks.combineWith(
-            state.ownership(), (_, owner) -> new CopyMark(owner.epoch(), true, owner.attempt()));
+            state.computeReadOwnership(),
+            (mark, owner) -> new CopyMark(owner.epoch(), mark.settled(), owner.attempt()));
     completeCopiesAsync(SlotManifest.EMPTY.replaceMarks(marks), slots, () -> {});
   }
 

@@ -19,7 +19,11 @@ public final class SlotView {
   private final BitSet readableSlots;
 
   SlotView(
-      MoveState known, MoveState committed, SlotManifest manifest, CompletedMoves completedMoves) {
+      MoveState known,
+      MoveState committed,
+      SlotManifest manifest,
+      CompletedMoves completedMoves,
+      BitSet fencedSlots) {
     this.known = known;
     this.committed = committed;
     this.manifest = manifest;
@@ -27,6 +31,7 @@ public final class SlotView {
     incompleteSlots = manifest.selectIncompleteSlots(readOwnership);
     readableSlots = readOwnership.selectSlots(SlotOwnership::owned);
     readableSlots.andNot(incompleteSlots);
+    readableSlots.andNot(fencedSlots);
     readableSlots.andNot(completedMoves.selectMissedSlots(readOwnership));
     // A write follows the committed opening in every stream, so that no receiver finds it obsolete.
     unwritableSlots =
@@ -36,6 +41,7 @@ public final class SlotView {
                 known.ownership(), (first, last) -> first.owned() && first.epoch() == last.epoch())
             .selectSlots(owned -> !owned);
     unwritableSlots.or(completedMoves.selectMissedSlots(known.ownership()));
+    unwritableSlots.or(fencedSlots);
     if (known.phase().isBetween(MovePhase.SEALED, MovePhase.RELEASED)) {
       unwritableSlots.or(known.move().slots());
     }

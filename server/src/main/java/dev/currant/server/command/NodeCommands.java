@@ -151,8 +151,10 @@ final class NodeCommands {
       return new TaskReply<String>(
           replies, blockingTasks, instance.storage()::computeDigest, RespWriter::writeBulk);
     }
-    if (instance.replica().getState() != ReplicaState.RECOVERING) {
-      throw new CommandException("FORCERECOVERY applies only while the node is recovering");
+    if (instance.replica().getState() != ReplicaState.RECOVERING
+        && instance.getSlotAccess().hasAllCopies()) {
+      throw new CommandException(
+          "FORCERECOVERY applies only while the node is recovering or lacks moved rows");
     }
     return new TaskReply<>(
         replies,

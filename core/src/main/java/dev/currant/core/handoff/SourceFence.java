@@ -1,0 +1,70 @@
+package dev.currant.core.handoff;
+
+import dev.currant.core.move.MoveMessage;
+import dev.currant.core.move.SlotMove;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.spi.LossRecord;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops serving the slots of an outgoing move after a recovery that may have lost its commit. The
+ * fence ends with the move, or once every destination voter has reported that it has no final rows.
+ * Owned by the replica thread. See journal/bug-193-lost-handoff.md.
+ */
+final class SourceFence {
+  private final LocalReplica local;
+  private final long startClock;
+  private @Nullable SlotMove outgoingMove;
+  private @Nullable SlotMove fencedMove;
+  private int lossSequence;
+
+  /** One bit per destination voter that has reported no final rows since the fence began. */
+  private int clearedVoterMask;
+
+  SourceFence(LocalReplica local) {
+    this.local = local;
+    this.startClock = local.clock.getLastClock();
+  }
+
+  void setActiveMove(@Nullable SlotMove move) {
+    outgoingMove = move != null && move.sourceShard() == local.slots.shardIndex ? move : null;
+    if (fencedMove != null && !Objects.equals(fencedMove, outgoingMove)) {
+      setFencedMove(null);
+    }
+    updateFence();
+  }
+
+  /**
+   * A record on the disk may be newer than the move, unless it is that of an empty shard's start.
+   */
+  void updateFence() {
+    LossRecord loss = local.purgeBound.getState().loss();
+    if (loss.sequence() != lossSequence) {
+      lossSequence = loss.sequence();
+      if (outgoingMove != null && (loss.keptClock() > 0 || loss.cutoffClock() > startClock)) {
+        setFencedMove(outgoingMove);
+      }
+    }
+  }
+
+  void recordStatus(MoveMessage.DestinationStatus status) {
+    if (isActive() && !status.hasFinalRows() && status.memberId() < local.config.replicaCount()) {
+      clearedVoterMask |= 1 << status.memberId();
+      if (Integer.bitCount(clearedVoterMask) == local.config.replicaCount()) {
+        setFencedMove(null);
+      }
+    }
+  }
+
+  boolean isActive() {
+    return fencedMove != null;
+  }
+
+  private void setFencedMove(@Nullable SlotMove move) {
+    fencedMove = move;
+    clearedVoterMask = 0;
+    local.slots.setFencedSlots(move == null ? new BitSet() : move.slots());
+  }
+}
