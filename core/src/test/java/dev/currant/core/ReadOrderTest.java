@@ -12,6 +12,22 @@ class ReadOrderTest {
   private static final byte[] KEY = {1};
 
   @Test
+  void laterWritesOfItsKeyDoNotStarveARead() {
+    MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 10, new SplittableRandom(1));
+    MemoryHost host = shard.hosts.getFirst();
+    shard.runUntilServing();
+    shard.runSteps(1000);
+
+    host.startRequests(KEY, KEY);
+    for (int step = 0; step < 200; step++) {
+      host.startWrite(KEY, KEY, _ -> {});
+      shard.runStep();
+    }
+
+    assertThat(host.getSuccessCount()).as("a write and a quorum read").isEqualTo(2);
+  }
+
+  @Test
   void watermarkThatArrivesAfterTheRowWasReadDoesNotProveIt() {
     MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 2, new SplittableRandom(1));
     MemoryHost readerHost = shard.hosts.getLast();

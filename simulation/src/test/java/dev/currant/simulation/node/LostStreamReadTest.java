@@ -46,6 +46,28 @@ class LostStreamReadTest {
     assertThat(read).isCompletedExceptionally();
   }
 
+  /** The silent voter may have voted, and the coordinator holds the vote's first firm time. */
+  @Test
+  void voteThatANewStreamRepeatsDoesNotReopenTheGate() {
+    shard.getLink(1, READ_REPLICA).cutCount++;
+    shard.runFor(1000);
+    for (int voterIndex = 1; voterIndex < 3; voterIndex++) {
+      shard.getLink(0, voterIndex).cutCount++;
+      shard.getLink(READ_REPLICA, voterIndex).cutCount++;
+    }
+    shard.getLink(0, READ_REPLICA).unlistedCount++;
+    shard.getProcess(0).updateReadReplicas();
+    var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
+    shard.runFor(250);
+    shard.getLink(0, READ_REPLICA).unlistedCount--;
+    shard.getProcess(0).updateReadReplicas();
+
+    for (int count = 0; count < 150; count++) {
+      assertThat(shard.startRead(READ_REPLICA, 0, Runnable::run)).isNotDone();
+      shard.runFor(1);
+    }
+  }
+
   private void loseStreamsAfterOneVote() {
     shard.pauseCatchUp(READ_REPLICA, 10_000);
     var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
