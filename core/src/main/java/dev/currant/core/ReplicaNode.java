@@ -120,6 +120,7 @@ public final class ReplicaNode implements Replica {
   @Override
   public void setActiveMove(@Nullable SlotMove move, CompletedMoves completedMoves) {
     parts.mover.setActiveMove(move, completedMoves);
+    parts.recovery.setHasActiveMove(move != null);
   }
 
   @Override

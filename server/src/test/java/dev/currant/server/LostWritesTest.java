@@ -56,6 +56,22 @@ class LostWritesTest {
   }
 
   @Test
+  void emptiedShardRebuildsAReadReplicaThatReturnsLater() throws Exception {
+    assertThat(readLocalValue(readReplicaId)).isEqualTo("old");
+    cluster.stopNode(readReplicaId);
+    for (String nodeId : List.of("a0", "b0", "c0")) {
+      cluster.stopNode(nodeId);
+      DurableFiles.deleteDirectory(directory.resolve(nodeId));
+    }
+    // The sequence of each start counts seconds, and each of its voters can add one.
+    Thread.sleep(3000);
+    cluster.startAllNodes();
+    cluster.startNode(readReplicaId);
+
+    assertThat(readLocalValue(readReplicaId)).isNull();
+  }
+
+  @Test
   void voterThatLeftBeforeTheLostWritesKeepsItsDisk() throws Exception {
     cluster.stopNode("c0");
     // Exceeds the clock reservation of c0's last batch.

@@ -7,6 +7,7 @@ import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.spi.LossRecord;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.wire.PacketHeader;
+import dev.currant.protocol.Versions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,6 +105,11 @@ public final class PurgeGossip {
     // The other asked voters have withdrawn the record and caught up from this one, which may hold
     // the last copy of a write that was acknowledged since.
     if (!local.config.isReadReplica() && local.getVisibleThrough() > loss.cutoffClock()) {
+      return false;
+    }
+    // A new read replica has no rows before its first packet.
+    if (local.config.isReadReplica()
+        && local.getHighestHeardClock() < Versions.FIRST_LIVE_VERSION) {
       return false;
     }
     // A lost entry has a vote from after keptClock, of which only a later clock can have told.

@@ -46,6 +46,7 @@ public final class Recovery {
   private long lastUnprovenSyncNanos = Times.DISTANT_PAST;
   private @Nullable ForcedRecovery forcedRecovery;
   private boolean diskLost;
+  private boolean hasActiveMove;
 
   private long caughtUpClock = NOT_CAUGHT_UP;
   private volatile long votingStartClock;
@@ -74,6 +75,10 @@ public final class Recovery {
   /** See {@code Replica.markDiskLost}. */
   public void markDiskLost() {
     diskLost = true;
+  }
+
+  public void setHasActiveMove(boolean value) {
+    hasActiveMove = value;
   }
 
   public void advanceState(long nowNanos) {
@@ -195,7 +200,7 @@ public final class Recovery {
               local.config.replicaCount(),
               local.config.getRequiredPeerCount());
     }
-    if (!local.config.isReadReplica() && !holdsMovedRows()) {
+    if (!local.config.isReadReplica() && !holdsMovedRows() && holdsEveryCommittedEntry()) {
       return "the rows of slots that moved to this shard";
     }
     return switch (local.getState()) {
@@ -240,7 +245,7 @@ public final class Recovery {
   /**
    * After the loss of W disks, makes the read replicas drop what this recovery may have missed. It
    * has asked every voter. The record is durable, and in every packet, before this replica votes. A
-   * new shard has nothing to lose.
+   * new shard cannot tell whether it was emptied, which matters to read replicas and to a move.
    */
   private void recordPossibleLoss() {
     int recoveringCount =
@@ -250,9 +255,14 @@ public final class Recovery {
                     isCounted(peer)
                         && !hasCompleteDisk(peer)
                         && !peer.isReachableVoter(local.getNowNanos()));
-    boolean lostWriteQuorum =
-        diskLost && recoveringCount >= local.config.writeQuorum() && local.getVisibleThrough() > 0;
-    if (!lostWriteQuorum) {
+    if (!diskLost || recoveringCount < local.config.writeQuorum()) {
+      return;
+    }
+    if (local.getVisibleThrough() == 0) {
+      if (peers.getReadReplicaMask() != 0 || hasActiveMove) {
+        local.purgeBound.setState(
+            local.purgeBound.getState().addTotalLoss(local.clock.readClock()));
+      }
       return;
     }
     LOGGER.warn(

@@ -1,5 +1,7 @@
 package dev.currant.core.spi;
 
+import dev.currant.core.time.Times;
+import dev.currant.protocol.Versions;
 import java.nio.ByteBuffer;
 
 /**
@@ -35,6 +37,7 @@ public record PurgeState(
 
   private static final int BOUND_COMMITTED = 1;
   private static final int HAS_PROPOSAL = 2;
+  private static final int MAX_TOTAL_LOSS_SEQUENCE = 2_000_000_000;
 
   public PurgeState(
       long sealedClock, long voterClock, long readerClock, long bound, boolean boundCommitted) {
@@ -81,6 +84,18 @@ public record PurgeState(
   public PurgeState addReadReplicaLoss(long keptClock, long cutoffClock) {
     return replaceLoss(
         new LossRecord(getNextLossSequence(), /* unaskedVoterMask= */ 0, keptClock, cutoffClock));
+  }
+
+  /**
+   * Adds the record of a shard whose voters are all empty. They have lost the earlier records too,
+   * so its sequence counts the seconds up to {@code cutoffClock}.
+   */
+  public PurgeState addTotalLoss(long cutoffClock) {
+    long elapsedSeconds = (cutoffClock - Versions.FIRST_LIVE_VERSION) / Times.SECOND;
+    int sequence =
+        Math.max(getNextLossSequence(), Math.clamp(elapsedSeconds, 0, MAX_TOTAL_LOSS_SEQUENCE));
+    return replaceLoss(
+        new LossRecord(sequence, /* unaskedVoterMask= */ 0, /* keptClock= */ 0, cutoffClock));
   }
 
   public PurgeState replaceProposal(LossProposal newProposal) {
