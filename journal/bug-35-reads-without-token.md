@@ -24,6 +24,15 @@ Reads with a token, and so all of the Java client's, never wait for this.
 | Fence only the first read of a connection | A pool's connections are already open. |
 | Wait until every copy reports the row | A dead copy would block reads. |
 
+The model tester of the fix found four faults in it, and the simulation two more (bugs 181 and 182):
+
+| Fault | Fix |
+| --- | --- |
+| A value that grew during the wait was copied before it was charged. One `MGET` exhausted the heap. | Charge it first. |
+| Reads of one row ended out of order, so a pipeline fetched large values one per hold: 300 took 28 s. | Keep the order. |
+| A backfilled row, with its low version, delayed every read of its slot. | Also keep the highest recent version. |
+| A scan waited for an entry that a stalled disk kept from committing. | Check scans again at later watermarks, as reads of keys are. |
+
 ## What remains
 
 - **Estimates and confidence 0.** Such a read is allowed to miss an acknowledged write. The node receives the same bytes whether or not its client has seen that write, so only giving up estimates and ungated reads would prevent it. Both are promised.
@@ -38,6 +47,7 @@ Reads with a token, and so all of the Java client's, never wait for this.
 ## Cost
 
 **Large for stock clients that read hot keys.** In the script, whose key is written constantly, a read took 54 ms on average instead of 0.26: 296 reads in 16 s instead of 60,576. That misses the brief's 10 ms for a flash sale read with plain `GET`.
-A read of a key that was not written within the last hold does not wait, unless its slot is written constantly and the key was written since that began. `hold_tokenless_reads=false` restores the former latency, and the bug.
+A read of a key that was not written within the last hold does not wait, unless its slot is written constantly and the key was written since that began. A hot value of over 1 KiB waits twice, and a `GET` behind an `EXISTS` of its key waits for that first. With one voter dead and another's disk stalled, such reads fail for keys with an unconfirmed write.
+`hold_tokenless_reads=false` restores the former latency, and the bug.
 
 By reasoning: 17 bytes per heartbeat, 256 KiB per replica, and two stores per installed row.

@@ -4,11 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.hold.RecentInstalls;
+import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
+import dev.currant.protocol.Versions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +78,59 @@ class TokenlessReadTest {
     assertThat(highestVersion).isZero();
   }
 
+  @Test
+  void readsOfOneRowEndInOrder() {
+    MemoryShard shard = startShard(2, AckHold.ALWAYS);
+    shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runSteps(50);
+    List<Integer> endedIndexes = new ArrayList<>();
+
+    IntStream.range(0, 10)
+        .forEach(
+            index ->
+                shard
+                    .hosts
+                    .get(1)
+                    .reader
+                    .awaitSettledRows(
+                        0,
+                        Slots.SLOT_COUNT,
+                        Times.SECOND,
+                        () -> endedIndexes.add(index),
+                        (_, _) -> {}));
+    shard.runUntil(() -> endedIndexes.size() == 10);
+
+    assertThat(endedIndexes).isSorted();
+  }
+
+  @Test
+  void backfilledRowDelaysNoReadOfAnOrdinaryOne() {
+    RecentInstalls installs = new RecentInstalls(ReplicaConfig.createDefault(0, AckHold.ALWAYS));
+    Entry backfilled = new Entry(KEY, KEY, 1000);
+
+    installs.recordInstallation(backfilled, Times.SECOND);
+
+    assertThat(installs.findInstallNanos(backfilled.getSlot(), 1000)).isEqualTo(Times.SECOND);
+    assertThat(installs.findInstallNanos(backfilled.getSlot(), Versions.FIRST_LIVE_VERSION))
+        .isEqualTo(Times.DISTANT_PAST);
+  }
+
+  @Test
+  void writeThatWaitsForAStalledDiskDoesNotBlockScans() {
+    MemoryShard shard = startShard(3, AckHold.ALWAYS);
+    shard.hosts.getLast().diskStalled = true;
+    shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runSteps(100);
+    RequestOptions options = new RequestOptions();
+    options.tokenless = true;
+    options.timeoutNanos = 500 * Times.MILLISECOND;
+
+    shard.hosts.getFirst().reader.beginPipeline();
+    shard.hosts.getFirst().reader.awaitCurrentShard(options, countAnswer(_ -> {}));
+
+    shard.runUntil(() -> answerCount == 1);
+  }
+
   /** An expected failure of bug 35: {@code backwardCount} should be 0. */
   @Test
   void knownIssueCoordinatorThatIsCutOffReturnsAnOlderRow() {
@@ -92,25 +154,32 @@ class TokenlessReadTest {
     return shard;
   }
 
+  private <T> RequestCallback<T> countAnswer(Consumer<T> consumer) {
+    return new RequestCallback<>() {
+      @Override
+      public void onSuccess(T result) {
+        answerCount++;
+        consumer.accept(result);
+      }
+
+      @Override
+      public void onFailure(ErrorCode code, String message) {
+        throw new AssertionError(code + " " + message);
+      }
+    };
+  }
+
   private void startRead(MemoryHost host) {
     RequestOptions options = new RequestOptions();
     options.confidence = 1;
     options.tokenless = true;
     long minimumVersion = highestVersion;
     RequestCallback<ReadResult> callback =
-        new RequestCallback<>() {
-          @Override
-          public void onSuccess(ReadResult result) {
-            answerCount++;
-            backwardCount += result.row.version < minimumVersion ? 1 : 0;
-            highestVersion = Math.max(highestVersion, result.row.version);
-          }
-
-          @Override
-          public void onFailure(ErrorCode code, String message) {
-            throw new AssertionError(code + " " + message);
-          }
-        };
+        countAnswer(
+            result -> {
+              backwardCount += result.row.version < minimumVersion ? 1 : 0;
+              highestVersion = Math.max(highestVersion, result.row.version);
+            });
     int slot = Slots.computeSlot(KEY);
     ReadResult result = new ReadResult();
     host.reader.beginPipeline();

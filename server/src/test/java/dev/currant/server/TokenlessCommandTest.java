@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,28 @@ final class TokenlessCommandTest {
     // The first forwarded request also opens the links.
     try (TestClient client = cluster.connectTo("b1")) {
       client.getList("CGET", cluster.findKey("held", 0), "DEADLINE", "20000");
+    }
+  }
+
+  /** A value that grows during the first wait is copied for each item, and waits again. */
+  @Test
+  void waitingValuesAreCharged() throws Exception {
+    String key = cluster.findKey("growing", 0);
+    try (TestClient writer = cluster.connectTo("a0");
+        TestClient reader = cluster.connectTo("a0")) {
+      TestCluster.waitUntil(
+          "client_request_bytes includes the waiting values",
+          () -> {
+            writer.getList("CSET", key, "v".repeat(2000), "DEADLINE", "20000");
+            reader.sendCommand("MGET", key, key, key, key);
+            writer.getList("CSET", key, "v".repeat(1 << 20), "DEADLINE", "20000");
+            Thread.sleep(HOLD.dividedBy(2));
+            writer.getList("CSET", key, "v".repeat(1 << 20), "DEADLINE", "20000");
+            Thread.sleep(HOLD.multipliedBy(3).dividedBy(4));
+            long requestBytes = Long.parseLong(writer.getInfo().get("client_request_bytes"));
+            reader.readReply();
+            return requestBytes >= 4 << 20;
+          });
     }
   }
 

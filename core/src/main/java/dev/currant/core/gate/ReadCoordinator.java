@@ -141,21 +141,21 @@ public final class ReadCoordinator {
    * by the session, before the read began. Later ones would starve a hot key.
    */
   private void releaseRead(WaitingRead read, WaitingRead.Permit permit) {
-    long cutoffNanos = permit.cutoffNanos();
     awaitingEntries.add(read);
     if (local.getState() != ReplicaState.SERVING) {
       failRead(read);
-    } else if (read.key == null) {
-      awaitEntries(
-          read,
-          permit,
-          addSettledEntries(read, table.listRequiredPending(cutoffNanos, read.sessionClock)));
     } else {
-      InFlightEntry highest = findAwaitedEntry(read.key, cutoffNanos, read.sessionClock);
-      awaitEntries(
-          read, permit, addSettledEntries(read, highest == null ? List.of() : List.of(highest)));
+      awaitEntries(read, permit, listAwaitedEntries(read, permit.cutoffNanos()));
     }
     recheckLater(read, permit, local.config.heartbeatNanos());
+  }
+
+  private List<InFlightEntry> listAwaitedEntries(WaitingRead read, long cutoffNanos) {
+    if (read.key == null) {
+      return addSettledEntries(read, table.listRequiredPending(cutoffNanos, read.sessionClock));
+    }
+    InFlightEntry highest = findAwaitedEntry(read.key, cutoffNanos, read.sessionClock);
+    return addSettledEntries(read, highest == null ? List.of() : List.of(highest));
   }
 
   /**
@@ -198,10 +198,7 @@ public final class ReadCoordinator {
     local.timers.scheduleAction(
         Math.min(read.deadlineNanos, local.getNowNanos() + delayNanos),
         () -> {
-          if (!read.isDone()
-              && read.key != null
-              && findAwaitedEntry(read.key, permit.cutoffNanos(), read.sessionClock) == null
-              && addSettledEntries(read, List.of()).isEmpty()) {
+          if (!read.isDone() && listAwaitedEntries(read, permit.cutoffNanos()).isEmpty()) {
             awaitEntries(read, permit, List.of());
           } else if (local.getNowNanos() >= read.deadlineNanos) {
             failRead(read);

@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
  */
 final class UnsettledReads {
   private record Read(
+      long sequence,
       long installNanos,
       long deadlineNanos,
       Runnable onSettled,
@@ -23,8 +24,14 @@ final class UnsettledReads {
 
   private final ReaderContext context;
   private final LocalReplica local;
+
+  /** A pipeline whose reads ended out of order would fetch its large values one at a time. */
   private final PriorityQueue<ScheduledRead> reads =
-      new PriorityQueue<>(Comparator.comparingLong(ScheduledRead::dueNanos));
+      new PriorityQueue<>(
+          Comparator.comparingLong(ScheduledRead::dueNanos)
+              .thenComparingLong(scheduled -> scheduled.read.sequence));
+
+  private long lastSequence;
   private boolean subscribed;
 
   UnsettledReads(ReaderContext context) {
@@ -39,7 +46,8 @@ final class UnsettledReads {
       Runnable onSettled,
       BiConsumer<ErrorCode, String> onFailure) {
     long nowNanos = local.getNowNanos();
-    checkRead(new Read(installNanos, deadlineNanos, onSettled, onFailure), nowNanos);
+    checkRead(
+        new Read(++lastSequence, installNanos, deadlineNanos, onSettled, onFailure), nowNanos);
     scheduleCheck(nowNanos);
   }
 

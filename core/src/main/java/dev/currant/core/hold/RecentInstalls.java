@@ -25,6 +25,9 @@ public final class RecentInstalls {
   /** The lowest version that was installed since all rows of the slot were last settled. */
   private final AtomicLongArray lowestVersionBySlot = new AtomicLongArray(Slots.SLOT_COUNT);
 
+  /** The highest such version. Without it, a backfilled row would delay reads of all others. */
+  private final AtomicLongArray highestVersionBySlot = new AtomicLongArray(Slots.SLOT_COUNT);
+
   private final WindowedMaximum ownHold;
   private final WindowedMaximum knownHold;
   private final WindowedMaximum relayedHold;
@@ -44,9 +47,12 @@ public final class RecentInstalls {
   public void recordInstallation(Payload payload, long nowNanos) {
     for (int index = 0; index < payload.getEntryCount(); index++) {
       int slot = payload.getEntrySlot(index);
-      if (computeSettleNanos(installNanosBySlot.get(slot)) <= nowNanos
-          || payload.getVersion() < lowestVersionBySlot.get(slot)) {
+      boolean wasSettled = computeSettleNanos(installNanosBySlot.get(slot)) <= nowNanos;
+      if (wasSettled || payload.getVersion() < lowestVersionBySlot.get(slot)) {
         lowestVersionBySlot.setRelease(slot, payload.getVersion());
+      }
+      if (wasSettled || payload.getHighestVersion() > highestVersionBySlot.get(slot)) {
+        highestVersionBySlot.setRelease(slot, payload.getHighestVersion());
       }
       installNanosBySlot.setRelease(slot, nowNanos);
     }
@@ -57,7 +63,9 @@ public final class RecentInstalls {
    */
   public long findInstallNanos(int slot, long version) {
     long installNanos = installNanosBySlot.get(slot);
-    return version < lowestVersionBySlot.get(slot) ? Times.DISTANT_PAST : installNanos;
+    return version < lowestVersionBySlot.get(slot) || version > highestVersionBySlot.get(slot)
+        ? Times.DISTANT_PAST
+        : installNanos;
   }
 
   /** Returns the time of the last installation from {@code firstSlot} to before {@code endSlot}. */

@@ -457,8 +457,12 @@ public final class Dispatcher {
         onFailure(ErrorCode.UNAVAILABLE, "node " + nodeId + " cannot read the value now");
       } else {
         mergeSessionClock(operation.request.settings.token, replica);
-        Outcome fetched = Outcome.createRead(row, gated.confidenceBillionths, gated.path);
-        if (operation.request.settings.options.tokenless && row.version > gated.version) {
+        Outcome fetched =
+            operation.request.admitOutcome(
+                Outcome.createRead(row, gated.confidenceBillionths, gated.path),
+                operation.preallocatedBytes);
+        operation.preallocatedBytes = Math.max(operation.preallocatedBytes, fetched.valueLength);
+        if (operation.request.settings.options.tokenless && fetched.version > gated.version) {
           replica
               .reader()
               .awaitSettledRows(
