@@ -19,7 +19,7 @@ Names alone cannot separate these, so the rows so far now count too. A *numeric 
 
 | Record | Verdict |
 | --- | --- |
-| Several names, but a digit in every numeric column | Data |
+| Several names without the key's, and a digit in every numeric column, of which the key's is one | Data. A first version asked only for the digits, and the next model tester got `name,email,city,phone1` past it. |
 | The header but for the key, without numeric columns | Data, with a warning. Later rows mean the same either way. |
 | One name with `--key-column`, and no digit in any of two or more numeric columns | Header. One such column suffices for the key's name in the key cell, unless data has had that name. |
 | The key's name in another spelling than the header's and the option's, otherwise | Data, with a warning |

@@ -34,7 +34,7 @@ public final class CheckpointFile {
   private final JsonMapper mapper = new JsonMapper();
   private final Path path;
 
-  /** The checkpoint that a restart discarded, until that run's attempts have expired. */
+  /** The checkpoint of a run that this one replaces, until that run's attempts have expired. */
   private final Path discardedPath;
 
   private final String inputIdentity;
@@ -46,7 +46,6 @@ public final class CheckpointFile {
   private final String legacyIdentityPrefix;
 
   private boolean ignored;
-  private boolean written;
 
   /** The checkpoints of earlier runs with another directory. */
   private final List<Path> otherPaths = new ArrayList<>();
@@ -130,20 +129,26 @@ public final class CheckpointFile {
     if (ignored && Files.exists(path)) {
       Files.move(path, discardedPath, StandardCopyOption.ATOMIC_MOVE);
     }
+    for (Path otherPath : otherPaths) {
+      if (hasUnconfirmedRows(otherPath)) {
+        writeFile(discardedPath, Files.readAllBytes(otherPath));
+      }
+    }
+    updateOtherDirectories(/* leavesLink= */ true);
   }
 
-  /** Removes the traces of earlier runs, and leaves a link in the default directory if needed. */
-  private void updateOtherDirectories() {
+  /** Removes the checkpoints of earlier runs, and the link in the default directory. */
+  private void updateOtherDirectories(boolean leavesLink) {
     try {
-      for (Path otherPath : otherPaths) {
-        Files.deleteIfExists(otherPath);
-      }
       if (linkPath != null) {
         Files.deleteIfExists(linkPath);
-        if (Files.exists(path) && !linkPath.resolveSibling(path.getFileName()).equals(path)) {
+        if (leavesLink && !linkPath.resolveSibling(path.getFileName()).equals(path)) {
           Files.createDirectories(linkPath.toAbsolutePath().getParent());
           Files.createSymbolicLink(linkPath, path.toAbsolutePath());
         }
+      }
+      for (Path otherPath : otherPaths) {
+        Files.deleteIfExists(otherPath);
       }
     } catch (IOException exception) {
       // A run with --checkpoint-dir must work while the other directories are full or read-only.
@@ -151,8 +156,9 @@ public final class CheckpointFile {
   }
 
   public void deleteCheckpoint() throws IOException {
+    Files.deleteIfExists(discardedPath);
     Files.deleteIfExists(path);
-    updateOtherDirectories();
+    updateOtherDirectories(/* leavesLink= */ false);
   }
 
   @Nullable Checkpoint readCheckpoint() {
@@ -222,16 +228,16 @@ public final class CheckpointFile {
     Checkpoint checkpoint =
         new Checkpoint(
             inputIdentity, segmentStartIndex, confirmedRowCount, reservedRowCount, versionBounds);
+    writeFile(path, mapper.writeValueAsBytes(checkpoint));
+    Files.deleteIfExists(discardedPath);
+  }
+
+  private void writeFile(Path target, byte[] content) throws IOException {
     try {
       Files.createDirectories(path.toAbsolutePath().getParent());
-      try (AtomicOutputFile file = new AtomicOutputFile(path)) {
-        file.getStream().write(mapper.writeValueAsBytes(checkpoint));
+      try (AtomicOutputFile file = new AtomicOutputFile(target)) {
+        file.getStream().write(content);
         file.commitFile();
-      }
-      if (!written) {
-        written = true;
-        Files.deleteIfExists(discardedPath);
-        updateOtherDirectories();
       }
     } catch (IOException exception) {
       throw new IOException(

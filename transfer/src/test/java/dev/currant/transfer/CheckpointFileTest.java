@@ -84,9 +84,25 @@ class CheckpointFileTest {
     }
     CheckpointFile checkpoint = openCheckpointIn(secondName);
     assertThat(checkpoint.isResumable()).isTrue();
+    assertThatThrownBy(() -> openCheckpointIn("third"))
+        .hasMessageContaining(secondDirectory.toRealPath() + "/");
     checkpoint.deleteCheckpoint();
-    assertThat(openCheckpointIn(firstName).isResumable()).isFalse();
     assertThat(directory.resolve("default")).isEmptyDirectory();
+    assertThat(openCheckpointIn(firstName).isResumable()).isFalse();
+  }
+
+  @Test
+  void restartDiscardsTheCheckpointOfAnotherDirectoryAtOnce() throws IOException {
+    openCheckpointIn("first").writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+    CheckpointFile restarted =
+        new CheckpointFile(directory.resolve("second"), "cluster", directory.resolve("input"), "");
+    restarted.ignoreCheckpoint();
+    restarted.checkOtherDirectories(directory.resolve("default"));
+    restarted.beginRun();
+
+    CheckpointFile checkpoint = openCheckpointIn("second");
+    assertThat(checkpoint.isResumable()).isFalse();
+    assertThat(checkpoint.hasUnconfirmedRows()).isTrue();
   }
 
   @Test
@@ -101,6 +117,7 @@ class CheckpointFileTest {
     CheckpointFile checkpoint =
         new CheckpointFile(directory.resolve(directoryName), "cluster", input, "");
     checkpoint.checkOtherDirectories(directory.resolve("default"));
+    checkpoint.beginRun();
     return checkpoint;
   }
 

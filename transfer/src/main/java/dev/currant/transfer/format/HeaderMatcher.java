@@ -108,7 +108,7 @@ final class HeaderMatcher {
       if (textCellCount > 0 || repeatsKeyName) {
         return Match.OTHER_COLUMNS;
       }
-      if (numericColumns.length > 0) {
+      if (!namesKey && Arrays.binarySearch(numericColumns, keyIndex) >= 0) {
         return dataMatch;
       }
       return !hasMovedName && columns.size() == columnsByName.size() - 1

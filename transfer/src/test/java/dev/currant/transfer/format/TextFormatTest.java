@@ -478,6 +478,9 @@ class TextFormatTest {
         "id,price,stock\na,5,100\nitem,quantity,price\n",
         "id,price,stock\na,5,100\nsku,price,stock\n",
         "id,name\na1,lamp\nID,seller\n",
+        "id,name,city,phone\na,Al,Rome,1\nname,id,city,phone1\n",
+        "id,name,city,phone\na,Al,Rome,1\nname,sku,city,phone1\n",
+        "id,name,city\n1,Al,Rome\nphone1,id,name\n",
         "id,2026,2027\na,1,2\nID,2027,2028\n",
         ",id,price\n0,a,5\nid,price,\n"
       })
