@@ -5,13 +5,19 @@ import static dev.currant.storage.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.core.move.MoveTransport;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.PurgeState;
+import dev.currant.protocol.Slots;
 import dev.currant.storage.io.DurableFiles;
+import dev.currant.storage.peer.PeerNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +133,60 @@ class DiskSpaceTest {
     awaitResult(receiver.fetchRows(0));
     assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest());
     assertThat(receiver.failure).isNotDone();
+  }
+
+  @Test
+  void copyOfMovedSlotsStartsOnlyIfAllOfThemFit() throws IOException {
+    AtomicLong usableBytes = new AtomicLong(12 * MEBIBYTE);
+    receiver.diskSpace = usableBytes::get;
+    shard.startNode(0).saveKeys(0, 8000, 1000);
+    startNodes();
+    PeerNetwork network = new PeerNetwork(1, shard.addresses, TestShard.FINGERPRINT, shard);
+    MoveTransport transport = receiver.storage.createMoveTransport(network, _ -> network);
+
+    assertThatThrownBy(() -> copySlots(transport, Slots.SLOT_COUNT))
+        .hasMessageContaining("free space");
+    assertThat(receiver.computeDigest()).startsWith("0:");
+    assertThat(receiver.getFigure("move_missing_disk_bytes")).isBetween(3 * MEBIBYTE, 5 * MEBIBYTE);
+
+    copySlots(transport, Slots.SLOT_COUNT / 4);
+    usableBytes.set(20 * MEBIBYTE);
+    copySlots(transport, Slots.SLOT_COUNT);
+    assertThat(receiver.computeDigest()).isEqualTo(donor.computeDigest());
+    assertThat(receiver.getFigure("move_missing_disk_bytes")).isZero();
+  }
+
+  private static void copySlots(MoveTransport transport, int slotCount) {
+    BitSet slots = new BitSet();
+    slots.set(0, slotCount);
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    transport.fetchPeerCopy(
+        slots,
+        0,
+        new MoveTransport.Listener() {
+          @Override
+          public void recordImport(BitSet importedSlots, long visibleThrough) {}
+
+          @Override
+          public void deliverRows(List<Entry> rows, Runnable onAccepted) {}
+
+          @Override
+          public void recordChanges(long visibleThrough, int finalAttempt) {}
+
+          @Override
+          public void recordMissingLog() {}
+
+          @Override
+          public void completeFetch() {
+            result.complete(null);
+          }
+
+          @Override
+          public void failFetch(String reason) {
+            result.completeExceptionally(new IOException(reason));
+          }
+        });
+    awaitResult(result);
   }
 
   private void startNodes() throws IOException {

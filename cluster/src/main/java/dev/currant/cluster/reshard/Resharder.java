@@ -258,6 +258,8 @@ public final class Resharder {
       } else if (status.state() == NodeState.UNRESPONSIVE) {
         String detail = status.detail().replaceAll("\\p{Cc}", "?");
         text.append("%n  %s does not answer: %s".formatted(status.nodeId(), detail));
+      } else if (!status.info().getOrDefault("move_missing_disk_bytes", "0").equals("0")) {
+        text.append("%n  %s has too little disk space for the rows".formatted(status.nodeId()));
       }
     }
     return text.toString();

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -72,7 +73,10 @@ final class Donor {
       case MOVE_MESSAGE -> moveDonor.receiveMessage(payload);
       case CHANGES_REQUEST -> moveDonor.sendChanges(payload, connection);
       case SIZE_REQUEST ->
-          connection.sendNumbers(FrameType.SIZE, rowStore.getDatabase().getSizeBytes());
+          connection.sendNumbers(
+              FrameType.SIZE,
+              rowStore.getDatabase().getSizeBytes(),
+              rowStore.getDatabase().estimateSizeBytes(BitSet.valueOf(payload)));
       case BATCH -> receiveBatch(payload);
       default -> throw new ProtocolException(request.type() + " is not a request");
     }

@@ -63,9 +63,9 @@ enum FrameType {
   HOT_KEYS,
   /** A message about a slot move. It has no answer. */
   MOVE_MESSAGE,
-  /** Empty. {@link #SIZE} answers it. */
+  /** A set of slots. {@link #SIZE} answers it. */
   SIZE_REQUEST,
-  /** Donor: the approximate size of all its rows. */
+  /** Donor: the approximate size of all its rows, and of those in the request's slots. */
   SIZE,
   /**
    * A move's epoch, since clock, {@link LogPosition} and slots. An empty {@link #SNAPSHOT_REQUIRED}

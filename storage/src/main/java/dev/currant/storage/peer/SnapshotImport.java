@@ -120,13 +120,17 @@ final class SnapshotImport {
     }
   }
 
+  static long computeReserveBytes(long usableBytes) {
+    return Math.max(MIN_RESERVE_BYTES, DiskSpace.computeReserveBytes(usableBytes));
+  }
+
   private void startDownloads(SnapshotPlan plan) throws IOException {
     long usableBytes = target.rowStore().getDatabase().getDiskSpace().getUsableBytes();
     RangeDownload.Destination destination =
         new RangeDownload.Destination(
             target.rowStore().getDatabase(),
             target.directory(),
-            Math.max(MIN_RESERVE_BYTES, DiskSpace.computeReserveBytes(usableBytes)),
+            computeReserveBytes(usableBytes),
             plan,
             target.progress(),
             target.purgeState(),

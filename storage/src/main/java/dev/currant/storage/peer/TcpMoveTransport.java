@@ -8,6 +8,7 @@ import dev.currant.protocol.Slots;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.rows.CachedRowStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,7 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
   private final Object fetchLock = new Object();
 
   private volatile @Nullable ChangeFollower follower;
+  private volatile long missingDiskBytes;
 
   TcpMoveTransport(
       PeerNetwork network,
@@ -125,6 +127,7 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
 
   void describeStatus(Map<String, String> status) {
     peerTarget.progress().describeTotals("move_copied", status);
+    status.put("move_missing_disk_bytes", Long.toString(missingDiskBytes));
   }
 
   @Override
@@ -169,12 +172,30 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
     }
   }
 
-  private static SnapshotPlan requestPlan(OpenConnections connections, int donorIndex, BitSet slots)
+  private SnapshotPlan requestPlan(OpenConnections connections, int donorIndex, BitSet slots)
       throws IOException {
     try (FrameConnection connection = connections.connectToPeer(donorIndex)) {
-      connection.sendNumbers(FrameType.SIZE_REQUEST);
-      long sizeBytes = connection.receiveFrame().requireType(FrameType.SIZE).getLong();
+      byte[] encodedSlots = slots.toByteArray();
+      connection.sendFrame(
+          FrameType.SIZE_REQUEST,
+          FrameConnection.allocateFrame(encodedSlots.length).put(encodedSlots));
+      ByteBuffer sizes = connection.receiveFrame().requireType(FrameType.SIZE);
+      long sizeBytes = sizes.getLong();
+      // A restarted member copies again, and compaction then frees the first copy.
+      requireDiskSpace(sizes.getLong() - rowStore.getDatabase().estimateSizeBytes(slots));
       return new SnapshotPlan(0, slots.nextSetBit(0), slots.length() - 1, sizeBytes);
+    }
+  }
+
+  /** All members copy at once, so partial copies would take the space of the shard's own writes. */
+  private void requireDiskSpace(long copyBytes) throws IOException {
+    long usableBytes = rowStore.getDatabase().getDiskSpace().getUsableBytes();
+    missingDiskBytes =
+        Math.max(0, copyBytes + SnapshotImport.computeReserveBytes(usableBytes) - usableBytes);
+    if (missingDiskBytes > 0) {
+      throw new IOException(
+          "the moved rows, about %d MB, do not fit into the free space of data_directory"
+              .formatted(copyBytes / 1_000_000));
     }
   }
 

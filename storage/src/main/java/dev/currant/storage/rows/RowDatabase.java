@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,10 +23,12 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -409,6 +412,29 @@ public final class RowDatabase implements AutoCloseable {
   public long getSizeBytes() throws IOException {
     return readProperty("rocksdb.live-sst-files-size")
         + readProperty("rocksdb.cur-size-all-mem-tables");
+  }
+
+  /** As {@link #getSizeBytes}, for the rows of {@code slots}. */
+  public long estimateSizeBytes(BitSet slots) throws IOException {
+    long[] sizeBytes = {0};
+    runOperation(
+        () -> {
+          for (int firstSlot = slots.nextSetBit(0); firstSlot >= 0; ) {
+            int endSlot = slots.nextClearBit(firstSlot);
+            try (Slice start =
+                    new Slice(RowCodec.encodePosition(RowCodec.getSlotPosition(firstSlot)));
+                Slice end = new Slice(RowCodec.encodePosition(RowCodec.getSlotPosition(endSlot)))) {
+              sizeBytes[0] +=
+                  database
+                      .getApproximateSizes(
+                          List.of(new Range(start, end)),
+                          SizeApproximationFlag.INCLUDE_FILES,
+                          SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            }
+            firstSlot = slots.nextSetBit(endSlot);
+          }
+        });
+    return sizeBytes[0];
   }
 
   /** Counts tombstones, and overwritten rows that are not yet compacted. */
