@@ -24,6 +24,8 @@ The first fix had rejected agreement because a vanished proposer would block the
 With four or five, an asked voter that vanishes undecided blocks those that accepted. A second `FORCERECOVERY` withdraws the proposal, and the next record gets a higher sequence.
 Should the withdrawn record surface after all, a voter that has served since keeps its disk, as in the first fix.
 
+**A hole in that fix.** Its model tester sent the command during a long catch-up, killed b, and let c return. a and c then excluded b, which had the only copy of 100 writes. A command now never excludes a voter that the node has heard since, nor any if it heard no write quorum at that time (`overrideExcludesOnlyAVoterThatWasMissingAtTheCommand`).
+
 **Rejected.** A fence with a timeout: the proposer can decide at any moment, so its record can still arrive after the others have moved on.
 
 **Tests.** `ForcedRecoveryTest` injects cuts and crashes during the recovery, at 2 of 3 and 3 of 5; the three cases above fail without the fix. It also covers two concurrent commands, and two with different peers. A one-time run of 600 random schedules of cuts, crashes and commands passed. `LateLossRecordTest` covers the withdrawn record.

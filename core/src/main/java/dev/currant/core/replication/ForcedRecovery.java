@@ -8,12 +8,15 @@ import dev.currant.core.spi.LossRecord;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One {@code FORCERECOVERY}. Each attempt takes a cutoff clock, catches up again on streams that
  * start after it, and proposes to exclude the other voters. Owned by the replica thread.
  */
 final class ForcedRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ForcedRecovery.class);
   private static final int MAX_RETRY_DELAY_MILLIS = 1_000;
 
   private final LocalReplica local;
@@ -21,6 +24,9 @@ final class ForcedRecovery {
   private final GroupCommit commit;
   private final LossAgreement agreement;
   private final long[] initialIncarnations;
+
+  /** One bit per voter that the operator cannot have meant as missing. */
+  private int requiredVoterMask;
 
   private long nextAttemptNanos = Times.DISTANT_PAST;
 
@@ -37,6 +43,12 @@ final class ForcedRecovery {
     this.commit = commit;
     this.agreement = agreement;
     this.initialIncarnations = local.incarnations.clone();
+    recordReachableVoters(local.getNowNanos());
+    // Without a write quorum, any silent voter can be one that the operator relies on.
+    if (Integer.bitCount(requiredVoterMask) < local.config.getWriteQuorumPeerCount()) {
+      LOGGER.warn("FORCERECOVERY gives up no voter; send it again once this node hears W-1 peers");
+      requiredVoterMask = (1 << local.config.replicaCount()) - 1;
+    }
   }
 
   /** The operator has not accepted the loss of a disk that became unproven after the command. */
@@ -54,6 +66,7 @@ final class ForcedRecovery {
 
   /** Returns whether the asked voters have agreed on this recovery's record. */
   boolean advanceAttempt(long nowNanos) {
+    recordReachableVoters(nowNanos);
     if (proposed && local.purgeBound.getState().loss().equals(record)) {
       return true;
     }
@@ -78,10 +91,14 @@ final class ForcedRecovery {
     return false;
   }
 
-  /** Entries are given up only of missing voters, and only if a write quorum remains. */
+  private void recordReachableVoters(long nowNanos) {
+    for (Peer peer : peers) {
+      requiredVoterMask |= peer.isReachable(nowNanos) ? 1 << peer.index : 0;
+    }
+  }
+
   private void prepareRecord(long nowNanos) {
     int unaskedVoterMask = 0;
-    boolean hearsUnaskedVoter = false;
     for (Peer peer : peers) {
       IncomingStream stream = peer.getIncoming();
       StreamIdentity identity = stream.getIdentity();
@@ -94,10 +111,8 @@ final class ForcedRecovery {
         }
       }
       unaskedVoterMask |= 1 << peer.index;
-      hearsUnaskedVoter |= peer.isReachable(nowNanos);
     }
-    int askedCount = local.config.replicaCount() - Integer.bitCount(unaskedVoterMask);
-    if (!hearsUnaskedVoter && askedCount >= local.config.writeQuorum()) {
+    if ((unaskedVoterMask & requiredVoterMask) == 0) {
       record =
           new LossRecord(
               local.purgeBound.getState().getNextLossSequence(),

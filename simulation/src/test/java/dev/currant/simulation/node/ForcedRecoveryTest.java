@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Voter 0 has lost its disk and is forced. The voters from W on are missing, and only they hold a
@@ -134,6 +135,28 @@ class ForcedRecoveryTest {
     assertThat(shard.getReplica(0).getState()).isEqualTo(ReplicaState.RECOVERING);
     assertVotersAgree();
     assertThat(shard.listHoldersAfterRecovery(LATER_KEY)).hasSize(3);
+  }
+
+  /** Here voter 2 is the one that the operator relies on, and voter 1 is missing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overrideExcludesOnlyAVoterThatWasMissingAtTheCommand(boolean isIsolated) {
+    loseWrite(3);
+    shard.restartWithDisk(0, new Disk(scenario.keyCount));
+    connectOnly();
+    shard.runFor(100);
+    shard.pauseCatchUp(0, 1000);
+    connectOnly(0, isIsolated ? 0 : 2);
+    shard.runFor(100);
+    forceRecovery(0, 0);
+
+    shard.killNode(2, 0);
+    connectOnly(0, 1);
+    shard.runFor(8000);
+
+    assertVotersAgree();
+    assertThat(shard.getNode(2).getDiscardCount()).isZero();
+    assertThat(shard.listHoldersAfterRecovery(LOST_KEY)).hasSize(3);
   }
 
   private void loseWrite(int voterCount) {
