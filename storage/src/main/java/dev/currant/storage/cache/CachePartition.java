@@ -5,6 +5,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore.HistoryUpdater;
 import dev.currant.protocol.Limits;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -184,17 +185,29 @@ final class CachePartition {
     uncachedKeys.beginImport(maxVersion);
   }
 
-  /** Evicts the rows of {@code slots} in steps, between which other writers proceed. */
-  void endImport(BitSet slots) {
-    for (RecordQueue queue : policy.getQueues()) {
-      for (long position = 0; position >= 0; ) {
-        synchronized (this) {
-          position = closed ? -1 : policy.evictSlots(queue, position, slots);
-        }
-      }
+  /** Evicts the rows of some slots in bounded steps, and then ends the import. */
+  final class SlotEviction {
+    private final BitSet slots;
+    private final ArrayDeque<RecordQueue> queues = new ArrayDeque<>(policy.getQueues());
+    private long position;
+
+    SlotEviction(BitSet slots) {
+      this.slots = slots;
     }
-    synchronized (this) {
-      uncachedKeys.endImport();
+
+    /** Returns true after the last step. */
+    boolean runStep() {
+      synchronized (CachePartition.this) {
+        position = closed ? -1 : policy.evictSlots(queues.element(), position, slots);
+        if (position < 0) {
+          position = 0;
+          queues.remove();
+        }
+        if (queues.isEmpty()) {
+          uncachedKeys.endImport();
+        }
+        return queues.isEmpty();
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.currant.core.spi.RowStore.HistoryUpdater;
 import dev.currant.protocol.KeyHash;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -135,8 +136,16 @@ public final class RowCache implements AutoCloseable {
 
   /** Evicts every row of the imported {@code slots}. */
   public void endImport(BitSet slots) {
+    ArrayDeque<CachePartition.SlotEviction> evictions = new ArrayDeque<>();
     for (CachePartition partition : partitions) {
-      partition.endImport(slots);
+      evictions.add(partition.new SlotEviction(slots));
+    }
+    // The partitions alternate, as in visitHotKeys, or the replica thread would starve.
+    while (!evictions.isEmpty()) {
+      CachePartition.SlotEviction eviction = evictions.remove();
+      if (!eviction.runStep()) {
+        evictions.add(eviction);
+      }
     }
   }
 
