@@ -161,9 +161,9 @@ public final class NodeStorage implements AutoCloseable {
     return rowStore;
   }
 
-  /** See {@link CachedRowStore#isWarmingCache}. Thread-safe. */
+  /** See {@link CachedRowStore#isWarmingAllSlots}. Thread-safe. */
   public boolean isWarmingCache(long maxAgeNanos) {
-    return rowStore.isWarmingCache(maxAgeNanos);
+    return rowStore.isWarmingAllSlots(maxAgeNanos);
   }
 
   /** Creates the prefetcher of one reader thread. */

@@ -43,6 +43,8 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   /** Refreshed in the background, because the query takes a mutex of RocksDB. */
   private volatile long estimatedRowCount;
 
+  private volatile boolean warmsAllSlots;
+
   /** The caller stops {@code threads} and closes {@code database}. */
   public CachedRowStore(
       RowDatabase database,
@@ -235,11 +237,13 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   }
 
   public void startWarmingCache() {
+    warmsAllSlots = true;
     warmer.startPass(0, RowCodec.END_POSITION);
   }
 
   /** As {@link #startWarmingCache()}, from the first of {@code slots} to the last. */
   public void startWarmingCache(BitSet slots) {
+    warmsAllSlots = warmsAllSlots && warmer.isWarming();
     warmer.startPass(
         RowCodec.getSlotPosition(slots.nextSetBit(0)), RowCodec.getSlotPosition(slots.length()));
   }
@@ -259,6 +263,11 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   /** Returns whether the cache is being filled, since less than {@code maxAgeNanos} ago. */
   public boolean isWarmingCache(long maxAgeNanos) {
     return warmer.isWarmingWithin(maxAgeNanos);
+  }
+
+  /** As {@link #isWarmingCache}, but false if the cache lacks only the rows of a move. */
+  public boolean isWarmingAllSlots(long maxAgeNanos) {
+    return isWarmingCache(maxAgeNanos) && warmsAllSlots;
   }
 
   public void describeStatus(Map<String, String> status) {
