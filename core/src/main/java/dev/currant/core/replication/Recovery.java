@@ -29,7 +29,8 @@ public final class Recovery {
   /** A cold process on a busy machine can fall seconds behind its packets, and fail every read. */
   private static final long MAX_PACKET_LAG_NANOS = 100 * MILLISECOND;
 
-  private static final long MAX_LAG_WAIT_NANOS = 10 * Times.SECOND;
+  private static final long MIN_LAG_FREE_NANOS = Times.SECOND;
+  private static final long MAX_LAG_WAIT_NANOS = 15 * Times.SECOND;
 
   private static final long NOT_CAUGHT_UP = Long.MAX_VALUE;
 
@@ -51,6 +52,7 @@ public final class Recovery {
   private long caughtUpClock = NOT_CAUGHT_UP;
   private volatile long votingStartClock;
   private long earliestServingNanos = Times.DISTANT_FUTURE;
+  private long lastLagNanos = Times.DISTANT_PAST;
   private long nextReportNanos;
 
   public Recovery(LocalReplica local, PeerSet peers, GroupCommit commit, Replicator replicator) {
@@ -161,9 +163,18 @@ public final class Recovery {
     // A session may have read, from the last incarnation, an entry that is now pending.
     if (local.getVisibleThrough() >= votingStartClock
         && nowNanos >= earliestServingNanos
-        && (arePacketsCurrent(nowNanos) || nowNanos - earliestServingNanos > MAX_LAG_WAIT_NANOS)) {
+        && checkPacketLag(nowNanos)) {
       local.setState(ReplicaState.SERVING);
     }
+  }
+
+  /** Returns whether to serve. After a lag, one current packet does not show that it has ended. */
+  private boolean checkPacketLag(long nowNanos) {
+    if (!arePacketsCurrent(nowNanos)) {
+      lastLagNanos = nowNanos;
+    }
+    return nowNanos - lastLagNanos > MIN_LAG_FREE_NANOS
+        || nowNanos - earliestServingNanos > MAX_LAG_WAIT_NANOS;
   }
 
   private boolean arePacketsCurrent(long nowNanos) {

@@ -23,6 +23,8 @@ class LaggingStartTest {
 
     shard.changeLinksTo(0, link -> link.extraDelayNanos = 0);
     shard.runFor(200);
+    assertThat(shard.getNode(0).isServing()).isFalse();
+    shard.runFor(1000);
 
     shard.awaitSuccess(shard.startRead(0, 0, Runnable::run));
   }
