@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,16 @@ import org.junit.jupiter.api.Test;
 /** A replica that cannot meet a deadline must say so while another can still take the request. */
 class AvailabilityTest {
   private final List<String> outcomes = new ArrayList<>();
+
+  @Test
+  void firstWriteSucceedsWithALongMaxHold() {
+    MemoryShard shard =
+        new MemoryShard(2, AckHold.ALWAYS, 5, 4 * Times.SECOND, new SplittableRandom(1));
+    shard.runUntilServing();
+    submitWrite(shard.hosts.getFirst(), 1);
+    shard.runUntil(() -> !outcomes.isEmpty());
+    assertThat(outcomes).containsExactly("OK");
+  }
 
   @Test
   void writesBehindTheFirstSlowFlushAreRefusedInTimeAndNeverAppear() {

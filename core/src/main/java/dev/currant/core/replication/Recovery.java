@@ -3,6 +3,7 @@ package dev.currant.core.replication;
 import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
@@ -41,6 +42,12 @@ public final class Recovery {
   private final LossAgreement lossAgreement;
   private final WallClockQuorum wallClocks;
 
+  /**
+   * No vote matures until {@code max_hold_ms} after the start. Earlier voting would make
+   * coordinators accept writes that then miss their deadline.
+   */
+  private final long earliestVotingNanos;
+
   /** By replica index: the synchronized stream of a peer whose disk may be old or empty. */
   private final @Nullable IncomingStream[] unprovenStreams;
 
@@ -62,6 +69,8 @@ public final class Recovery {
     this.replicator = replicator;
     this.lossAgreement = replicator.lossAgreement;
     this.wallClocks = new WallClockQuorum(local, peers);
+    this.earliestVotingNanos =
+        local.getNowNanos() + local.config.maxHoldNanos() - VoteHold.ORDER_HORIZON_NANOS;
     this.unprovenStreams = new IncomingStream[local.config.replicaCount()];
     this.nextReportNanos = local.getNowNanos() + REPORT_INTERVAL_NANOS;
   }
@@ -126,6 +135,7 @@ public final class Recovery {
     // Until the recovered rows are flushed, this disk still counts among the W-1 that may be lost.
     if (local.getState() == ReplicaState.RECOVERING
         && commit.isDurableThrough(caughtUpClock)
+        && nowNanos >= earliestVotingNanos
         && isIncarnationAccepted()) {
       startVoting(nowNanos);
     }
@@ -213,6 +223,9 @@ public final class Recovery {
     }
     if (!local.config.isReadReplica() && !holdsMovedRows() && holdsEveryCommittedEntry()) {
       return "the rows of slots that moved to this shard";
+    }
+    if (caughtUpClock != NOT_CAUGHT_UP && local.getNowNanos() < earliestVotingNanos) {
+      return "waiting until max_hold_ms has passed since the start";
     }
     return switch (local.getState()) {
       case RECOVERING ->
