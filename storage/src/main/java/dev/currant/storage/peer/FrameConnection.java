@@ -122,9 +122,11 @@ final class FrameConnection implements AutoCloseable {
   @Override
   public void close() {
     try {
-      // A TLS socket would otherwise wait for a blocked writer before it closes.
+      // A TLS socket would otherwise wait for a blocked writer, and read from a silent peer, before
+      // it closes.
       if (!socket.isClosed()) {
         socket.setSoLinger(true, 0);
+        socket.setSoTimeout(1);
       }
       socket.close();
     } catch (IOException error) {
