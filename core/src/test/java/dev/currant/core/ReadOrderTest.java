@@ -28,6 +28,20 @@ class ReadOrderTest {
   }
 
   @Test
+  void pendingEntryGatesReadsUntilItsRowIsInstalled() {
+    MemoryShard shard = new MemoryShard(3, AckHold.ALWAYS, 10, new SplittableRandom(1));
+    MemoryHost readerHost = shard.hosts.getLast();
+    shard.runUntilServing();
+    shard.runSteps(1000);
+    readerHost.rowInstallListener = () -> assertThat(readerHost.tryRead(KEY)).isNull();
+
+    shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runSteps(100);
+
+    assertThat(readerHost.tryRead(KEY).row.version).isPositive();
+  }
+
+  @Test
   void watermarkThatArrivesAfterTheRowWasReadDoesNotProveIt() {
     MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 2, new SplittableRandom(1));
     MemoryHost readerHost = shard.hosts.getLast();
