@@ -197,10 +197,13 @@ public final class Node implements AutoCloseable {
             .probeShard(shardIndex)
             .completeOnTimeout(Map.of(), DRAIN_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
             .join();
-    for (Topology.Node copy : config.getTopology().listMembers(shardIndex)) {
-      if (healthById.get(copy.id()) == NodeHealth.HEALTHY && !copy.equals(config.getNode())) {
-        redirector.startRedirects(copy.getAddress(copy.region()), System.nanoTime());
-        return true;
+    // A degraded copy still answers, whereas this node's port is about to close.
+    for (NodeHealth health : List.of(NodeHealth.HEALTHY, NodeHealth.DEGRADED)) {
+      for (Topology.Node copy : config.getTopology().listMembers(shardIndex)) {
+        if (healthById.get(copy.id()) == health && !copy.equals(config.getNode())) {
+          redirector.startRedirects(copy.getAddress(copy.region()), System.nanoTime());
+          return true;
+        }
       }
     }
     return false;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +55,18 @@ final class ShutdownTest {
       startRedirects();
       assertThat(client.getText("GET", key)).isEqualTo("0");
       assertThat(batchClient.getList("MGET", key, foreignKey)).containsExactly("0", null);
+    }
+  }
+
+  @Test
+  void redirectsToADegradedCopyIfNoneIsHealthy() throws Exception {
+    CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
+    cluster.getNode("a0-r1").getSupervisor().getReplicaThread().execute(pauseEnd::join);
+    try (TestClient otherClient = cluster.connectTo("a0-r1")) {
+      waitUntil("a0-r1 is degraded", () -> otherClient.getText("HEALTH").contains("DEGRADED"));
+      startRedirects();
+    } finally {
+      pauseEnd.complete(null);
     }
   }
 
