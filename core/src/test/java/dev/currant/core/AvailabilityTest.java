@@ -34,7 +34,7 @@ class AvailabilityTest {
     submitWrite(host, 1);
     shard.runSteps(20);
     submitWrite(host, 2);
-    shard.runSteps(530);
+    shard.runSteps(430);
     assertThat(outcomes).containsExactly("UNAVAILABLE");
 
     host.diskStalled = false;

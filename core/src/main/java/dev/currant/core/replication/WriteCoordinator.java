@@ -41,6 +41,9 @@ public final class WriteCoordinator {
   private static final long MAX_FLUSH_AGE_NANOS = 500 * MILLISECOND;
   private static final String STALLED_DISK_MESSAGE = "the disk is stalled";
 
+  /** A second flush of this length and a round trip just fit into the default deadline. */
+  private static final long FAILOVER_FLUSH_AGE_NANOS = 400 * MILLISECOND;
+
   /** A peer's watermark clock stands still during a flush. A longer lag shows a slow disk. */
   private static final long MAX_HEALTHY_FLUSH_NANOS = 100 * MILLISECOND;
 
@@ -139,7 +142,7 @@ public final class WriteCoordinator {
   /** Admits and stamps the writes that are ready, and returns when to call it again. */
   public long pollWrites(long nowNanos) {
     // All of them, since a sender cannot repeat a write once a later one of its key is accepted.
-    if (commit.getFlushAgeNanos(nowNanos) > MAX_FLUSH_AGE_NANOS
+    if (commit.getFlushAgeNanos(nowNanos) > FAILOVER_FLUSH_AGE_NANOS
         && peers.countPeers(peer -> hasHealthyDisk(peer, nowNanos)) >= local.config.writeQuorum()) {
       refuseQueuedWrites(STALLED_DISK_MESSAGE);
     }
