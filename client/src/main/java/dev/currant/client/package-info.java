@@ -21,8 +21,9 @@
  *   <li>The node replies {@code BUSY}: Hedged if the budget allows; otherwise {@code BUSY}. Writes:
  *       {@code BUSY}.
  *   <li>The node has not yet read 1 MiB of requests (more at a distance): Wait in the client, and
- *       get {@code BUSY} after a quarter of their deadline. New calls get {@code BUSY} at once
- *       while the wait exceeds a sixteenth of theirs. Writes: The same.
+ *       get {@code BUSY} after a quarter of their deadline. After a second of such refusals, new
+ *       calls get {@code BUSY} at once while the wait exceeds a sixteenth of theirs. Writes: The
+ *       same.
  *   <li>The node answers probes, but a read takes longer than the nearest other replica's round
  *       trip plus 10 ms: Hedged if the budget allows. Writes: Wait.
  * </ul>
