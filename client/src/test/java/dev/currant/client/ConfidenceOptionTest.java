@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class ConfidenceOptionTest {
   @ParameterizedTest
-  @CsvSource({"1e-70, 0.000000001", "0, 0", "0.99, 0.99", "1, 1"})
+  @CsvSource({"1e-70, 0.000000001", "0, 0.0", "0.99, 0.99", "1, 1.0"})
   void confidenceIsRoundedUpToNineDecimals(double confidence, String expectedText)
       throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {

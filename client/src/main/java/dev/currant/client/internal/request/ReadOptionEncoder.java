@@ -41,13 +41,11 @@ public final class ReadOptionEncoder {
     int index = Math.floorMod(Double.hashCode(confidence), CACHE_SIZE);
     if (confidences[index] != confidence) {
       confidences[index] = confidence;
+      BigDecimal decimal = BigDecimal.valueOf(confidence);
+      int decimalCount = Math.min(decimal.scale(), CONFIDENCE_DECIMAL_COUNT);
       encodedConfidences[index] =
           RespWriter.encodeArguments(
-              "CONFIDENCE",
-              BigDecimal.valueOf(confidence)
-                  .setScale(CONFIDENCE_DECIMAL_COUNT, RoundingMode.CEILING)
-                  .stripTrailingZeros()
-                  .toPlainString());
+              "CONFIDENCE", decimal.setScale(decimalCount, RoundingMode.CEILING).toPlainString());
     }
     return encodedConfidences[index];
   }
