@@ -18,6 +18,7 @@ import dev.currant.storage.peer.ReplicaAccess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,6 +103,12 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
       for (Path path : paths.toList()) {
         Files.copy(path, target.resolve(source.relativize(path)));
       }
+    } catch (NoSuchFileException exception) {
+      // A running node has deleted a file since the listing.
+      if (Files.notExists(source)) {
+        throw exception;
+      }
+      copyDirectory(source, target);
     }
   }
 
