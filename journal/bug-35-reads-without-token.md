@@ -24,13 +24,14 @@ Reads with a token, and so all of the Java client's, never wait for this.
 | Fence only the first read of a connection | A pool's connections are already open. |
 | Wait until every copy reports the row | A dead copy would block reads. |
 
-The model tester of the fix found four faults in it, and the simulation two more (bugs 181 and 182):
+The model tester of the fix found five faults in it, and the simulation two more (bugs 181 and 182):
 
 | Fault | Fix |
 | --- | --- |
 | A value that grew during the wait was copied before it was charged. One `MGET` exhausted the heap. | Charge it first. |
 | Reads of one row ended out of order, so a pipeline fetched large values one per hold: 300 took 28 s. | Keep the order. |
 | A backfilled row, with its low version, delayed every read of its slot. | Also keep the highest recent version. |
+| A pipelined read took the unsettled row of an earlier read with a token. | It starts after that read. |
 | A scan waited for an entry that a stalled disk kept from committing. | Check scans again at later watermarks, as reads of keys are. |
 
 ## What remains

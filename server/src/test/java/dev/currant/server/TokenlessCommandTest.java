@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,30 @@ final class TokenlessCommandTest {
             reader.readReply();
             return requestBytes >= 4 << 20;
           });
+    }
+  }
+
+  @Test
+  void readDoesNotTakeANewRowFromAnEarlierReadWithAToken() throws Exception {
+    String key = cluster.findKey("shared", 0);
+    try (TestClient writer = cluster.connectTo("a0");
+        TestClient reader = cluster.connectTo("c0")) {
+      String token = (String) reader.getList("CGET", key, "DEADLINE", "20000").getLast();
+      CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
+      cluster.getNode("c0").getSupervisor().getReplicaThread().execute(pauseEnd::join);
+      long resumeNanos;
+      try {
+        reader.sendCommand("CGET", key, "QUORUM", "SESSION", token, "DEADLINE", "20000");
+        reader.sendCommand("CGET", key, "DEADLINE", "20000");
+        reader.runCommand("TAG", "1", "ECHO", "executed");
+        writer.getList("CSET", key, "new", "DEADLINE", "20000");
+      } finally {
+        resumeNanos = System.nanoTime();
+        pauseEnd.complete(null);
+      }
+
+      assertThat(TestClient.castList(reader.readReplies(2).getLast())).startsWith("new");
+      assertThat(Duration.ofNanos(System.nanoTime() - resumeNanos)).isGreaterThan(HOLD);
     }
   }
 

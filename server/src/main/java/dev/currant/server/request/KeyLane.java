@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A read waits for earlier writes, and a write for earlier reads.
  *   <li>Consecutive reads run together; each takes the newest version among it and its
- *       predecessors. So a read of the value waits for one of only its length.
+ *       predecessors. So a read of the value waits for one of only its length, and one without a
+ *       token for one whose row may be unsettled.
  *   <li>Consecutive writes run together if the local replica coordinates all of them, since it
  *       stamps them in order. Otherwise they run one at a time, and of a waiting run of writes that
  *       report no version, only the last is executed.
@@ -107,7 +108,10 @@ final class KeyLane {
 
   private boolean canOverlap(Operation previous, Operation next) {
     if (!next.write) {
-      return !previous.write && (previous.request.needsValues() || !next.request.needsValues());
+      return !previous.write
+          && (previous.request.needsValues() || !next.request.needsValues())
+          && (previous.request.settings.options.tokenless
+              || !next.request.settings.options.tokenless);
     }
     return dispatcher.isCoordinating(previous);
   }
