@@ -6,7 +6,7 @@
 
 **Cause.** The check used only `PING`, which an isolated node answers.
 
-**Fix.** It also fails if a node does not hear every voter of its shard, and names that node. One cut link is enough, since stopping the third voter then ends all writes.
+**Fix.** It also fails if a node does not hear every voter of its shard, and names that node. One cut link is enough, since stopping the third voter then ends all writes. The model tester of the fix showed the same with a hung disk, so it also fails on `INFO`'s `disk_stalled`.
 
 **Test.** `OperationsEndToEndTest.isolatedNodeIsHealthyButNotReady`.
 

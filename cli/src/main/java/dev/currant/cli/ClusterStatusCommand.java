@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -63,35 +64,39 @@ final class ClusterStatusCommand implements Callable<Integer> {
     PrintWriter output = command.commandLine().getOut();
     List<NodeStatus> statuses = shouldWatch ? watchStatus(output) : printStatus(output);
     boolean areAllServing = statuses.stream().allMatch(node -> node.state() == NodeState.SERVING);
-    List<String> cutNodeIds =
-        statuses.stream()
-            .filter(ClusterStatusCommand::hasUnreachablePeer)
-            .map(NodeStatus::nodeId)
-            .toList();
-    if (areAllServing && !cutNodeIds.isEmpty()) {
-      output.println(
-          "These nodes do not hear a voter of their shard: " + String.join(", ", cutNodeIds));
+    boolean hasFault = hasUnlistedNodes || !areAllServing;
+    hasFault |=
+        areAllServing
+            && reportNodes(
+                output,
+                "do not hear a voter of their shard",
+                listNodes(statuses, ClusterStatusCommand::hasUnreachablePeer));
+    hasFault |=
+        reportNodes(
+            output, "lack rows of slots that moved to their shard", listIncompleteNodes(statuses));
+    hasFault |=
+        reportNodes(
+            output,
+            "have a stalled disk",
+            listNodes(statuses, status -> "1".equals(status.info().get("disk_stalled"))));
+    return shouldCheck && hasFault ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  /** Returns whether {@code nodeIds} has any node. */
+  private static boolean reportNodes(PrintWriter output, String fault, List<String> nodeIds) {
+    if (!nodeIds.isEmpty()) {
+      output.println("These nodes " + fault + ": " + String.join(", ", nodeIds));
     }
-    List<String> incompleteNodeIds = listIncompleteNodes(statuses);
-    if (!incompleteNodeIds.isEmpty()) {
-      output.println(
-          "These nodes lack rows of slots that moved to their shard: "
-              + String.join(", ", incompleteNodeIds));
-    }
-    return shouldCheck
-            && (hasUnlistedNodes
-                || !areAllServing
-                || !cutNodeIds.isEmpty()
-                || !incompleteNodeIds.isEmpty())
-        ? ExitCode.SOFTWARE
-        : ExitCode.OK;
+    return !nodeIds.isEmpty();
+  }
+
+  private static List<String> listNodes(List<NodeStatus> statuses, Predicate<NodeStatus> filter) {
+    return statuses.stream().filter(filter).map(NodeStatus::nodeId).toList();
   }
 
   static List<String> listIncompleteNodes(List<NodeStatus> statuses) {
-    return statuses.stream()
-        .filter(status -> !status.info().getOrDefault("move_incomplete_slots", "0").equals("0"))
-        .map(NodeStatus::nodeId)
-        .toList();
+    return listNodes(
+        statuses, status -> !status.info().getOrDefault("move_incomplete_slots", "0").equals("0"));
   }
 
   private static boolean hasUnreachablePeer(NodeStatus status) {

@@ -8,6 +8,19 @@ import org.junit.jupiter.api.Test;
 
 class SlowDiskTest {
   @Test
+  void statusShowsAStalledDiskWithoutAnyWrite() {
+    MemoryShard idleShard = new MemoryShard(2, AckHold.ALWAYS, 20, new SplittableRandom(1));
+    idleShard.runUntilServing();
+
+    idleShard.hosts.getLast().diskStalled = true;
+    idleShard.runSteps(3000);
+
+    assertThat(idleShard.hosts)
+        .map(host -> host.replica.describeStatus().get("disk_stalled"))
+        .containsExactly("0", "0", "1");
+  }
+
+  @Test
   void diskIsSlowDuringALongFlushAndShortlyAfterIt() {
     MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 5, new SplittableRandom(1));
     shard.runUntilServing();

@@ -123,7 +123,7 @@ public final class GroupCommit {
   }
 
   /** Returns for how long the batch in flight has been waiting for the disk. */
-  long getFlushAgeNanos(long nowNanos) {
+  public long getFlushAgeNanos(long nowNanos) {
     return inFlightClock == 0 ? 0 : nowNanos - lastSubmitNanos;
   }
 
