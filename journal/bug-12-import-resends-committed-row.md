@@ -55,6 +55,7 @@ this way passed 600 seeds.
 
 **Tests.** `ConditionalWriteTest`, `ImporterTest.resendKeepsWriteThatFollowsTheReadOfItsKey` and `MigrationEndToEndTest.conditionalWriteReplacesNoVersionAboveItsMaximum`. The script now loses 0 of 26,000 writes.
 With writers at every voter, none was lost either: of 29,820 beside an import on two shards, 28,170 beside a `delete` whose node was killed, and 13,830 beside a backfill with read replicas and cuts of 0.6 s.
+Nor was any with a pause of 4 s, a reshard, two regions, or five regions and a killed voter.
 
 **Cost.** A new option and a method of `BulkWriter`; the new tool cannot resend to older nodes. Resends go singly, take a second longer and need a second quorum read, but no longer wait for each other.
 Settling 60,000 rows took 13 to 14 s after the wait of 20 s, on a shared machine.
