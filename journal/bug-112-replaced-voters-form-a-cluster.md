@@ -10,10 +10,12 @@
 
 That file lies on the data disk. A host that loses the disk, as with a cloud's instance storage, keeps its secrets, so a second copy lies beside the cluster secret, in `.started/`. The systemd unit makes that one directory writable; it was checked with `systemd-analyze verify`, and not run.
 
-**What remains has no fix.** Hosts that are installed again from the original `conf/`, or could write neither copy, have exactly the files and reachable peers of their first start, at which they must serve.
+A model tester showed that one voter without a record still released the others, by opening its empty directory. A peer now counts only once it has data.
+
+**What remains has no fix.** It takes all voters of a shard. Hosts that are installed again from the original `conf/`, or could write neither copy, have exactly the files and reachable peers of their first start, at which they must serve.
 A separate command that creates a cluster, or an age limit on the generated files, would tell the two apart, but would break deployments that follow the released docs.
 The successors could also keep calling the former addresses, but that races with the start, and those may be other people's by then.
 
 **Test.** `MissedMoveTest.votersThatHaveRunBeforeDoNotFormAnEmptyShard`. `reproductions/erased_voters_form_second_cluster.py` shows the remainder.
 
-**Cost.** To reset a shard on purpose, one voter's two copies must be deleted too.
+**Cost.** To reset a shard on purpose, every voter's two copies must be deleted too.

@@ -89,7 +89,14 @@ final class MissedMoveTest {
     assertThat(directory.resolve("b0/identity")).doesNotExist();
     cluster.stopNode("a0");
     Files.delete(directory.resolve(".a0.started"));
-    startServingNode("a0");
+    cluster.startNode("a0");
+    waitUntil("a0 opens its directory", () -> getText("a0", "PING").matches("PONG|.*caught up.*"));
+    // Covers several of b0's exchanges with a0, which has no data either.
+    Thread.sleep(1500);
+    assertThat(directory.resolve("b0/identity")).doesNotExist();
+    cluster.stopNode("b0");
+    Files.delete(directory.resolve(".started/b0"));
+    startServingNode("b0");
   }
 
   @Test

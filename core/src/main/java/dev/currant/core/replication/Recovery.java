@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /** Decides when a starting replica may vote, and then answer. Owned by the replica thread. */
 public final class Recovery {
+  /** Part of {@link #describeWait} while the disk covers none of the shard's history. */
+  public static final String NO_DATA_DETAIL = "; it has no data yet";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
   private static final long REPORT_INTERVAL_NANOS = 10 * Times.SECOND;
 
@@ -208,8 +211,9 @@ public final class Recovery {
       return describeProgress() + "; FORCERECOVERY waits for every asked voter to accept it";
     }
     return describeProgress()
+        + (local.getVisibleThrough() == 0 && !local.config.isReadReplica() ? NO_DATA_DETAIL : "")
         + (forcedRecovery != null && caughtUpClock == NOT_CAUGHT_UP
-            ? "; FORCERECOVERY waits for a write quorum that hears no other voter"
+            ? "; FORCERECOVERY waits for a write quorum that hears no other voter, and must be sent again if that quorum has changed"
             : "");
   }
 

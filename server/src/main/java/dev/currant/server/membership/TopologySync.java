@@ -1,5 +1,6 @@
 package dev.currant.server.membership;
 
+import dev.currant.core.replication.Recovery;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
@@ -104,7 +105,7 @@ public final class TopologySync implements AutoCloseable {
               exchangeWithVoters(shardIndex)
                   .anyMatch(
                       state -> state == TargetState.RECOVERING || state == TargetState.SERVING),
-          "a voter that has kept its data, since this node has run before; to start the shard empty, delete %s and restart"
+          "a voter that has kept its data, since this node has run before; to start the shard empty, delete %s and the other voters' records, and restart"
               .formatted(startRecord.files));
     }
     // Shard 0 is never removed.
@@ -209,7 +210,8 @@ public final class TopologySync implements AutoCloseable {
       if (health.startsWith("+")) {
         return TargetState.SERVING;
       }
-      return health.startsWith("-LOADING") && !health.contains(NEW_DIRECTORY)
+      return health.startsWith("-LOADING catching up: ")
+              && !health.contains(Recovery.NO_DATA_DETAIL)
           ? TargetState.RECOVERING
           : TargetState.UNCONFIRMED;
     } catch (IOException | RuntimeException exception) {
