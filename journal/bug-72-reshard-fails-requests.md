@@ -1,8 +1,8 @@
-# Bug 72: requests fail during a reshard (four causes fixed; open)
+# Bug 72: requests fail during a reshard
 
 **Found by** the project's own runs. **How it showed.** On 32 idle cores, `scenarios/reshard.yaml` failed 0.16% of its requests, and 55,953 items before the first move. Every figure below is one run.
 
-## Fixed
+## Causes and fixes
 
 **1. The client refused calls after a stall of about 170 ms.** With data in tmpfs, every failure was its own `BUSY`, for a node that "reads requests more slowly than they arrive". Often the node had read them all.
 The send window opened only on probe replies, and those waited up to 460 ms behind other replies in a cold client's socket. New calls were then refused after 62 ms of backlog.
@@ -23,9 +23,11 @@ The partitions now alternate, and such stalls fell from 36 to 2. [An earlier tri
 
 **Cost.** By reasoning: overload is refused up to a second later, and a client that is itself saturated answers more slowly. Without `sync_file_range`, as on ZFS, RocksDB calls `fdatasync` for each MiB.
 
-## Open
+## Result
 
-The last full run, with fixes 1 and 2, failed 0.24%, and none before the first move.
+With all four, the unchanged scenario with seed 1 on 32 idle cores **failed no request**, in the warm-up or afterwards, and no write took a second. It still misses one latency limit: read p99 was 17 ms for the sale in the worst window, against 10.
+
+With fewer cores, requests still fail:
 
 - **A new shard's nodes get their first load at the handoff:** all reads, and half a second of waiting writes. On 12 cores that move failed 10,218 items, and the move back none. The handoff itself took 0.5 s.
   Stack samples show busy threads in no one place, beside the JIT compilers. The lag starts quorum reads, which add to it.
