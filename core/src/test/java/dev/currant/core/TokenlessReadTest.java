@@ -7,7 +7,7 @@ import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
-import dev.currant.core.hold.RecentInstalls;
+import dev.currant.core.peer.RecentInstalls;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;

@@ -1,8 +1,8 @@
 package dev.currant.core.gate;
 
 import dev.currant.core.api.ReplicaState;
-import dev.currant.core.hold.RecentInstalls;
 import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.RecentInstalls;
 import dev.currant.protocol.ErrorCode;
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -2,7 +2,6 @@ package dev.currant.core.peer;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaState;
-import dev.currant.core.hold.RecentInstalls;
 import dev.currant.core.lease.LeaseGrantor;
 import dev.currant.core.move.LocalSlots;
 import dev.currant.core.move.MoveEnvironment;

@@ -1,4 +1,4 @@
-package dev.currant.core.hold;
+package dev.currant.core.peer;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.spi.Payload;
@@ -82,7 +82,7 @@ public final class RecentInstalls {
     return installNanos + settleDelayNanos;
   }
 
-  void recordOwnHold(long holdNanos, long nowNanos) {
+  public void recordOwnHold(long holdNanos, long nowNanos) {
     ownHold.addSample(holdNanos, nowNanos);
     receiveReport(new HoldReport(holdNanos, holdNanos), nowNanos);
   }
