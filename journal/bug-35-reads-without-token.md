@@ -47,7 +47,7 @@ The model tester of the fix found five faults in it, and the simulation two more
 
 ## Cost
 
-**Large for stock clients that read hot keys.** In the script, whose key is written constantly, a read took 54 ms on average instead of 0.26: 296 reads in 16 s instead of 60,576. That misses the brief's 10 ms for a flash sale read with plain `GET`.
+**Large for stock clients that read hot keys.** The median `GET` of a constantly written key takes 52 ms instead of 0.12 ([method](cost-of-fixes.md)). That misses the brief's 10 ms for a flash sale read with plain `GET`.
 A read of a key that was not written within the last hold does not wait, unless its slot is written constantly and the key was written since that began. A hot value of over 1 KiB waits twice, and a `GET` behind an `EXISTS` of its key waits for that first. With one voter dead and another's disk stalled, such reads fail for keys with an unconfirmed write.
 `hold_tokenless_reads=false` restores the former latency, and the bug.
 

@@ -15,3 +15,17 @@ benchmarks/import.sh /dev/shm/import 14000 5000000
 | Import, 1,000 rows/s | 437, 497, 492 | 384, 384, 410 |
 
 The import's median is 22% lower. It now hashes its input ([bug 20](bug-20-checkpoint-of-changed-file.md)), but no profile assigns the loss to a fix. Write latency was not recorded.
+
+## With the hold of reads without a token
+
+9bc03b84 and 9eda1e1b ran in the same way. For the last three rows, 16 connections wrote one key at a0 of a default local cluster, while one connection read at c0 for 3 s, one request at a time.
+
+| | 9bc03b84 | 9eda1e1b |
+| --- | --- | --- |
+| Read p99 of `standard` in the worst region, ms | 1.91, 1.93, 1.98 | 1.96, 2.06, 2.03 |
+| Import, 1,000 rows/s | 462, 499, 500 | 391, 404, 382 |
+| `GET` of that key, p99 in ms | 0.43, 0.54, 0.61 | **55.5, 56.2, 55.3** |
+| `GET` of another key | 0.44, 0.57, 0.53 | 0.39, 0.48, 0.77 |
+| `CGET` of that key with `SESSION` | 0.48, 0.52, 0.50 | 0.39, 0.50, 0.59 |
+
+Each whole run took 13 to 20 s longer, of which the import explains 2 to 3. The rest was not traced. Two runs of the new build also had brief failovers, with no failed request.

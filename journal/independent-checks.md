@@ -25,9 +25,26 @@ Each had 25 to 30 minutes on a busy machine. Every group had a find, and most of
 | Java client | 2's fix kept a slot blocked; 64's can be slow | 21, 25, 34, 54 to 56 |
 | RESP | 59's fix deadlocked; 6's missed a `QUIT` | 33, 49, 65, 67, 114, 115 |
 
-**No tester has run the fixes of these finds.** Their scripts pass, except for the valid rows of 39 and the slow case of 64.
-
 Data directories of 72d2396 and 9bc03b84 opened whole, including those that 9bc03b84 had left stuck by 42, 43, 44 and 46.
+
+## Testers of 9c863e47
+
+The load average was 70 to 170, so none of them judged availability or latency.
+
+| Area | Found | Tried without a find |
+| --- | --- | --- |
+| Recorded histories | 136, 139, 156 | Eleven runs with 2, 3 and 5 regions, clock and disk faults: 5.9 million reads and 842,000 writes. Four stale plain reads followed a suspend (10), and one `UNKNOWN` write won after all voters were suspended (118). 1,621 unusual keys. |
+| Clients | 133 to 135, 137, 140 | Eight runs with 8.1 million reads, near caches, scans, the feed, an upgrade, and the Java clients of both releases. 100,000 RESP commands. |
+| Operator's tools | 151, 191 to 196 | Upgrades from both releases, with their tokens, cursors and backups. Backup and restore on full disks. Own certificates, and files saved on Windows. |
+| Follow-up fixes of 2, 6, 31, 59, 118, 121, 122, 126, 127 | 59's fix starved; 118 at 2 of 3; 138 | Their scripts pass. 2, 121, 122, 126 and 127 got nothing more. |
+
+## Testers of the next fixes
+
+| Group | Found | Held | Not run |
+| --- | --- | --- | --- |
+| Import: 12, 17, 38, 39, 141, 142 | Faults in the fixes of 17 and 39 | 41,935 writes that raced with resends under faults | Resends beside purges or clock faults; the two follow-up fixes |
+| Reads: 35, 59, 64, 75, 132 to 137 | Five faults in 35's fix, one in 132's | 575,000 operations without a token; 2,175 feed passes across nodes | 35 with clock faults or `ack_hold=off` |
+| Recovery: 61, 112, 117, 139, 151, 155, 156 | 117's fix could set the serving voter's disk aside; 112 was wider; 157 | Eight forced recoveries under load | 47, 152 to 154 |
 
 ## Runs by the developers on the merged code
 
@@ -55,14 +72,14 @@ Testers compared the changed tests with their earlier forms by reading. These we
 
 ## Untried leads
 
-All come from reading.
+All come from reading, unless a run is named. [Storage](storage-leads.md) and [import](bug-import-leads.md) have the results of those that were tried.
 
-- **Forced recovery.** Two with one sequence number, whose records merge to the lower cutoff. One while the missing voter still serves with the third. A survivor with an incomplete copy of moved slots may never serve them. A second one after a lost move.
-- **Topology.** Two topologies can share a version after a replacement during a move. A wiped voter of shard 0 forgets its ballot. With two regions, a wiped voter of another shard needs both voters of shard 0. A node on another cluster's directory may overwrite its `members.json`. One node with an old topology hides added nodes from `status --check`.
-- **Purging.** Moves that recur within the retention keep a shard from removing tombstones.
-- **Clocks.** Two successive suspends of equal length. Clock faults at five regions, at read replicas or in moves. Stopped client clocks. An import's version bound under clock faults or old routes.
-- **Reads.** `DBSIZE` at a read replica, or a failed TLS handshake, may bypass the handback fence. A batch that fails at the reply limit may renew the error budget; a wipe may spend a share twice. The feed at a read replica after a snapshot import.
-- **Writes.** A reset forwarding link, whose earlier write arrives late. `KeyHash` collides for short keys with leading NUL bytes, and anti-entropy compares only hashes.
-- **Connections.** A reply that waits for the window of forwarded values has no timer. Waiting for a derived future on every thread of `callbackExecutor` still deadlocks (54).
-- **Storage.** With a heap under 512 MiB, an intact log may be quarantined after a kill. Overwrites on a disk where no compaction fits. A full disk in a restore or a move.
-- **Import.** Under `key,value,,note`, a tester saw `j,hello, world,` store `hello` with only a warning. A `--restart` that is killed in its wait leaves the old checkpoint.
+- **Purging.** Restarts of all voters that recur within the retention may stop all purges. If a move's destination leads by more than the retention, cursors expire at the handoff. `CHANGES` reports the applied purge bound, and reads the committed one.
+- **Clocks.** Two successive suspends of equal length. At 2 of 2, a peer's suspend just after the stamp may hide the step that 118's fix needs. A suspended voter may miss a takeover, since `HandbackFence` uses its clock.
+- **Reads.** `DBSIZE` at a read replica, or a failed TLS handshake, may bypass the handback fence. A batch that fails at the reply limit may renew the error budget; a wipe may spend a share twice. Rows from a snapshot bypass `RecentInstalls`.
+- **Writes.** A reset forwarding link, whose earlier write arrives late. `KeyHash` collides for short keys with leading NUL bytes, which the near cache's session check was not tried with. No run gave anti-entropy a difference to repair.
+- **Connections.** From 16 forwarded `CHANGES` at once may give other clients `BUSY`. A listener that throws in `BulkWriter.close()` leaves other rows unreported.
+- **Moves.** A destination that restarts in a copy may need twice the space. A nearly full source may never free the moved rows. `replace-node` and `reshard` copy `metrics_host` to the new node.
+- **Seen once.** Catch-ups timed out at both donors for 10 s. A cursor expired at a retention of 40 s, at an unknown age. Overwrites failed on disks of 360 MiB that held 200 MB, with one voter stopped. Read p99 rose from 16 to 49 ms while an import resent rows.
+
+One lead was not reproduced: under `ack_hold=off`, far reads of hot keys took at most 84 ms. Only a pipeline that alternated `GET` and `SET` of the same keys queued for 8 s, as documented.
