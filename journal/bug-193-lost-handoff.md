@@ -22,4 +22,4 @@
 
 **Tests.** `MissedMoveTest.sourceThatLostItsHandoffDoesNotServeTheSlots` and `forcedRecoveryEndsAMoveWhoseDestinationLostTheReleasedRows`.
 
-**Cost** (reasoned). One byte in a move's status. With a destination voter down, the moving keys fail from such a recovery until the move ends. A member that restarts during a move cannot date an older record, so it alone is fenced too; a read replica then forwards those keys until the move ends.
+**Cost** (reasoned). One byte in a move's status. With a destination voter down, the moving keys fail from such a recovery until the move ends. A read replica of the source forwards them until then. A [record from before the move](bug-198-old-loss-record-fences-move.md) has no such cost.

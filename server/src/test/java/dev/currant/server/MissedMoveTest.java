@@ -465,6 +465,30 @@ final class MissedMoveTest {
   }
 
   @Test
+  void lossBeforeAMoveDoesNotFenceARestartedSourceVoter() throws Exception {
+    startCluster(THREE_REGIONS);
+    cluster.stopNode("a1");
+    replacePeers(1);
+    cluster.waitUntilWritable("b1.v2");
+    cluster.waitUntilWritable("c1.v2");
+    runRequest("a1", "CSET", KEY, "value");
+    List.of("a0", "b0", "c0").forEach(cluster::stopNode);
+    BitSet slots = Topology.SlotRange.buildSlotSet(cluster.getTopology().shards().get(1).slots());
+    applyStep(2, List.of(new SlotMove(1, 1, 0, slots)), "a1", "b1.v2", "c1.v2");
+    waitUntil(
+        "the move begins",
+        () ->
+            cluster.getNode("c1.v2").getSupervisor().getInstance().getSlotAccess().getMoveEpoch()
+                == 1);
+    runRequest("c1.v2", "CSET", KEY, "value", "LOCAL");
+    cluster.stopNode("c1.v2");
+    startServingNode("c1.v2");
+
+    assertThat(getText("c1.v2", "CGET", KEY, "LOCAL")).doesNotContain("has no copy");
+    assertThat(readLocalValue("c1.v2")).isEqualTo("value");
+  }
+
+  @Test
   void slotsMoveBetweenShardsWithDifferentWriteQuorums() throws Exception {
     cluster = new TestCluster(directory, THREE_REGIONS, 2, settings);
     for (Topology.Node node : cluster.getTopology().nodes()) {

@@ -47,6 +47,10 @@ final class SourceFence {
         setFencedMove(outgoingMove);
       }
     }
+    if (fencedMove != null
+        && local.slots.getView().known.hasBegunAfterLoss(fencedMove.epoch(), lossSequence)) {
+      setFencedMove(null);
+    }
   }
 
   void recordStatus(MoveMessage.DestinationStatus status) {
@@ -56,6 +60,11 @@ final class SourceFence {
         setFencedMove(null);
       }
     }
+  }
+
+  /** Returns the sequence of the last loss if that needs no fence, or 0. */
+  int getClearedLossSequence() {
+    return isActive() ? 0 : lossSequence;
   }
 
   boolean isActive() {

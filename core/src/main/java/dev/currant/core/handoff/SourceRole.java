@@ -99,7 +99,7 @@ final class SourceRole implements MoveRole {
 
   private @Nullable ControlValue findStep(long nowNanos) {
     if (state.getEpoch() < move.epoch()) {
-      return writer.requireBallot(state.beginAttempt(move, 1), nowNanos);
+      return writer.requireBallot(state.beginMove(move, fence.getClearedLossSequence()), nowNanos);
     }
     if (fence.isActive()
         && destination.isReadable()

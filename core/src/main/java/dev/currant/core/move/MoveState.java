@@ -13,7 +13,8 @@ import java.util.List;
  *
  * @param attempt counts from 1
  * @param ballot that of a proposal, else 0
- * @param handoffClock see {@link SlotOwnership}; 0 until a proposal to commit
+ * @param handoffClock see {@link SlotOwnership}; before a proposal, 0 or the sequence from {@link
+ *     #beginMove}
  * @param fenceClock by this clock, every earlier owner of this shard's slots had committed its
  *     release, or its last write while it still answers
  */
@@ -69,6 +70,17 @@ public record MoveState(
 
   public MoveState beginAttempt(SlotMove nextMove, int nextAttempt) {
     return new MoveState(nextMove, nextAttempt, MovePhase.COPYING, 0, 0, fenceClock, ownership);
+  }
+
+  /** Begins the first attempt. The loss with {@code lossSequence} lost no commit of the move. */
+  public MoveState beginMove(SlotMove nextMove, int lossSequence) {
+    return new MoveState(nextMove, 1, MovePhase.COPYING, 0, lossSequence, fenceClock, ownership);
+  }
+
+  public boolean hasBegunAfterLoss(int epoch, int lossSequence) {
+    return getEpoch() == epoch
+        && phase.isBetween(MovePhase.COPYING, MovePhase.CLOSED)
+        && handoffClock == lossSequence;
   }
 
   public MoveState enterPhase(MovePhase nextPhase) {
