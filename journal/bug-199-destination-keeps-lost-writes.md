@@ -7,3 +7,5 @@
 **Cause,** from reading. `SourceCopy` never learns of the source's `LossRecord`, and a second snapshot is imported on top of the first.
 
 **No fix has been tried.** A member must delete its unfinished copy whenever it starts again, and when its donor's loss sequence changes. That sequence must travel with the rows, since read replicas get no status from the source. A copy that has final rows may be the last one, and must stay.
+
+**Test.** `MissedMoveTest.destinationVotersDisagreeAfterTheirSourceLostAWrite` expects the failure.

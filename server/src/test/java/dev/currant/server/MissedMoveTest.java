@@ -488,6 +488,31 @@ final class MissedMoveTest {
     assertThat(readLocalValue("c1.v2")).isEqualTo("value");
   }
 
+  /** An expected failure: see journal/bug-199-destination-keeps-lost-writes.md. */
+  @Test
+  void destinationVotersDisagreeAfterTheirSourceLostAWrite() throws Exception {
+    settings.put("repair_rows_per_second", "0");
+    startCluster(THREE_REGIONS);
+    cluster.stopNode("a1");
+    cluster.stopNode("c0");
+    runRequest("b1", "CSET", KEY, "lost");
+    BitSet slots = Topology.SlotRange.buildSlotSet(cluster.getTopology().shards().get(1).slots());
+    applyStep(2, List.of(new SlotMove(1, 1, 0, slots)), "a0", "b1", "c1");
+    waitUntil("a0 has copied", () -> "8192".equals(getField("a0", "move_copied_slots")));
+    replacePeers(1);
+    waitUntil(
+        "the move ends",
+        () -> {
+          exchangeTopology("a0", "b0");
+          return cluster.getTopology().listActiveMoves().isEmpty();
+        });
+    Object firstValue = readLocalValue("a0");
+    Object secondValue = readLocalValue("b0");
+
+    assertThatThrownBy(() -> assertThat(secondValue).isEqualTo(firstValue))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void slotsMoveBetweenShardsWithDifferentWriteQuorums() throws Exception {
     cluster = new TestCluster(directory, THREE_REGIONS, 2, settings);
