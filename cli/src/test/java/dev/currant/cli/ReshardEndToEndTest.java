@@ -57,6 +57,7 @@ class ReshardEndToEndTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> tasks = new ArrayList<>();
   private volatile boolean stopped;
+  private int resendCount;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
@@ -291,6 +292,7 @@ class ReshardEndToEndTest {
         && System.nanoTime() - startNanos >= AbandonmentDetector.MIN_REFUSED_WAIT_NANOS) {
       assertThat(errors)
           .allMatch(error -> error.toString().endsWith(AbandonmentDetector.DELAYED_WRITE_MESSAGE));
+      assertThat(++resendCount).as("stalls in one test").isLessThanOrEqualTo(2);
       errors = sendWrites(jedis);
     }
     assertThat(errors).isEmpty();

@@ -20,9 +20,11 @@ import java.util.Map;
  */
 public final class TestClient implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 30_000;
+  private static final int MAX_RESEND_COUNT = 2;
 
   private final Socket socket;
   private final InputStream input;
+  private int resendCount;
 
   public TestClient(int port) throws IOException {
     this(new Socket(InetAddress.getLoopbackAddress(), port));
@@ -60,7 +62,8 @@ public final class TestClient implements AutoCloseable {
     sendCommand(arguments);
     Object reply = readReply();
     if (!("-UNAVAILABLE " + AbandonmentDetector.DELAYED_WRITE_MESSAGE).equals(reply)
-        || System.nanoTime() - startNanos < AbandonmentDetector.MIN_REFUSED_WAIT_NANOS) {
+        || System.nanoTime() - startNanos < AbandonmentDetector.MIN_REFUSED_WAIT_NANOS
+        || ++resendCount > MAX_RESEND_COUNT) {
       return reply;
     }
     sendCommand(arguments);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.storage.Disk;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,40 @@ class LostStreamReadTest {
       assertThat(shard.startRead(READ_REPLICA, 0, Runnable::run)).isNotDone();
       shard.runFor(1);
     }
+  }
+
+  @Test
+  void entryThatOnlyADeadVoterAndTheReadReplicaKnowIsCompleted() {
+    shard.getLink(0, 1).cutCount++;
+    shard.getLink(0, 2).cutCount++;
+    var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
+    shard.runFor(30);
+    shard.killNode(0, 10_000);
+    shard.runFor(1000);
+
+    assertThat(shard.awaitSuccess(shard.startRead(READ_REPLICA, 0, Runnable::run)).row.version)
+        .isPositive();
+  }
+
+  @Test
+  void answerOfAWipedVoterProvesNothing() {
+    shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
+    shard.changeLinksTo(2, link -> link.cutCount++);
+    shard.writeKey(0, new byte[1]);
+    // Voter 0 stays reachable, so that the read asks the peers, but it gets no request.
+    shard.getLink(0, 1).cutCount++;
+    shard.getLink(0, 2).cutCount++;
+    shard.getLink(READ_REPLICA, 0).cutCount++;
+    shard.restartWithDisk(1, new Disk(1));
+    shard.runFor(1000);
+    shard.changeLinksTo(READ_REPLICA, link -> link.cutCount--);
+    shard.changeLinksTo(2, link -> link.cutCount--);
+    shard.runFor(500);
+
+    CompletableFuture<ReadResult> read = shard.startRead(READ_REPLICA, 0, Runnable::run);
+    shard.runUntil(read::isDone);
+
+    assertThat(read).isCompletedExceptionally();
   }
 
   private void loseStreamsAfterOneVote() {

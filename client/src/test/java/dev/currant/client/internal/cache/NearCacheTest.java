@@ -55,7 +55,9 @@ class NearCacheTest {
     fillRow(key, value, 8);
     key[0]++;
     value[0]++;
+    assertThat(findRow()).isNotNull();
     findRow().copyValue()[0]++;
+    assertThat(findRow()).isNotNull();
     assertThat(findRow().copyValue()).containsExactly(7);
   }
 
@@ -69,6 +71,18 @@ class NearCacheTest {
     }
     assertThat(tracker.getMinimumVersion(KEY)).isEqualTo(Versions.NEVER_WRITTEN);
     fillRow(KEY, new byte[1], 8);
+    assertThat(findRow()).isNull();
+  }
+
+  @Test
+  void rowThatArrivesAfterItsKeyWasListedIsNotRenewed() {
+    receiveGrant();
+    LeaseRequest requestBeforeRead = channel.getLatestRequest();
+    nowMillis += 5;
+    receiveGrant(LeaseGrant.hashKey(KEY));
+    tracker.recordVersion(KEY, 8, new byte[1], requestBeforeRead);
+    nowMillis += LEASE_MILLIS;
+    receiveGrant();
     assertThat(findRow()).isNull();
   }
 
