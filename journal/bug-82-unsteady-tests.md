@@ -1,6 +1,6 @@
 # Bug 82: tests that failed now and then
 
-They failed in the project's own runs. The repeated runs below had 16 shared cores; ten runs on two idle cores were not made.
+They failed in the project's own runs. **Fixed in part.**
 
 | test | cause | change |
 | --- | --- | --- |
@@ -9,5 +9,22 @@ They failed in the project's own runs. The repeated runs below had 16 shared cor
 | `PurgeEndToEndTest` | Its ports, from 27,000, lie in the ephemeral range of some hosts (journal/promise-check.md), where an outgoing connection can take a killed node's port. Inferred; the failure's log was not available. | Both `TestCluster` classes use ports below 16,000. The YCSB test no longer overlaps the reshard tests' peer ports. |
 | `HtmlReportTest` | Chromium logged console messages of its own `chrome://` pages. | Messages with such a source are ignored. |
 
-**Open: `stockClientsReadThroughRollingRestart`.** It failed on two cores of a machine at a load average of about 50, with `DEADLINE` for several seconds around one node's shutdown, and took 325 s.
-Eight JVMs share those cores with other work, so starvation is likely, but it is not shown. The test is unchanged.
+## `stockClientsReadThroughRollingRestart` on two cores
+
+Eight JVMs and nine readers saturate two cores. Starvation was the first guess, but the failures had a pattern: they began within 60 ms of a restarted voter's change to `SERVING`, and lasted 2 to 3 s.
+That voter had needed 1.3 s for a step of one round trip. So it was far behind its peers' packets, and took its region's reads back all the same. That is inferred from the logs' times.
+
+A starting replica now serves only once an echo is at most 100 ms late, or after 15 s. Until then its requests are forwarded. With that alone, one read failed just after the lag's first dip, so a lag must also have been absent for a second.
+`LaggingStartTest` shows both. The cost, by reasoning, is a start that is up to 15 s later, and only while packets lag. The next failure was [bug 183](bug-183-no-redirect-to-degraded-copy.md).
+
+| Runs that passed | Two cores | 18 cores at a load average of about 100 |
+| --- | --- | --- |
+| This test, before | 0 of 2 | |
+| With the wait for a recent echo | 5 of 6 | |
+| With the second without lag; bug 183's fix came during these runs | 5 of 7 | 5 of 5 |
+| `OverloadTest` | 6 of 6 | 4 of 5 |
+| `NearCacheEndToEndTest` | 6 of 6 | 5 of 5 |
+| `PurgeEndToEndTest` | 5 of 5 | 5 of 5 |
+
+**Open.** Ten passes in a row were not reached. In the last failure on two cores, one read got `DEADLINE` in [its hold](bug-35-reads-without-token.md) while a JVM started.
+`OverloadTest` got "no replica is serving" once, which by reading follows a stall of the replica thread of 0.5 s. Neither was traced, and neither has a deterministic test.

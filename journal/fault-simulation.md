@@ -275,3 +275,26 @@ recovering node could vote. The third replica now answers that it is saved (4a4d
 Five bugs with a named test had stopped failing it. Two were masked by new code that gives the same protection: a read replica's inherited promise also holds a restarted voter's votes,
 and the charge for a fallen report also covers a slowed link. Their substitutions now remove both. One substitution matched two lines, and one had silently moved to another line with the same text.
 The fifth test needed a slower disk to provoke its bug, and now runs with three flush times.
+
+## Planted bugs after the fixes of 9bc03b84's bugs
+
+At 9c863e47, nine of the 156 bugs survived their named tests.
+
+| Cause | Bugs | Change |
+| --- | --- | --- |
+| A restarted voter now votes only once it hears W-1 peers, so by reading the scripts no longer reached their fault. | `donor-forgets-a-wipe`, `lower-incarnation-after-a-wipe`, `clock-promise-lost-with-a-disk`, `disk-claims-a-clock-that-no-peer-reached` | Scripts with four voters, or with suspended peers |
+| The topology's completed moves are a second guard, or the timing had shifted. | `move-pending-steps-are-ignored`, `move-quorum-answer-for-an-old-map`, `move-vote-under-an-old-map-counts` | One node keeps its old topology. |
+| Chance | `replayed-entry-below-the-purge-bound`, `one-peer-confirms-the-clock-for-all` | No voluntary snapshot; a gap in which the peers are suspected |
+
+Fifteen more got a named test, since seeds caught them late or not within the search. `repeated-vote-gets-a-later-firm-time` and the two `move-final-rows` bugs survived 300 fitting seeds; their tests check the guard itself, and not a wrong answer.
+
+All 156 were then caught, at 1eeeff4d or later. Four ran through `run-planted-bugs`. For speed, the others ran through a throwaway driver with the same substitutions, which called the tests without Maven and skipped seeds without the feature.
+
+| Commit | Fresh seeds | Failures |
+| --- | --- | --- |
+| 25933907 | 2,000 from 9200000 | None |
+| d4037970 | 2,000 from 9300000 | None |
+| 864061ed | 1,800 from 9400000 | None |
+
+The promise check caught its four planted bugs, once each. The source that keeps its rows showed as unequal digests. Without the bugs, the same phases had no wrong answer;
+`moves-purge` had 1,168 late replies, at a load average of about 100.
