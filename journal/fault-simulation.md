@@ -294,7 +294,7 @@ All 156 were then caught, at 1eeeff4d or later. Four ran through `run-planted-bu
 | --- | --- | --- |
 | 25933907 | 2,000 from 9200000 | None |
 | d4037970 | 2,000 from 9300000 | None |
-| 864061ed | 1,800 from 9400000 | None |
+| 864061ed | 1,800 from 9400000 | 9400981: [bug 184](bug-184-isolated-read-stops-waiting.md) |
 
 The promise check caught its four planted bugs, once each. The source that keeps its rows showed as unequal digests. Without the bugs, the same phases had no wrong answer;
 `moves-purge` had 1,168 late replies, at a load average of about 100.

@@ -7,8 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The scenarios of seeds that missed the availability limit. A run can pass by chance, so the
- * causes have scripted tests too. {@code -Dscenario.runCount=N} runs each with N run seeds.
+ * The scenarios of seeds that once failed. A run can pass by chance, so the causes have scripted
+ * tests too. {@code -Dscenario.runCount=N} runs each with N run seeds.
  */
 class RecordedScenarioTest {
   @ParameterizedTest
@@ -18,7 +18,8 @@ class RecordedScenarioTest {
     "7003547, 7003547, 1",
     "7004845, 7004845, 1",
     "7009399, 7009399, 1",
-    "7010132, 7010132, 1"
+    "7010132, 7010132, 1",
+    "9400981, 9400981, 1"
   })
   void scenarioKeepsEveryPromise(long recordedSeed, long firstRunSeed, int runCount) {
     for (int index = 0; index < Integer.getInteger("scenario.runCount", runCount); index++) {

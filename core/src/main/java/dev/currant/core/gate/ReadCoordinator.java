@@ -163,9 +163,7 @@ public final class ReadCoordinator {
    * Without W voters they stay pending, and the shard's reads must go on.
    */
   private List<InFlightEntry> addSettledEntries(WaitingRead read, List<InFlightEntry> entries) {
-    if (!read.tokenless
-        || peers.countReachableVoters(local.getNowNanos())
-            < local.config.getWriteQuorumPeerCount()) {
+    if (!read.tokenless || hasOnlyReadQuorum(local.getNowNanos())) {
       return entries;
     }
     return Stream.concat(
@@ -173,6 +171,12 @@ public final class ReadCoordinator {
             table.listSettledPending(read.key, read.startNanos).stream()
                 .filter(inFlight -> !isReplaced(inFlight, read.key)))
         .toList();
+  }
+
+  /** An isolated replica fails its reads anyway, so there a read goes on waiting. */
+  private boolean hasOnlyReadQuorum(long nowNanos) {
+    return peers.countReachableVoters(nowNanos) < local.config.getWriteQuorumPeerCount()
+        && !peers.isIsolated(nowNanos);
   }
 
   private @Nullable InFlightEntry findAwaitedEntry(
