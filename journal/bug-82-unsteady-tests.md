@@ -28,3 +28,6 @@ A starting replica now serves only once an echo is at most 100 ms late, or after
 
 **Open.** Ten passes in a row were not reached. In the last failure on two cores, one read got `DEADLINE` in [its hold](bug-35-reads-without-token.md) while a JVM started.
 `OverloadTest` got "no replica is serving" once, which by reading follows a stall of the replica thread of 0.5 s. Neither was traced, and neither has a deterministic test.
+
+Two more failed once each at a load average of about 100. The storage module's `PurgeTest` copied a running node's directory while that deleted a log segment; the copy now starts again.
+The server's `CommandsTest.writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection` is unchanged. From reading, it needs the node to parse 2 MB before the bulk queue has drained.

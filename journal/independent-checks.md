@@ -45,6 +45,9 @@ The load average was 70 to 170, so none of them judged availability or latency.
 | Import: 12, 17, 38, 39, 141, 142 | Faults in the fixes of 17 and 39 | 41,935 writes that raced with resends under faults | Resends beside purges or clock faults; the two follow-up fixes |
 | Reads: 35, 59, 64, 75, 132 to 137 | Five faults in 35's fix, one in 132's | 575,000 operations without a token; 2,175 feed passes across nodes | 35 with clock faults or `ack_hold=off` |
 | Recovery: 61, 112, 117, 139, 151, 155, 156 | 117's fix could set the serving voter's disk aside; 112 was wider; 157 | Eight forced recoveries under load | 47, 152 to 154 |
+| Moves and readiness: 191 to 197, 78, 80 | 198, from 193's fix; 199 | Fifteen reshards under faults | 191, 192, 194, 195, 197, 198; 72, 171 |
+
+No tester has run the fixes of 74, 131, 183 and 184.
 
 ## Runs by the developers on the merged code
 
@@ -65,10 +68,12 @@ Testers compared the changed tests with their earlier forms by reading. These we
 | Test | Change |
 | --- | --- |
 | `TrafficScenarioTest`, adaptive hold | Its write limit applies at p = 0.99, not 0.999. Bug 34's fix forces that. |
-| `TrafficScenarioTest`, sudden followers | One of three seeds must show stale reads, where a fixed one had to. All three must keep the bound. |
-| `DiskCopyCheck` | Only the owner's disks count, but an inherited purge bound stands for a missing row even if that was live. |
-| `TextFormatTest` | The key `ID` under the column `id` is no longer data (39). |
-| `ReadReplicaBurstTest`, which is new | Accepts availability failures in CI (74). |
+| `TrafficScenarioTest`, sudden followers | The median of three seeds must show stale reads, where a fixed one had to. All three must keep the bound. |
+| The simulation's `ReadReplicaTest`, heavy loss | It pools eight seeds, since seed 1 went from 89.56 to 90.30 ms with bug 80's fix, against 90. Other seeds missed before. The limit per seed is an expected failure. |
+| `ReshardEndToEndTest`, and the server's `TestClient` | They may resend twice after a measured stall of 100 ms (84). The cap came after the review. |
+
+The reviewer found 85 restored. 86 keeps two exemptions. Under 87, staleness without `CLOCK` is unchecked for 2 s after a stopped clock, and half of the high-load seeds reconnect rarely. Under 88, `requestUntilAnswered` retries timing errors.
+81's strict check stays out, since it fails a correct history. Both planted-bug runners accepted too many kinds of failure; they were tightened, but not run again.
 
 ## Untried leads
 

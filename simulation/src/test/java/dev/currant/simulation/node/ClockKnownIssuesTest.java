@@ -35,7 +35,7 @@ class ClockKnownIssuesTest {
     options.timeoutNanos = 100 * MILLISECOND;
     CompletableFuture<Long> first = shard.startWrite(FAR_NODE, 0, VALUE, options);
     shard.runFor(200);
-    assertThat(first).isCompletedExceptionally();
+    assertThat(first.exceptionNow()).hasMessageStartingWith("UNKNOWN");
 
     long version = shard.writeKey(0, VALUE);
     shard.changeLinksFrom(FAR_NODE, link -> link.cutCount--);
