@@ -32,7 +32,7 @@ final class StatusReport {
         Long.toString(parts.estimator.getErrorBudget().getTotalStaleCount()));
     status.put("audit_overdrawn", parts.estimator.getErrorBudget().isExhausted() ? "1" : "0");
     status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
-    status.put("disk_stalled", parts.commit.getFlushAgeNanos(nowNanos) > Times.SECOND ? "1" : "0");
+    status.put("disk_stalled", parts.commit.isDiskStalled(nowNanos) ? "1" : "0");
     status.put("pending_entries", Integer.toString(parts.table.getPendingCount()));
     status.put(
         "bulk_limit_mb_per_s",

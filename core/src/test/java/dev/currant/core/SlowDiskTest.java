@@ -18,6 +18,11 @@ class SlowDiskTest {
     assertThat(idleShard.hosts)
         .map(host -> host.replica.describeStatus().get("disk_stalled"))
         .containsExactly("0", "0", "1");
+    idleShard.hosts.getLast().diskStalled = false;
+    idleShard.runStep();
+    assertThat(idleShard.hosts.getLast().replica.describeStatus())
+        .as("just after the slow flush")
+        .containsEntry("disk_stalled", "1");
   }
 
   @Test

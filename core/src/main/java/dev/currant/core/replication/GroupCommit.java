@@ -122,8 +122,13 @@ public final class GroupCommit {
     return durableClock >= clock;
   }
 
+  /** Returns whether the current or the last flush took longer than a write's default deadline. */
+  public boolean isDiskStalled(long nowNanos) {
+    return Math.max(getFlushAgeNanos(nowNanos), lastFlushDurationNanos) > Times.SECOND;
+  }
+
   /** Returns for how long the batch in flight has been waiting for the disk. */
-  public long getFlushAgeNanos(long nowNanos) {
+  long getFlushAgeNanos(long nowNanos) {
     return inFlightClock == 0 ? 0 : nowNanos - lastSubmitNanos;
   }
 
