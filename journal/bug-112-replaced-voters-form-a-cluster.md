@@ -19,3 +19,5 @@ The successors could also keep calling the former addresses, but that races with
 **Test.** `MissedMoveTest.votersThatHaveRunBeforeDoNotFormAnEmptyShard`. `reproductions/erased_voters_form_second_cluster.py` shows the remainder.
 
 **Cost.** To reset a shard on purpose, every voter's two copies must be deleted too.
+
+A model tester showed one more cost. If a voter is erased before its new shard has ever formed, the shard waits until the operator deletes that start record, as `PING` says.

@@ -11,3 +11,5 @@
 **Test.** `ScriptedFaultTest.rowOfAPendingBatchMovesNoReadWithoutATokenBackwards`
 
 **Cost.** By reasoning: during a bulk load, such a read goes through the replica thread whenever a pending batch has a row in its slot.
+
+A model tester measured the cost in availability. With two regions and one stalled disk, a batch cannot commit, so `SCAN` and `GET` of its keys get `DEADLINE` until the disk returns. Reads with a token go on.

@@ -31,7 +31,7 @@ The model tester of the fix found five faults in it, and the simulation two more
 | A value that grew during the wait was copied before it was charged. One `MGET` exhausted the heap. | Charge it first. |
 | Reads of one row ended out of order, so a pipeline fetched large values one per hold: 300 took 28 s. | Keep the order. |
 | A backfilled row, with its low version, delayed every read of its slot. | Also keep the highest recent version. |
-| A pipelined read took the unsettled row of an earlier read with a token. | It starts after that read. |
+| A pipelined read took the unsettled row of an earlier read with a token. | It starts once that read has its row. Waiting for its reply instead made the holds add up, to 5 s in a second tester's run. |
 | A scan waited for an entry that a stalled disk kept from committing. | Check scans again at later watermarks, as reads of keys are. |
 
 ## What remains

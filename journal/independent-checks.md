@@ -46,8 +46,9 @@ The load average was 70 to 170, so none of them judged availability or latency.
 | Reads: 35, 59, 64, 75, 132 to 137 | Five faults in 35's fix, one in 132's | 575,000 operations without a token; 2,175 feed passes across nodes | 35 with clock faults or `ack_hold=off` |
 | Recovery: 61, 112, 117, 139, 151, 155, 156 | 117's fix could set the serving voter's disk aside; 112 was wider; 157 | Eight forced recoveries under load | 47, 152 to 154 |
 | Moves and readiness: 191 to 197, 78, 80 | 198, from 193's fix; 199 | Fifteen reshards under faults | 191, 192, 194, 195, 197, 198; 72, 171 |
+| Follow-ups: 35, 112, 117, 132, 157, 182 | One more fault each in 35's and 132's fixes; costs of 112 and 182 | Nine forced recoveries; 74,000 operations without a token | 181; forced recovery with read replicas or moves |
 
-No tester has run the fixes of 74, 131, 183 and 184.
+No tester has run the fixes of 74, 131, 183 and 184, or the last changes to 35 and 132.
 
 ## Runs by the developers on the merged code
 
@@ -85,6 +86,7 @@ All come from reading, unless a run is named. [Storage](storage-leads.md) and [i
 - **Writes.** A reset forwarding link, whose earlier write arrives late. `KeyHash` collides for short keys with leading NUL bytes, which the near cache's session check was not tried with. No run gave anti-entropy a difference to repair.
 - **Connections.** From 16 forwarded `CHANGES` at once may give other clients `BUSY`. A listener that throws in `BulkWriter.close()` leaves other rows unreported.
 - **Moves.** A destination that restarts in a copy may need twice the space. A nearly full source may never free the moved rows. `replace-node` and `reshard` copy `metrics_host` to the new node.
-- **Seen once.** Catch-ups timed out at both donors for 10 s. A cursor expired at a retention of 40 s, at an unknown age. Overwrites failed on disks of 360 MiB that held 200 MB, with one voter stopped. Read p99 rose from 16 to 49 ms while an import resent rows.
+- **Recovery.** A start fails with a damaged `.started.json`, or on a full disk with a newer topology. A `FORCERECOVERY` that covers no voter replies `OK`, and ends the wait for moved rows. A sole survivor with a damaged log may release no peer. 196's size may count deleted rows.
+- **Seen once.** Bulk writes of 800 kB over 20 Mbit/s made every node answer `LOADING` for 45 to 93% of the time. With 200 ms per flush, an import failed 12% of other writes, and 8% at 9bc03b84. Catch-ups timed out at both donors for 10 s. A cursor expired at a retention of 40 s, at an unknown age. Overwrites failed on disks of 360 MiB that held 200 MB, with one voter stopped. Read p99 rose from 16 to 49 ms while an import resent rows.
 
 One lead was not reproduced: under `ack_hold=off`, far reads of hot keys took at most 84 ms. Only a pipeline that alternated `GET` and `SET` of the same keys queued for 8 s, as documented.

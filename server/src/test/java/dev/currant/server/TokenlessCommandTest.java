@@ -83,6 +83,27 @@ final class TokenlessCommandTest {
     }
   }
 
+  /** If each hold began after the last, the later reads would return the later write. */
+  @Test
+  void readsWithAndWithoutATokenOverlap() throws Exception {
+    String key = cluster.findKey("mixed", 0);
+    try (TestClient writer = cluster.connectTo("a0");
+        TestClient reader = cluster.connectTo("a0")) {
+      TestCluster.waitUntil(
+          "the last read starts within the first one's hold",
+          () -> {
+            String token =
+                (String) writer.getList("CSET", key, "first", "DEADLINE", "20000").getLast();
+            reader.sendCommand("GET", key);
+            reader.sendCommand("CGET", key, "SESSION", token);
+            reader.sendCommand("GET", key);
+            Thread.sleep(HOLD.dividedBy(6));
+            writer.getList("CSET", key, "second", "DEADLINE", "20000");
+            return "first".equals(reader.readReplies(3).getLast());
+          });
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "b0, GET %s",

@@ -96,6 +96,8 @@ final class KeyLane {
     if (previous != null && next.write) {
       previous.overlapping = true;
       next.overlapping = true;
+    } else if (previous != null && isTokenless(next) && !isTokenless(previous)) {
+      dispatcher.beginPipeline();
     }
     if (next.precondition != null && next.precondition.getOutcome().isFailure()) {
       String detail = "cannot read the key: " + next.precondition.getOutcome().errorDetail;
@@ -110,10 +112,20 @@ final class KeyLane {
     if (!next.write) {
       return !previous.write
           && (previous.request.needsValues() || !next.request.needsValues())
-          && (previous.request.settings.options.tokenless
-              || !next.request.settings.options.tokenless);
+          && !(isTokenless(next) && awaitsReadWithToken());
     }
     return dispatcher.isCoordinating(previous);
+  }
+
+  /** Only its outcome is awaited: it finishes behind earlier reads, whose holds would add up. */
+  private boolean awaitsReadWithToken() {
+    return running.reversed().stream()
+        .takeWhile(read -> !isTokenless(read))
+        .anyMatch(read -> read.outcome == null);
+  }
+
+  private static boolean isTokenless(Operation operation) {
+    return operation.request.settings.options.tokenless;
   }
 
   /** Removes the next operation to execute; the writes that it replaces move to running. */
