@@ -29,4 +29,20 @@ class RecordedScenarioTest {
           .isEmpty();
     }
   }
+
+  /** Bug 185. A change of the protocol can make one of these pass without fixing its cause. */
+  @ParameterizedTest
+  @CsvSource({
+    "8030714, AVAILABILITY: .* the peers did not confirm the clock .*",
+    "8033065, DURABILITY: .* an abandoned write got stamp .*",
+    "8034868, AVAILABILITY: .* BACKFILL could revive deleted keys.*",
+    "8044288, TOKENLESS_ORDER: .*",
+    "8047875, DISK_COPIES: .*"
+  })
+  void expectedFailureStillShows(long seed, String violationPattern) {
+    assertThat(
+            Simulation.runScenario(RecordedScenarios.loadScenario(seed, seed), null).violations())
+        .isNotEmpty()
+        .allMatch(violation -> violation.matches(violationPattern));
+  }
 }
