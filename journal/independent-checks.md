@@ -59,8 +59,12 @@ No tester has run the fixes of 74, 131, 183 and 184, or the last changes to 35 a
 | 93d1e59b | Two recorded loads of 70 s under faults: with reshards, and with read replicas | No violation in 974,000 reads. Ten writes without `BEFORE` whose connection was lost replaced later ones (6). |
 | 93d1e59b | `./currant demo` | Every promise kept |
 | b61930cb | 12,000 seeds | Four miss the availability limit (131) |
+| b025a943 | The 79 scripts | 74 pass: 35 too |
+| e6ff3534, 1ca50436 | 60,000 seeds | Ten fail (185) |
+| Several, up to e6ff3534 | The simulation's 156 planted bugs, and the promise check's four | All caught; nine needed new or changed tests. Most of the 156 ran through a faster driver with the same substitutions. |
+| 5bdef744 | `./currant demo` | Every promise kept |
 
-Not run: 100,000 seeds, the whole promise check, the planted bugs, most scripts' variants, and the tests on 2 cores. Three estimator variants no longer apply to the source: `no-exposure-cap`, `no-calibration` and `no-maximum-gap`.
+Not run: 100,000 seeds, the whole promise check, most scripts' variants, and all tests on 2 cores.
 
 ## Changed tests
 
