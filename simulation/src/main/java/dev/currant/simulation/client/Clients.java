@@ -158,8 +158,10 @@ public final class Clients {
             && shard.getNetwork().isConnected(call.regionIndex, call.nodeIndex);
     if (isCounted && call.hasSucceeded()) {
       availabilityCheck.countSuccess(computeShardMask(call), call.nodeIndex, call.sentNanos);
+    } else if (isCounted && isRefusedBackfill(call)) {
+      countUnlessPurgeIsLogged(call);
     } else if (isCounted) {
-      availabilityCheck.countFailure(computeShardMask(call), call.nodeIndex, call.sentNanos, call);
+      countFailure(call);
     }
     long delayNanos = shard.getNetwork().drawDelayNanos(call.nodeIndex, call.regionIndex);
     context.events().scheduleAfter(delayNanos, () -> finishCall(call));
@@ -181,9 +183,31 @@ public final class Clients {
         : (1 << call.shardIndex) | (1 << shard.getCluster().getOwner(call.keyIndex).getIndex());
   }
 
-  /** A refusal is justified only if a disk shows that an owner of the key has begun a purge. */
+  private void countFailure(Call call) {
+    availabilityCheck.countFailure(computeShardMask(call), call.nodeIndex, call.sentNanos, call);
+  }
+
+  /** A voter must refuse backfills from its seal on, which its next log batch records. */
+  private void countUnlessPurgeIsLogged(Call call) {
+    NodeProcess process =
+        shard.getCluster().getShard(call.shardIndex).getNode(call.nodeIndex).getProcess();
+    Objects.requireNonNull(process)
+        .getStorage()
+        .observeNextBatch(
+            batch -> {
+              if (batch.purgeState().sealedClock() == 0) {
+                countFailure(call);
+              }
+            });
+  }
+
+  private static boolean isRefusedBackfill(Call call) {
+    return call.isBackfill && call.errorMessage.equals(ErrorDetails.BACKFILL_AFTER_PURGE);
+  }
+
+  /** A refusal is justified if a disk shows that an owner of the key has begun a purge. */
   private boolean isBackfillAfterPurge(Call call) {
-    if (!call.isBackfill || !call.errorMessage.equals(ErrorDetails.BACKFILL_AFTER_PURGE)) {
+    if (!isRefusedBackfill(call)) {
       return false;
     }
     int slot = shard.getKeySpace().getSlot(call.keyIndex);

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * looks at the replica's state first: a replica that does not serve must refuse by itself.
  */
 public final class RequestHandler {
-  private static final int MAX_UNREAD_REQUEST_COUNT = 20_000;
   private static final double BULK_PROBABILITY = 0.1;
 
   private final SimulationContext context;
@@ -64,7 +63,8 @@ public final class RequestHandler {
     this.replica = replica;
     this.scanProbability = shard.getScenario().scanProbability;
     this.quorumScanProbability = shard.getScenario().quorumScanProbability;
-    this.thread = scheduler.createThread(MAX_UNREAD_REQUEST_COUNT, this::handleBatch);
+    // TCP delays what a socket buffer cannot take, and drops nothing.
+    this.thread = scheduler.createThread(Integer.MAX_VALUE, this::handleBatch);
     this.reader = replica.createReader(thread);
   }
 
@@ -84,10 +84,9 @@ public final class RequestHandler {
     Exchange exchange = new Exchange(request, clockTracker);
     if (isClosed()) {
       exchange.resetConnection();
-    } else if (thread.offerInput(() -> batch.add(exchange))) {
-      openExchanges.add(exchange);
     } else {
-      request.replyWithError(ErrorCode.BUSY, "the socket buffer is full");
+      thread.offerInput(() -> batch.add(exchange));
+      openExchanges.add(exchange);
     }
   }
 
@@ -218,8 +217,11 @@ public final class RequestHandler {
               && (row.version < replica.getPurgeBound()
                   || replica.getSlotAccess().getInheritedReaderClock(Slots.computeSlot(key)) > 0)) {
             // A scan reports no version for such a key.
-            reader.beginPipeline();
-            reader.readAsync(key, Slots.computeSlot(key), scanOptions, callback);
+            thread.execute(
+                () -> {
+                  reader.beginPipeline();
+                  reader.readAsync(key, Slots.computeSlot(key), scanOptions, callback);
+                });
             return;
           }
           ReadResult scanResult = new ReadResult();

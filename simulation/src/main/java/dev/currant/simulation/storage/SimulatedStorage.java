@@ -8,8 +8,10 @@ import dev.currant.core.spi.ReplicaLog;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process's open data directory: the write-ahead log and the row store above a disk. */
@@ -24,6 +26,7 @@ public final class SimulatedStorage implements ReplicaLog {
   private final SimulatedRowStore rowStore;
   private final SlotCopies slotCopies;
 
+  private final List<Consumer<LogBatch>> nextBatchListeners = new ArrayList<>();
   private @Nullable LogBatch batchInFlight;
   private boolean flushFailed;
   private long logPinEndNanos;
@@ -76,6 +79,11 @@ public final class SimulatedStorage implements ReplicaLog {
     return slotCopies;
   }
 
+  /** Passes the next batch that the replica appends, if there is one, to {@code listener}. */
+  public void observeNextBatch(Consumer<LogBatch> listener) {
+    nextBatchListeners.add(listener);
+  }
+
   @Override
   public void appendBatch(LogBatch batch, Runnable onDurable) {
     scheduler.passPreemptionPoint();
@@ -84,6 +92,8 @@ public final class SimulatedStorage implements ReplicaLog {
       throw new IllegalStateException("appendBatch was called with a batch in flight");
     }
     batchInFlight = batch;
+    nextBatchListeners.forEach(listener -> listener.accept(batch));
+    nextBatchListeners.clear();
 
     throttleEndNanos = context.getNowNanos() + conditions.throttleNanos;
     long flushNanos = profile.flushNanos() / 2 + context.drawUpTo(profile.flushNanos());
