@@ -86,7 +86,7 @@ All come from reading, unless a run is named. [Storage](storage-leads.md) and [i
 
 - **Purging.** Restarts of all voters that recur within the retention may stop all purges. If a move's destination leads by more than the retention, cursors expire at the handoff. `CHANGES` reports the applied purge bound, and reads the committed one.
 - **Clocks.** Two successive suspends of equal length. At 2 of 2, a peer's suspend just after the stamp may hide the step that 118's fix needs. A suspended voter may miss a takeover, since `HandbackFence` uses its clock.
-- **Reads.** `DBSIZE` at a read replica, or a failed TLS handshake, may bypass the handback fence. A batch that fails at the reply limit may renew the error budget; a wipe may spend a share twice. Rows from a snapshot bypass `RecentInstalls`.
+- **Reads.** `DBSIZE` at a read replica, or a failed TLS handshake, may bypass the handback fence. A batch that fails at the reply limit may renew the error budget; a wipe may spend a share twice.
 - **Writes.** A reset forwarding link, whose earlier write arrives late. `KeyHash` collides for short keys with leading NUL bytes, which the near cache's session check was not tried with. No run gave anti-entropy a difference to repair.
 - **Connections.** From 16 forwarded `CHANGES` at once may give other clients `BUSY`. A listener that throws in `BulkWriter.close()` leaves other rows unreported.
 - **Moves.** A destination that restarts in a copy may need twice the space. A nearly full source may never free the moved rows. `replace-node` and `reshard` copy `metrics_host` to the new node.

@@ -105,7 +105,8 @@ class TokenlessReadTest {
 
   @Test
   void backfilledRowDelaysNoReadOfAnOrdinaryOne() {
-    RecentInstalls installs = new RecentInstalls(ReplicaConfig.createDefault(0, AckHold.ALWAYS));
+    RecentInstalls installs =
+        new RecentInstalls(ReplicaConfig.createDefault(0, AckHold.ALWAYS), () -> 0);
     Entry backfilled = new Entry(KEY, KEY, 1000);
 
     installs.recordInstallation(backfilled, Times.SECOND);

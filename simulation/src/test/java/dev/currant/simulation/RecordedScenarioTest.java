@@ -19,6 +19,8 @@ class RecordedScenarioTest {
     "7004845, 7004845, 1",
     "7009399, 7009399, 1",
     "7010132, 7010132, 1",
+    "8034868, 8034868, 1",
+    "8044288, 8044288, 1",
     "9400981, 9400981, 1"
   })
   void scenarioKeepsEveryPromise(long recordedSeed, long firstRunSeed, int runCount) {
@@ -35,8 +37,6 @@ class RecordedScenarioTest {
   @CsvSource({
     "8030714, AVAILABILITY: .* the peers did not confirm the clock .*",
     "8033065, DURABILITY: .* an abandoned write got stamp .*",
-    "8034868, AVAILABILITY: .* BACKFILL could revive deleted keys.*",
-    "8044288, TOKENLESS_ORDER: .*",
     "8047875, DISK_COPIES: .*"
   })
   void expectedFailureStillShows(long seed, String violationPattern) {

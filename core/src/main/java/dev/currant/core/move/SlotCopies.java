@@ -5,6 +5,8 @@ import dev.currant.protocol.Slots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -30,6 +32,15 @@ public final class SlotCopies {
     void addRows() throws IOException;
   }
 
+  /** Learns of imports, which bypass the replica thread. They do not overlap. */
+  public interface ImportListener {
+    /** Called before any imported row of {@code slots} can be visible. */
+    void beginImport(BitSet slots);
+
+    /** Called once the rows are visible, or the import has failed. */
+    void endImport();
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotCopies.class);
 
   private final Store store;
@@ -39,6 +50,7 @@ public final class SlotCopies {
   private final Object diskLock = new Object();
 
   private final BitSet undeletedSlots = new BitSet();
+  private final List<ImportListener> importListeners = new CopyOnWriteArrayList<>();
   private volatile SlotManifest manifest;
   private volatile boolean unwritten;
 
@@ -93,11 +105,21 @@ public final class SlotCopies {
         throw new IOException("slot " + refusedSlots.nextSetBit(0) + " moved during its import");
       }
       flushManifest();
-      rowImport.addRows();
+      importListeners.forEach(listener -> listener.beginImport(slots));
+      try {
+        rowImport.addRows();
+      } finally {
+        importListeners.forEach(ImportListener::endImport);
+      }
       if (manifest.hasSlotsInTransit()) {
         completeCopies(donor, slots);
       }
     }
+  }
+
+  /** Call this before the first import. */
+  public void addImportListener(ImportListener listener) {
+    importListeners.add(listener);
   }
 
   /** Records, durably, that this disk has every row that {@code donor} had in {@code slots}. */

@@ -58,7 +58,8 @@ public final class LocalReplica {
     this.leases = new LeaseGrantor(config, getNowNanos());
     this.purgeBound = new PurgeBound(recovered.purgeState());
     this.installHistory = new InstallHistory(config.purgePolicy().retentionNanos());
-    this.recentInstalls = new RecentInstalls(config);
+    this.recentInstalls = new RecentInstalls(config, environment.clock()::getMonotonicNanos);
+    moves.copies().addImportListener(recentInstalls);
     this.slots = new LocalSlots(moves, leases::recordUnlistedChanges, purgeBound);
     this.batchIntervalNanos = config.heartbeatNanos();
     this.diskComplete = recovered.diskComplete();

@@ -1,20 +1,26 @@
 package dev.currant.core.peer;
 
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.HoldReport;
 import dev.currant.protocol.Slots;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 
 /**
  * Tells when a visible row is <em>settled</em>, so that no copy can prove an older one current. The
  * row's W votes precede its installation. One hold later, every promise made before those votes has
  * expired, and each copy needs a watermark that follows one of them. Written by the replica thread;
- * the queries are thread-safe. See journal/bug-35-reads-without-token.md.
+ * imports and the queries may use others. See journal/bug-35-reads-without-token.md.
  */
-public final class RecentInstalls {
+public final class RecentInstalls implements SlotCopies.ImportListener {
+  /** Every row of these slots counts as new. {@code endNanos} is the distant future meanwhile. */
+  private record ImportedSlots(BitSet slots, long endNanos) {}
+
   private static final long MIN_WINDOW_NANOS = 100 * Times.MILLISECOND;
 
   /** Limits the effect of a corrupt report. No setting allows a longer hold. */
@@ -31,9 +37,13 @@ public final class RecentInstalls {
   private final WindowedMaximum ownHold;
   private final WindowedMaximum knownHold;
   private final WindowedMaximum relayedHold;
+  private final LongSupplier monotonicClock;
   private volatile long settleDelayNanos;
+  private volatile ImportedSlots importedSlots =
+      new ImportedSlots(new BitSet(), Times.DISTANT_PAST);
 
-  public RecentInstalls(ReplicaConfig config) {
+  public RecentInstalls(ReplicaConfig config, LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
     long windowNanos = Math.max(MIN_WINDOW_NANOS, config.maxHoldNanos());
     ownHold = new WindowedMaximum(windowNanos);
     knownHold = new WindowedMaximum(windowNanos);
@@ -58,23 +68,49 @@ public final class RecentInstalls {
     }
   }
 
+  @Override
+  public void beginImport(BitSet slots) {
+    BitSet unsettledSlots = (BitSet) slots.clone();
+    if (computeSettleNanos(importedSlots.endNanos) > monotonicClock.getAsLong()) {
+      unsettledSlots.or(importedSlots.slots);
+    }
+    importedSlots = new ImportedSlots(unsettledSlots, Times.DISTANT_FUTURE);
+  }
+
+  @Override
+  public void endImport() {
+    BitSet slots = importedSlots.slots;
+    importedSlots = new ImportedSlots(slots, monotonicClock.getAsLong());
+  }
+
+  private long findImportNanos(int slot) {
+    ImportedSlots imported = importedSlots;
+    return imported.slots.get(slot) ? imported.endNanos : Times.DISTANT_PAST;
+  }
+
+  private long limitToNow(long installNanos) {
+    return installNanos == Times.DISTANT_FUTURE ? monotonicClock.getAsLong() : installNanos;
+  }
+
   /**
    * Returns a time by which a row was installed, or the distant past if it is known to be settled.
    */
   public long findInstallNanos(int slot, long version) {
     long installNanos = installNanosBySlot.get(slot);
-    return version < lowestVersionBySlot.get(slot) || version > highestVersionBySlot.get(slot)
-        ? Times.DISTANT_PAST
-        : installNanos;
+    boolean isRecent =
+        version >= lowestVersionBySlot.get(slot) && version <= highestVersionBySlot.get(slot);
+    return limitToNow(
+        Math.max(isRecent ? installNanos : Times.DISTANT_PAST, findImportNanos(slot)));
   }
 
   /** Returns the time of the last installation from {@code firstSlot} to before {@code endSlot}. */
   public long findLastInstallNanos(int firstSlot, int endSlot) {
     long lastNanos = Times.DISTANT_PAST;
     for (int slot = firstSlot; slot < endSlot; slot++) {
-      lastNanos = Math.max(lastNanos, installNanosBySlot.get(slot));
+      lastNanos =
+          Math.max(lastNanos, Math.max(installNanosBySlot.get(slot), findImportNanos(slot)));
     }
-    return lastNanos;
+    return limitToNow(lastNanos);
   }
 
   /** The result grows if a voter reports a longer hold, so compute it again after a wait. */

@@ -44,6 +44,7 @@ final class RowInstaller {
   /** Installs a peer's row if a move brought it to this shard. Such a row is never logged. */
   void repairIfMoved(Entry row) {
     if (local.slots.hasObsoleteRow(row) && local.slots.canWrite(row.getSlot())) {
+      local.recentInstalls.recordInstallation(row, local.getNowNanos());
       local.environment.rowStore().installRow(row, historyUpdater);
       local.leases.recordInstallation(row);
     }

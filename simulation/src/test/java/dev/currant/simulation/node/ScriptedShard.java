@@ -92,9 +92,14 @@ final class ScriptedShard {
   }
 
   CompletableFuture<ReadResult> startRead(int nodeIndex, int keyIndex, Executor readerThread) {
-    CompletableFuture<ReadResult> outcome = new CompletableFuture<>();
     RequestOptions options = new RequestOptions();
     options.confidence = 1;
+    return startRead(nodeIndex, keyIndex, readerThread, options);
+  }
+
+  CompletableFuture<ReadResult> startRead(
+      int nodeIndex, int keyIndex, Executor readerThread, RequestOptions options) {
+    CompletableFuture<ReadResult> outcome = new CompletableFuture<>();
     ReplicaReader reader = getReplica(nodeIndex).createReader(readerThread);
     reader.beginPipeline();
     reader.readAsync(
@@ -131,6 +136,12 @@ final class ScriptedShard {
   void restartWithDisk(int nodeIndex, Disk disk) {
     getNode(nodeIndex).rebootMachine();
     getNode(nodeIndex).replaceDisk(disk);
+  }
+
+  void pauseReplicaThread(int nodeIndex, long durationMillis) {
+    getProcess(nodeIndex)
+        .getReplicaThread()
+        .pauseUntil(events.getNowNanos() + durationMillis * MILLISECOND);
   }
 
   void pauseCatchUp(int nodeIndex, long durationMillis) {
