@@ -31,6 +31,7 @@ public final class FakeCluster implements AutoCloseable {
 
   private volatile int shardCount;
   volatile int topologyVersion = 1;
+  volatile int rangesPerShard = 1;
   private final List<CurrantClient> clients = new ArrayList<>();
 
   public FakeCluster(int regionCount, int shardCount) throws IOException {
@@ -107,16 +108,20 @@ public final class FakeCluster implements AutoCloseable {
             encodeNode(
                 "r" + regionIndex + "s" + shardIndex, regions[regionIndex], getNode(regionIndex));
       }
-      String range =
-          encodeArray(
-              ":" + shardIndex * Slots.SLOT_COUNT / shardCount + "\r\n",
-              ":" + ((shardIndex + 1) * Slots.SLOT_COUNT / shardCount - 1) + "\r\n");
+      String[] ranges = new String[rangesPerShard];
+      int rangeCount = shardCount * ranges.length;
+      for (int index = shardIndex; index < rangeCount; index += shardCount) {
+        ranges[index / shardCount] =
+            encodeArray(
+                ":" + index * Slots.SLOT_COUNT / rangeCount + "\r\n",
+                ":" + ((index + 1) * Slots.SLOT_COUNT / rangeCount - 1) + "\r\n");
+      }
       String[] localReadReplicas =
           readReplicas.stream()
               .map(node -> encodeNode("read" + node.getPort(), regions[0], node))
               .toArray(String[]::new);
       shards[shardIndex] =
-          encodeArray(encodeArray(range), encodeArray(replicas), encodeArray(localReadReplicas));
+          encodeArray(encodeArray(ranges), encodeArray(replicas), encodeArray(localReadReplicas));
     }
     return encodeArray(
         encodeBulk(CLUSTER_ID),

@@ -30,6 +30,7 @@ import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -174,9 +175,17 @@ public final class ClientSession implements Session {
   public NavigableMap<Integer, Long> fetchVersionBounds(RequestOptions options) {
     SlotRoutes routes = getRoutes();
     Map<Integer, CompletableFuture<ScanPage>> pagesByFirstSlot = new TreeMap<>();
+    Map<ShardRouter, CompletableFuture<ScanPage>> lastPagesByRouter = new HashMap<>();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
       if (slot == 0 || !routes.getRouter(slot).equals(routes.getRouter(slot - 1))) {
-        pagesByFirstSlot.put(slot, scanAsync((long) slot << Integer.SIZE, 1, options));
+        // A node reserves a whole page of memory for each scan, and a shard can have many ranges.
+        CompletableFuture<ScanPage> previousPage = lastPagesByRouter.get(routes.getRouter(slot));
+        if (previousPage != null) {
+          Blocking.awaitResult(() -> previousPage);
+        }
+        CompletableFuture<ScanPage> page = scanAsync((long) slot << Integer.SIZE, 1, options);
+        lastPagesByRouter.put(routes.getRouter(slot), page);
+        pagesByFirstSlot.put(slot, page);
       }
     }
     NavigableMap<Integer, Long> bounds = new TreeMap<>();
