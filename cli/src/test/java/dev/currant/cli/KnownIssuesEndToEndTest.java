@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
@@ -20,21 +21,27 @@ final class KnownIssuesEndToEndTest {
   @CsvFileSource(files = "../reproductions/expected-failures.csv", numLinesToSkip = 1)
   void scriptShowsTheBug(int bugNumber, String commandLine, @TempDir Path directory)
       throws Exception {
+    runScript(commandLine, directory.resolve("bug-" + bugNumber), BROKEN_PROMISE_EXIT_CODE);
+  }
+
+  @Test
+  void shardScanOnAnOldConnectionCoversMovedSlots(@TempDir Path directory) throws Exception {
+    runScript("shard_scan_misses_moved_keys.py", directory.resolve("cluster"), 0);
+  }
+
+  private static void runScript(String commandLine, Path directory, int expectedExitCode)
+      throws Exception {
     ExternalProgram.requireProgram("python3");
     ExternalProgram.requireProgram("cc");
     List<String> words = List.of(commandLine.split(" ", -1));
     ProcessBuilder builder =
         ExternalProgram.createBuilder(
-                "python3",
-                "-B",
-                "reproductions/" + words.getFirst(),
-                BASE_PORT,
-                directory.resolve("bug-" + bugNumber))
+                "python3", "-B", "reproductions/" + words.getFirst(), BASE_PORT, directory)
             .directory(Path.of("..").toFile());
     builder.command(Stream.concat(builder.command().stream(), words.stream().skip(1)).toList());
 
     // Python also exits with 1 after an uncaught exception.
-    assertThat(ExternalProgram.runProgram(builder, BROKEN_PROMISE_EXIT_CODE))
+    assertThat(ExternalProgram.runProgram(builder, expectedExitCode))
         .doesNotContain("Traceback", "SyntaxError");
   }
 }

@@ -27,7 +27,7 @@ final class ClientActivity {
   /** Whether it probes like the Java client of the first release, which follows no slot move. */
   boolean hasFixedSlotMap;
 
-  private final long openedNanos = lastInputNanos;
+  final long openedNanos = lastInputNanos;
   private final SlowLog slowLog;
   private long commandCount;
   private @Nullable CommandType lastCommand;

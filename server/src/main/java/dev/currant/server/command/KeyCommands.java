@@ -310,7 +310,8 @@ final class KeyCommands {
             pattern,
             withToken,
             withValues,
-            !withToken && session.name != null && session.name.endsWith(SHARD_SCAN_NAME_SUFFIX));
+            !withToken && session.name != null && session.name.endsWith(SHARD_SCAN_NAME_SUFFIX),
+            settings.arrivalNanos - session.activity.openedNanos);
     return new ScanRequest(
         session.connection.getReplies(), dispatcher, blockingTasks, settings, query);
   }

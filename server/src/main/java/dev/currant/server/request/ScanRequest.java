@@ -19,7 +19,10 @@ import java.util.concurrent.TimeUnit;
 public final class ScanRequest extends ShardPageRequest {
   public static final long END_CURSOR = (long) Slots.SLOT_COUNT << Integer.SIZE;
 
-  /** A scan that visits each shard by itself misses no moved key unless it takes longer. */
+  /**
+   * A connection that was opened before a move, or within this time after it, may belong to a
+   * client that does not know the new shard. Its scans of one shard also cover the moved slots.
+   */
   private static final long FORMER_SLOT_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** What to scan. The pattern is a {@link GlobPattern}. */
@@ -30,7 +33,8 @@ public final class ScanRequest extends ShardPageRequest {
       byte[] pattern,
       boolean withToken,
       boolean withValues,
-      boolean ownShardOnly) {}
+      boolean ownShardOnly,
+      long connectionAgeNanos) {}
 
   /** The elements are keys, or alternating keys and values. */
   private record Page(long nextCursor, List<byte[]> elements) {}
@@ -160,14 +164,14 @@ public final class ScanRequest extends ShardPageRequest {
     int nextSlot = (int) (startCursor >>> Integer.SIZE);
     while (query.ownShardOnly()
         && nextSlot < Slots.SLOT_COUNT
-        && !isInShardScan(nextSlot, dispatcher)) {
+        && !isInShardScan(nextSlot, query, dispatcher)) {
       nextSlot++;
     }
     return Math.max(startCursor, (long) nextSlot << Integer.SIZE);
   }
 
   /** Without the control rows of a serving replica, any moved slot may have been this shard's. */
-  private static boolean isInShardScan(int slot, Dispatcher dispatcher) {
+  private static boolean isInShardScan(int slot, Query query, Dispatcher dispatcher) {
     if (dispatcher.ownsSlot(slot)) {
       return true;
     }
@@ -178,7 +182,7 @@ public final class ScanRequest extends ShardPageRequest {
     return replica.slots().canRead(slot)
         || replica.slots().canWrite(slot)
         || replica.slots().getHandoffClock(slot)
-            > replica.instance().getClock() - FORMER_SLOT_NANOS;
+            > replica.instance().getClock() - query.connectionAgeNanos() - FORMER_SLOT_NANOS;
   }
 
   private void completePage(Page page) {
