@@ -281,11 +281,19 @@ public final class ReplyQueue {
 
   boolean tryChargeBytes(PendingReply reply, long byteCount) {
     boolean hasRoom =
-        budget.hasRoom(byteCount) && (!reply.tagged || taggedBytes < budget.getLimitBytes() / 2);
+        budget.hasRoom(byteCount) && (!reply.tagged || hasTaggedRoom(reply, byteCount));
     if (hasRoom) {
       chargeBytes(reply, byteCount);
     }
     return hasRoom;
+  }
+
+  /** Pages leave room for other requests, since a forwarder's clients share its connection. */
+  private boolean hasTaggedRoom(PendingReply reply, long byteCount) {
+    long limitBytes = budget.getLimitBytes() / 2;
+    return (reply.isBarrier() && taggedBytes >= limitBytes / 2)
+        ? taggedBytes + byteCount <= limitBytes - limitBytes / 16
+        : taggedBytes < limitBytes;
   }
 
   private void chargeBytes(PendingReply reply, long byteCount) {
