@@ -13,6 +13,8 @@ An acknowledgement needs the peers anyway, so `StampVerifier` checks the stamp a
 - **Its offset.** That has not changed since 500 ms before the stamp, so any stop was the peer's too. This serves when the peer that set the stamp has fallen silent.
 - **Its stream.** The stream is applied up to a point after the stamp, and has brought no higher version of the key.
 
+[Bug 138](bug-138-slew-fails-contended-writes.md) added a fourth proof, which all peers give together.
+
 A proof usually arrives with the vote. It is taken at once: checked only at the acknowledgement, a slew during the hold failed 1 to 3% of a scripted run's requests. Without one the write gets `UNKNOWN` at its deadline: in the tester's script, 5 of 5 times. A batch has many keys, so it is stamped only after a
 round trip, which its staging usually includes.
 
@@ -38,7 +40,7 @@ request arrived. That is `QUORUM`, which the 10 ms budget rules out as a default
 `CLOCK` makes the inputs differ, and `QUORUM` needs no clock. The stale answers end at the first fresh packet, or when the horizon passes.
 
 For writes, these cases are left by reasoning. Two voters are suspended one right after the other, and either neither hears the third afterwards, or the first stop is shorter than about 30 ms.
-And after a stop of under 20 ms plus a one-way delay, version order holds only per key.
+And after a short stop that [a growing delay hides](bug-127-version-order-across-keys.md), version order holds only per key.
 
 ## Tests
 `VersionOrderTest.writeStampedByAStoppedClockIsAcknowledgedOnlyIfItWins` and `writeOverLinksThatJustBecameSlowIsAcknowledged`. `reproductions/read_after_suspend_is_stale.py` shows the reads.

@@ -6,10 +6,10 @@ Found by the model tester of the clock fixes. With two regions, b0 was suspended
 At W = N every acknowledged write has the coordinator's vote, so [stamps were not verified](bug-10-stopped-clock-without-clock-option.md). But a0 had [released its write](bug-05-unknown-write-order.md) by extrapolating b0's stopped clock.
 
 ## Fix
-A write gets `UNKNOWN` if the shard offset has stepped by over 20 ms since its stamp, and a higher version of its key has arrived. For a batch the step suffices. The votes of all N bring both.
+A write gets `UNKNOWN` if the shard offset has stepped by over 20 ms since its stamp, and a higher version of one of its keys has arrived. The votes of all N bring both.
 The clock proofs of other quorums were not used: at W = N a replica serves without clock offsets, so every contended write would fail while it has none.
 
-A stop of under 20 ms plus a one-way delay is not noticed this way.
+A stop of under 20 ms plus a one-way delay is not noticed this way: see [bug 215](bug-215-short-stop-at-full-quorum.md).
 
 ## What remains
 A second model tester showed the same at 2 of 3, in 10 of 10 trials, and at 9bc03b84 too. a0 and b0 were suspended together, and a write at c0 got `UNKNOWN`. They resumed, did not hear c0 for 50 ms, and acknowledged a lower version.
@@ -23,4 +23,4 @@ and write p50 beside read replicas rose to between 107 and 117 ms, against a lim
 `VersionOrderTest.resumedNodeOfTwoDoesNotAcknowledgeAWriteBelowAnUnknownOne`
 
 ## Cost
-Reasoned: a hash table operation per write at W = N. Contended writes and batches that are in flight at any step of the shard's clock get `UNKNOWN`.
+Reasoned: a hash table operation per write at W = N. Contended writes that are in flight at any step of the shard's clock get `UNKNOWN`.

@@ -20,6 +20,9 @@ A step can still be legitimate, as when slots arrive from a shard that leads. So
 
 ## What remains
 - A wall clock that is ahead by less than the one-way delay cannot be told from an asymmetric link, and moves the shard by that much. `ClockKnownIssuesTest` has the expected failure.
+  **Tried:** a replica aimed at the lowest time that the majority's packets prove, and never at its own wall clock. The far node's clock then lagged by 31 ms instead, and write p50 beside read replicas
+  rose to 106 and 112 ms in two scripted runs, against a limit of 90. It was undone.
+  No rule can remove the lead of that node's *versions*. It gets the same packets if its wall clock is right and the links to it are slower by as much. There it must stamp that high, to exceed writes that the others have acknowledged and it has not heard of.
 - A majority of wrong wall clocks moves the shard. If all voters then restart, they take that step for downtime, and [can purge early](bug-139-step-and-restart-end-retention.md).
 
 ## Tests

@@ -167,6 +167,7 @@ final class PacketReceiver {
     }
     local.observeVoterClock(header.clock);
     parts.peers.recordIncarnations(peer, header.incarnations);
+    parts.replicator.stampVerifier.recordPacket(peer);
     boolean wasReachable = peer.isReachable(nowNanos);
     long lostNanos = peer.recordPacket(header, nowNanos);
     if (lostNanos > 0) {

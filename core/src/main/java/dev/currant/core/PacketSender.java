@@ -129,6 +129,7 @@ final class PacketSender {
             parts.bulkPacer.hasLocalReads(nowNanos),
             parts.commit.isBulkLimitExceeded() || local.environment.rowStore().needsBulkPause(),
             parts.hold.getLowestShardOffsetNanos(nowNanos),
+            parts.replicator.stampVerifier.getAnsweredStampAtEcho(peer),
             Math.max(
                 HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
                 local.config.holdMarginNanos() + local.leases.getLeaseNanos(nowNanos)),

@@ -19,8 +19,12 @@ class RecordedScenarioTest {
     "7004845, 7004845, 1",
     "7009399, 7009399, 1",
     "7010132, 7010132, 1",
+    "8026380, 8026380, 1",
+    "8030714, 8030714, 1",
+    "8033065, 8033065, 2",
     "8034868, 8034868, 1",
     "8044288, 8044288, 1",
+    "8049939, 8049939, 1",
     "9400981, 9400981, 1"
   })
   void scenarioKeepsEveryPromise(long recordedSeed, long firstRunSeed, int runCount) {
@@ -34,11 +38,7 @@ class RecordedScenarioTest {
 
   /** Bug 185. A change of the protocol can make one of these pass without fixing its cause. */
   @ParameterizedTest
-  @CsvSource({
-    "8030714, AVAILABILITY: .* the peers did not confirm the clock .*",
-    "8033065, DURABILITY: .* an abandoned write got stamp .*",
-    "8047875, DISK_COPIES: .*"
-  })
+  @CsvSource({"8047875, DISK_COPIES: .*"})
   void expectedFailureStillShows(long seed, String violationPattern) {
     assertThat(
             Simulation.runScenario(RecordedScenarios.loadScenario(seed, seed), null).violations())

@@ -76,6 +76,8 @@ public final class Peer {
   private long newestReport = WindowedMaximum.EMPTY;
   private long lowestSampleSinceRise;
   private long sampleRiseNanos = Times.DISTANT_FUTURE;
+  private long shardOffsetStepNanos = DISTANT_PAST;
+  private long measuredAfterStepNanos = DISTANT_PAST;
   private boolean serving;
   private long highestPacketNumber;
   private long highestPacketClock;
@@ -146,6 +148,7 @@ public final class Peer {
       return;
     }
     recordStatusSample(header.sendNanos - nowNanos, nowNanos);
+    recordShardOffsetStep(newStatus, nowNanos);
     status = newStatus;
     statusSendNanos = header.sendNanos;
     clock.recordStatus(
@@ -184,6 +187,25 @@ public final class Peer {
     return sampleRiseNanos >= sinceNanos;
   }
 
+  private void recordShardOffsetStep(PeerStatus newStatus, long nowNanos) {
+    if (status != null
+        && newStatus.shardOffsetNanos() - status.shardOffsetNanos()
+            > local.config.clockErrorNanos()) {
+      shardOffsetStepNanos = nowNanos;
+      measuredAfterStepNanos = Times.DISTANT_FUTURE;
+    } else if (nowNanos - clock.getOffsetAgeNanos(nowNanos) > shardOffsetStepNanos) {
+      measuredAfterStepNanos = Math.min(measuredAfterStepNanos, nowNanos);
+    }
+  }
+
+  /**
+   * Returns when the clock offset was first measured after the last step of the peer's shard
+   * offset, which may have made up for a stop of the peer's clock; or the distant future.
+   */
+  public long getMeasuredAfterStepNanos() {
+    return measuredAfterStepNanos;
+  }
+
   /** No estimate builds on another, or their errors would push the clocks ahead without end. */
   private void followShardTime(PeerStatus newStatus, long sample, long nowNanos) {
     local.clock.raiseShardOffset(newStatus.causalOffsetNanos() + sample);
@@ -199,6 +221,7 @@ public final class Peer {
       boolean hasReads,
       boolean pausesBulk,
       long lowestShardOffsetNanos,
+      long answeredStampAtEcho,
       long holdMarginNanos,
       long ackDelayNanos,
       long readReplicaDelayNanos) {
@@ -213,6 +236,7 @@ public final class Peer {
         local.clock.getWallOffsetNanos(),
         newestSendNanos,
         newestSample,
+        answeredStampAtEcho,
         highestPacketNumber,
         receivedPacketCount,
         watermarkAge.getQuantile() + holdMarginNanos,

@@ -264,6 +264,8 @@ public final class Replicator {
 
   /** Restarts every stream as a voting one, and votes for what arrived during recovery. */
   void startVoting() {
+    // An earlier incarnation may have answered any write up to the recovered clock.
+    stampVerifier.recordAnswer(local.clock.getLastClock() | Versions.REPLICA_INDEX_MASK);
     peers.getAllPeers().forEach(peer -> peer.outgoing.closeStream());
     table.listPendingEntries().forEach(commit::enqueueEntry);
     commit.requestBatch();
@@ -271,6 +273,8 @@ public final class Replicator {
 
   void replicateWrite(Payload payload, WriteRequest request, long nowNanos) {
     InFlightEntry inFlight = table.addOwnPending(payload, nowNanos);
+    long highestStamp = Versions.getStamp(payload.getHighestVersion());
+    request.answerRecorder = () -> stampVerifier.recordAnswer(highestStamp);
     inFlight.write =
         new PendingWrite(request, local.config.replicaCount(), local.config.writeQuorum());
     commit.enqueueEntry(inFlight);

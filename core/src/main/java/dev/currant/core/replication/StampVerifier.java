@@ -8,22 +8,24 @@ import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.Watermark;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.Versions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Verifies, before its acknowledgement, a stamp that rests on the local clock, which may have stood
  * still. Each of N-W peers must show that it voted for no higher version of the key that was
- * acknowledged before the stamp: by its clock, or by its stream. Owned by the replica thread. See
+ * acknowledged before the stamp: by its clock, or by its stream. It also suffices that no peer had
+ * answered a write of a higher version. At W = N every peer must give a proof, for its writes that
+ * got {@code UNKNOWN}. Owned by the replica thread. See
  * journal/bug-10-stopped-clock-without-clock-option.md.
  */
 public final class StampVerifier {
   /** Keeps the scans of a long queue to a small share of the thread's time. */
   private static final long SCAN_INTERVAL_NANOS_PER_WRITE = 1_000;
-
-  /** For this long a stamp whose echoes prove nothing delays the check of later ones. */
-  private static final long MAX_EARLY_CHECK_NANOS = 20 * Times.MILLISECOND;
 
   /** A stop of a peer's clock can hide as much lost time as lies between a stamp and its echo. */
   private static final long MAX_PROMPT_ECHO_NANOS = 30 * Times.MILLISECOND;
@@ -32,8 +34,19 @@ public final class StampVerifier {
   private static final long MAX_OFFSET_RISE_NANOS = 20 * Times.MILLISECOND;
 
   private static final class WatchedKey {
+    final long keyHash;
     int stampCount;
     long highestReceivedVersion;
+
+    WatchedKey(long keyHash) {
+      this.keyHash = keyHash;
+    }
+  }
+
+  /** The stamps to check at one peer's first echoes, since a later step or delay spoils a proof. */
+  private static final class EchoQueue {
+    final ArrayDeque<UnverifiedStamp> stamps = new ArrayDeque<>();
+    long checkedEchoNanos = Times.DISTANT_PAST;
   }
 
   /** The stamp of one write. */
@@ -42,24 +55,45 @@ public final class StampVerifier {
     private final long version;
     private final long stampNanos;
     private final long shardOffsetNanos = local.clock.getShardOffsetNanos();
-    private final long keyHash;
-    private final WatchedKey key;
+    private final WatchedKey[] keys;
 
-    private UnverifiedStamp(WriteRequest request, Payload row, long stampNanos) {
+    /** One bit per peer whose clock or offset has proven the stamp. */
+    private int provenPeerMask;
+
+    /** One bit per peer that had answered no higher version when a later packet reached it. */
+    private int orderedPeerMask;
+
+    /** Whether a link has shown a stop of the local clock that may precede the stamp. */
+    private boolean followsStop;
+
+    private UnverifiedStamp(WriteRequest request, Payload payload, long stampNanos) {
       this.request = request;
-      this.version = row.getVersion();
+      this.version = payload.getVersion();
       this.stampNanos = stampNanos;
-      this.keyHash = row.hashEntryKey(0);
-      this.key = keysByHash.computeIfAbsent(keyHash, _ -> new WatchedKey());
-      key.stampCount++;
+      this.keys = new WatchedKey[payload.getEntryCount()];
+      for (int index = 0; index < keys.length; index++) {
+        keys[index] = keysByHash.computeIfAbsent(payload.hashEntryKey(index), WatchedKey::new);
+        keys[index].stampCount++;
+      }
     }
 
     /** Call it once the stamp is verified or its write has an outcome. */
     void releaseStamp() {
       request.unverifiedStamp = null;
-      if (--key.stampCount == 0) {
-        keysByHash.remove(keyHash);
+      for (WatchedKey key : keys) {
+        if (--key.stampCount == 0) {
+          keysByHash.remove(key.keyHash);
+        }
       }
+    }
+
+    private boolean hasHigherVersion() {
+      for (WatchedKey key : keys) {
+        if (key.highestReceivedVersion > version) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
@@ -67,8 +101,14 @@ public final class StampVerifier {
   private final PeerSet peers;
   private final Long2ObjectOpenHashMap<WatchedKey> keysByHash = new Long2ObjectOpenHashMap<>();
 
-  /** Checked at their first echoes, since a later slew or delay would spoil the proof. */
-  private final ArrayDeque<UnverifiedStamp> recentStamps = new ArrayDeque<>();
+  /** By replica index. */
+  private final List<EchoQueue> echoQueues;
+
+  /** By member id: {@link #answeredStamp} at the arrival of its last packet. */
+  private final long[] answeredStampsAtEcho = new long[Limits.MAX_MEMBER_COUNT];
+
+  /** See {@link PeerStatus#answeredStampAtEcho}. */
+  private long answeredStamp;
 
   /** The stamps of the writes that lack nothing else. */
   private final ArrayDeque<UnverifiedStamp> waitingStamps = new ArrayDeque<>();
@@ -79,14 +119,27 @@ public final class StampVerifier {
   StampVerifier(LocalReplica local, PeerSet peers) {
     this.local = local;
     this.peers = peers;
+    this.echoQueues = Stream.generate(EchoQueue::new).limit(local.config.replicaCount()).toList();
   }
 
   void recordStamp(WriteRequest request, Payload row, long nowNanos) {
     UnverifiedStamp stamp = new UnverifiedStamp(request, row, nowNanos);
     request.unverifiedStamp = stamp;
-    if (local.config.getRequiredPeerCount() > 0) {
-      recentStamps.add(stamp);
-    }
+    peers.forEach(peer -> echoQueues.get(peer.index).stamps.add(stamp));
+  }
+
+  /** Call it before the outcome of a write is reported, unless that needed every voter's vote. */
+  void recordAnswer(long highestStamp) {
+    answeredStamp = Math.max(answeredStamp, highestStamp);
+  }
+
+  /** Call it for every packet from a voter. */
+  public void recordPacket(Peer peer) {
+    answeredStampsAtEcho[peer.index] = local.isVoting() ? answeredStamp : Long.MAX_VALUE;
+  }
+
+  public long getAnsweredStampAtEcho(Peer peer) {
+    return answeredStampsAtEcho[peer.index];
   }
 
   /** Call it for every payload that arrives from a peer. */
@@ -107,8 +160,11 @@ public final class StampVerifier {
 
   /** Reports the success of a write whose votes have matured, once its stamp is verified. */
   void acknowledgeWrite(WriteRequest request, long version, long nowNanos) {
+    if (local.config.getRequiredPeerCount() > 0) {
+      request.answerRecorder.run();
+    }
     UnverifiedStamp stamp = request.unverifiedStamp;
-    if (stamp == null || isVerified(stamp, nowNanos)) {
+    if (stamp == null || tryVerifyStamp(stamp, nowNanos)) {
       request.reportSuccess(version);
     } else {
       waitingStamps.add(stamp);
@@ -116,7 +172,9 @@ public final class StampVerifier {
   }
 
   void pollWrites(long nowNanos) {
-    verifyRecentStamps(nowNanos);
+    for (Peer peer : peers) {
+      verifyRecentStamps(peer, nowNanos);
+    }
     if (!waitingStamps.isEmpty() && nowNanos >= nextScanNanos) {
       waitingStamps.removeIf(stamp -> tryFinishWrite(stamp, nowNanos));
       nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS_PER_WRITE * waitingStamps.size();
@@ -128,22 +186,39 @@ public final class StampVerifier {
     waitingStamps.clear();
   }
 
-  private void verifyRecentStamps(long nowNanos) {
-    while (!recentStamps.isEmpty()) {
-      UnverifiedStamp stamp = recentStamps.element();
-      if (stamp.request.unverifiedStamp != null) {
-        if (isVerified(stamp, nowNanos)) {
-          stamp.releaseStamp();
-        } else if (stamp.stampNanos + MAX_EARLY_CHECK_NANOS > peers.getQuorumEchoNanos()) {
-          return;
+  private void verifyRecentStamps(Peer peer, long nowNanos) {
+    EchoQueue queue = echoQueues.get(peer.index);
+    PeerStatus status = peer.getStatus();
+    if (status != null && status.echoNanos() != queue.checkedEchoNanos) {
+      queue.checkedEchoNanos = status.echoNanos();
+      for (UnverifiedStamp stamp : queue.stamps) {
+        if (stamp.stampNanos >= status.echoNanos()) {
+          break;
+        }
+        if (stamp.request.unverifiedStamp != null
+            && (stamp.provenPeerMask & (1 << peer.index)) == 0) {
+          if (local.config.getRequiredPeerCount() == 0) {
+            // Only the votes show that the peers' earlier writes have arrived, so the stamp stays.
+            recordProofs(stamp, peer, nowNanos);
+          } else if (tryVerifyStamp(stamp, nowNanos)) {
+            stamp.releaseStamp();
+          }
         }
       }
-      recentStamps.remove();
+    }
+    long oldestStampNanos =
+        Math.max(
+            queue.checkedEchoNanos - MAX_PROMPT_ECHO_NANOS,
+            nowNanos - peer.getRoundTripNanos() - VoteHold.ORDER_HORIZON_NANOS);
+    while (!queue.stamps.isEmpty()
+        && (queue.stamps.element().request.unverifiedStamp == null
+            || queue.stamps.element().stampNanos < oldestStampNanos)) {
+      queue.stamps.remove();
     }
   }
 
   private boolean tryFinishWrite(UnverifiedStamp stamp, long nowNanos) {
-    if (stamp.request.unverifiedStamp == null || isVerified(stamp, nowNanos)) {
+    if (stamp.request.unverifiedStamp == null || tryVerifyStamp(stamp, nowNanos)) {
       stamp.request.reportSuccess(stamp.version);
     } else if (nowNanos >= stamp.request.deadlineNanos) {
       stamp.request.reportUnknown("the peers did not confirm the clock that stamped the write");
@@ -157,42 +232,88 @@ public final class StampVerifier {
     return local.clock.getShardOffsetNanos() - stamp.shardOffsetNanos > MAX_OFFSET_RISE_NANOS;
   }
 
-  private boolean isVerified(UnverifiedStamp stamp, long nowNanos) {
-    if (local.config.getRequiredPeerCount() == 0) {
-      // Every acknowledged write had this replica's vote, but one that got UNKNOWN need not.
-      return !hasClockSteppedSince(stamp)
-          || peers.countPeers(peer -> peer.mayHaveLostTimeSince(stamp.stampNanos)) == 0
-          || (stamp.request.getRowCount() == 1
-              && stamp.key.highestReceivedVersion <= stamp.version);
-    }
-    return peers.countPeers(
-            peer ->
-                isProvenByStream(stamp, peer)
-                    || isProvenByClock(stamp, peer, nowNanos)
-                    || isProvenByOffset(stamp, peer, nowNanos))
-        >= local.config.getRequiredPeerCount();
+  private boolean tryVerifyStamp(UnverifiedStamp stamp, long nowNanos) {
+    peers.forEach(peer -> recordProofs(stamp, peer, nowNanos));
+    return local.config.getRequiredPeerCount() == 0
+        ? isVerifiedAtFullQuorum(stamp)
+        : isVerified(stamp);
   }
 
-  /** The stream is applied past the time of the stamp, and no higher version has arrived. */
-  private boolean isProvenByStream(UnverifiedStamp stamp, Peer peer) {
-    Watermark watermark = peer.getTrustedWatermark();
-    return watermark != null
-        && watermark.echoNanos() > stamp.stampNanos
-        && stamp.stampNanos > clockProofRequiredUntilNanos
-        && !hasClockSteppedSince(stamp)
-        && stamp.key.highestReceivedVersion <= stamp.version;
+  private boolean isVerified(UnverifiedStamp stamp) {
+    int requiredCount = local.config.getRequiredPeerCount();
+    if (Integer.bitCount(stamp.provenPeerMask) >= requiredCount) {
+      return true;
+    }
+    if (hasClockSteppedSince(stamp)) {
+      return false;
+    }
+    // After a stop, another key or a silent coordinator may have a version that no stream shows.
+    return includesAllPeers(stamp.orderedPeerMask)
+        || (Integer.bitCount(stamp.provenPeerMask | findAppliedStreams(stamp)) >= requiredCount
+            && stamp.stampNanos > clockProofRequiredUntilNanos
+            && !stamp.followsStop
+            && !stamp.hasHigherVersion());
+  }
+
+  /** Every acknowledged write had this replica's vote, but one that got UNKNOWN need not. */
+  private boolean isVerifiedAtFullQuorum(UnverifiedStamp stamp) {
+    int provenMask = stamp.provenPeerMask | stamp.orderedPeerMask;
+    // A client can give up on a write during a stop, before its coordinator has answered it.
+    boolean mayHaveStopped =
+        hasClockSteppedSince(stamp)
+            && peers.countPeers(peer -> peer.mayHaveLostTimeSince(stamp.stampNanos)) > 0;
+    return (includesAllPeers(provenMask) && !mayHaveStopped)
+        || (includesAllPeers(provenMask | findAppliedStreams(stamp)) && !stamp.hasHigherVersion());
+  }
+
+  private boolean includesAllPeers(int peerMask) {
+    return Integer.bitCount(peerMask) == local.config.replicaCount() - 1;
+  }
+
+  private void recordProofs(UnverifiedStamp stamp, Peer peer, long nowNanos) {
+    PeerStatus status = peer.getStatus();
+    if (status == null || status.echoNanos() <= stamp.stampNanos) {
+      return;
+    }
+    stamp.followsStop |= peer.clock.showsLocalStop(stamp.stampNanos, status.echoSample());
+    // At W = N no stamp rests on a peer's shard time, and there may be no third voter.
+    boolean proven =
+        local.config.getRequiredPeerCount() == 0
+            ? isPromptEcho(stamp, status) && isProvenByOffset(stamp, peer, status, nowNanos)
+            : isProvenByClock(stamp, peer, status, nowNanos)
+                || isProvenByOffset(stamp, peer, status, nowNanos);
+    if (proven) {
+      stamp.provenPeerMask |= 1 << peer.index;
+    }
+    if (status.answeredStampAtEcho() < Versions.getStamp(stamp.version)) {
+      stamp.orderedPeerMask |= 1 << peer.index;
+    }
+  }
+
+  /** Returns one bit per peer whose stream is applied past the time of the stamp. */
+  private int findAppliedStreams(UnverifiedStamp stamp) {
+    int peerMask = 0;
+    for (Peer peer : peers) {
+      Watermark watermark = peer.getTrustedWatermark();
+      PeerStatus status = peer.getStatus();
+      if (watermark != null
+          && status != null
+          && Math.min(watermark.echoNanos(), status.echoNanos()) > stamp.stampNanos) {
+        peerMask |= 1 << peer.index;
+      }
+    }
+    return peerMask;
   }
 
   /**
    * The offset has not changed since the statuses on which the stamp rests. So any stop was the
-   * peer's too, and it cast no vote meanwhile.
+   * peer's too, and it cast no vote meanwhile. Equal stops at different times step its shard
+   * offset, if it hears a third voter.
    */
-  private static boolean isProvenByOffset(UnverifiedStamp stamp, Peer peer, long nowNanos) {
-    PeerStatus status = peer.getStatus();
-    return status != null
-        && status.lowestShardOffsetNanos() != PeerStatus.UNKNOWN_OFFSET
-        && (isPromptEcho(stamp, status)
-            || status.shardOffsetNanos() - status.lowestShardOffsetNanos() <= MAX_OFFSET_RISE_NANOS)
+  private static boolean isProvenByOffset(
+      UnverifiedStamp stamp, Peer peer, PeerStatus status, long nowNanos) {
+    return status.lowestShardOffsetNanos() != PeerStatus.UNKNOWN_OFFSET
+        && peer.getMeasuredAfterStepNanos() < stamp.stampNanos
         && peer.clock.hasOffset(nowNanos)
         && peer.clock.getConfirmedNanos() > stamp.stampNanos
         && peer.clock.getValidSincePeerNanos() - peer.clock.getLowestOffset(nowNanos)
@@ -204,9 +325,9 @@ public final class StampVerifier {
   }
 
   /** A later packet's arrival shows that the peer's shard time had not passed the stamp. */
-  private boolean isProvenByClock(UnverifiedStamp stamp, Peer peer, long nowNanos) {
-    PeerStatus status = peer.getStatus();
-    if (status == null || !status.voting() || status.echoNanos() <= stamp.stampNanos) {
+  private boolean isProvenByClock(
+      UnverifiedStamp stamp, Peer peer, PeerStatus status, long nowNanos) {
+    if (!status.voting()) {
       return false;
     }
     // No vote has matured ahead of the lowest offset, and a step after the stamp does not move it.

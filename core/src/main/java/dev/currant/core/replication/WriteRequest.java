@@ -49,6 +49,9 @@ final class WriteRequest {
 
   StampVerifier.@Nullable UnverifiedStamp unverifiedStamp;
 
+  /** Passes the write's stamp to {@link StampVerifier#recordAnswer}, once it is replicating. */
+  Runnable answerRecorder = () -> {};
+
   /** Whether this write waits for admission. */
   boolean queued;
 
@@ -156,6 +159,7 @@ final class WriteRequest {
   }
 
   void reportUnknown(String reason) {
+    answerRecorder.run();
     reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear");
   }
 

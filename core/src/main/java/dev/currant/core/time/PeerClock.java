@@ -47,6 +47,16 @@ public final class PeerClock {
   /** The highest adopted sample since the last fall that counted toward {@link #gainedNanos}. */
   private long peakSample = WindowedMaximum.EMPTY;
 
+  /** The highest sample since the adoption, as far as slews of both clocks explain its rise. */
+  private long slewedSample = Times.DISTANT_FUTURE;
+
+  private long lastPacketNanos;
+
+  /** When a sample last rose faster than slews explain: after a stop, or on a faster link. */
+  private long jumpNanos = Times.DISTANT_PAST;
+
+  private long reportBeforeJump;
+
   private long gainedNanos;
   private long confirmedNanos = Times.DISTANT_PAST;
 
@@ -66,6 +76,7 @@ public final class PeerClock {
   public long recordPacket(long sendNanos, long report, long nowNanos) {
     long sample = sendNanos - nowNanos;
     recentSamples.addSample(sample, nowNanos);
+    detectJump(sample, nowNanos);
     if (!hasOffset(nowNanos)) {
       return 0;
     }
@@ -113,6 +124,7 @@ public final class PeerClock {
       adoptedWallClockOffset = wallClockOffset;
       adoptedSample = sample;
       highestSampleSinceAdoption = sample;
+      slewedSample = sample;
       adoptedReport = report;
       adoptedNanos = nowNanos;
     }
@@ -134,6 +146,14 @@ public final class PeerClock {
     if (matchesAdoptedReport(echoSample, nowNanos)) {
       confirmedNanos = echoNanos;
     }
+  }
+
+  /**
+   * Returns whether both directions show a stop of the local clock: a sample has jumped since
+   * {@code sinceNanos}, and {@code echoSample} is later than those before the jump.
+   */
+  public boolean showsLocalStop(long sinceNanos, long echoSample) {
+    return jumpNanos >= sinceNanos && echoSample < reportBeforeJump - 2 * toleranceNanos;
   }
 
   /** Returns a local time before which no stop of the local clock affects the offset. */
@@ -259,6 +279,18 @@ public final class PeerClock {
             - clockErrorNanos / 2;
     long slewNanos = Times.computeMaxGain(peerElapsedNanos);
     return Math.max(0, slewNanos - Math.max(0, spareNanos));
+  }
+
+  private void detectJump(long sample, long nowNanos) {
+    long ceilingSample = slewedSample + 2 * Times.computeMaxSlew(nowNanos - lastPacketNanos);
+    lastPacketNanos = nowNanos;
+    if (sample > ceilingSample + 2 * toleranceNanos) {
+      jumpNanos = nowNanos;
+      reportBeforeJump = adoptedReport;
+      slewedSample = sample;
+    } else {
+      slewedSample = Math.max(slewedSample, Math.min(sample, ceilingSample));
+    }
   }
 
   private void recordGain(long sample) {

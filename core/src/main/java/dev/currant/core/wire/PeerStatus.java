@@ -16,6 +16,8 @@ import java.nio.ByteBuffer;
  * @param wallOffsetNanos the sender's wall time minus its monotonic time
  * @param echoNanos the latest send time that the sender has received from the receiver
  * @param echoSample {@code echoNanos} minus the sender's monotonic time at that packet's arrival
+ * @param answeredStampAtEcho the highest stamp of a write that the sender, as its coordinator, may
+ *     have answered without the receiver's vote before that packet's arrival
  * @param highestPacketNumber the highest packet number that the sender has received
  * @param receivedPacketCount the number of packets that the sender has received
  * @param requestedHoldNanos how far past its send time the sender needs {@code safe_until} to be
@@ -34,6 +36,7 @@ public record PeerStatus(
     long wallOffsetNanos,
     long echoNanos,
     long echoSample,
+    long answeredStampAtEcho,
     long highestPacketNumber,
     long receivedPacketCount,
     long requestedHoldNanos,
@@ -58,7 +61,7 @@ public record PeerStatus(
             | (isIdle() ? IDLE : 0)
             | (heartbeatMode == HeartbeatMode.URGENT ? URGENT : 0);
     writer
-        .beginSection(Section.STATUS, 1 + 11 * Long.BYTES)
+        .beginSection(Section.STATUS, 1 + 12 * Long.BYTES)
         .put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
         .putLong(shardOffsetNanos)
         .putLong(causalOffsetNanos)
@@ -66,6 +69,7 @@ public record PeerStatus(
         .putLong(wallOffsetNanos)
         .putLong(echoNanos)
         .putLong(echoSample)
+        .putLong(answeredStampAtEcho)
         .putLong(highestPacketNumber)
         .putLong(receivedPacketCount)
         .putLong(requestedHoldNanos)
@@ -82,6 +86,7 @@ public record PeerStatus(
         (flags & IDLE) != 0 ? HeartbeatMode.IDLE : activeMode,
         (flags & HAS_READS) != 0,
         (flags & PAUSES_BULK) != 0,
+        buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

@@ -147,6 +147,7 @@ final class LinkSimulation {
             0,
             receivedHeader.sendNanos,
             0,
+            0,
             receivedHeader.packetNumber,
             receivedCount,
             0,

@@ -34,6 +34,7 @@ class PacerTest {
               0,
               echoNanos,
               0,
+              0,
               millis,
               millis,
               0,

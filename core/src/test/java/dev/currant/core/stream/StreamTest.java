@@ -74,6 +74,7 @@ class StreamTest {
               0,
               0,
               0,
+              0,
               0),
           MILLISECOND,
           nowNanos);

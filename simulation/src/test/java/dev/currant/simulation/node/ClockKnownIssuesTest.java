@@ -7,8 +7,6 @@ import dev.currant.core.api.AckHold;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.simulation.scenario.Scenario;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -67,19 +65,14 @@ class ClockKnownIssuesTest {
     assertThat(startShard().getClockLeadNanos(FAR_NODE)).isGreaterThan(10 * MILLISECOND);
   }
 
-  /** Bug 138. */
+  /** Bug 138, without a hold. */
   @Test
   void slewFailsWritesOfAContendedKey() {
+    scenario.ackHold = AckHold.OFF;
     ScriptedShard shard = startShard();
     shard.getNode(FAR_NODE).getClock().changeSlew(-83_333);
-    List<CompletableFuture<Long>> writes = new ArrayList<>();
-    for (int index = 0; index < 1000; index++) {
-      writes.add(shard.startWrite(index % 3, 0, VALUE, new RequestOptions()));
-      shard.runFor(2);
-    }
-    shard.runFor(2000);
 
-    assertThat(writes)
+    assertThat(VersionOrderTest.runContendedWrites(shard))
         .anyMatch(
             write ->
                 write.isCompletedExceptionally()

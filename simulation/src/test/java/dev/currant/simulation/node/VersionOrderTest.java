@@ -3,6 +3,7 @@ package dev.currant.simulation.node;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.AckHold;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.simulation.scenario.Scenario;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes without {@code CLOCK}, {@code BEFORE} and {@code AFTER} keep their real-time order. */
@@ -18,9 +20,23 @@ class VersionOrderTest {
   private static final int FAR_NODE = 2;
   private static final byte[] VALUE = {1};
 
-  private static ScriptedShard startShard() {
+  private static Scenario createScenario() {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);
+    return scenario;
+  }
+
+  private static ScriptedShard startShard() {
+    return startShard(createScenario());
+  }
+
+  private static ScriptedShard startShardOfTwo() {
+    Scenario scenario = new Scenario(1, 2, 2);
+    scenario.setRoundTripsMillis(70);
+    return startShard(scenario);
+  }
+
+  private static ScriptedShard startShard(Scenario scenario) {
     ScriptedShard shard = new ScriptedShard(scenario);
     shard.runFor(2000);
     return shard;
@@ -110,6 +126,167 @@ class VersionOrderTest {
 
     assertThat(shard.getProcess(0).getStorage().getRowStore().getVisibleRows().getRow(0))
         .matches(row -> row.getVersion() <= second.exceptionally(_ -> Long.MAX_VALUE).join());
+  }
+
+  /** Bug 215. The clock steps by less than the stop, or not at all if the peer stops next. */
+  @ParameterizedTest
+  @CsvSource({"20, 0", "50, 0", "400, 400"})
+  void stopWithoutAClockStepLosesNoWriteAtFullQuorum(long stopMillis, long peerStopMillis) {
+    ScriptedShard shard = startShardOfTwo();
+    shard.getLink(0, 1).cutCount++;
+    shard.runFor(35);
+    shard.suspendNode(1, stopMillis, true);
+    shard.runFor(stopMillis - 10);
+    runWriteUntilUnknown(shard);
+
+    CompletableFuture<Long> second = shard.startWrite(1, 0, VALUE, new RequestOptions());
+    shard.suspendNode(0, peerStopMillis, true);
+    shard.getLink(0, 1).cutCount--;
+
+    assertWinsIfAcknowledged(shard, second);
+  }
+
+  @Test
+  void timeoutsAtAPeerFailNoWriteAtFullQuorum() {
+    ScriptedShard shard = startShardOfTwo();
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      writes.add(shard.startWrite(1, 0, VALUE, new RequestOptions()));
+      runWriteUntilUnknown(shard);
+    }
+
+    writes.forEach(shard::awaitSuccess);
+  }
+
+  @Test
+  void stopBesideAPeersTimeoutFailsNoWriteOfAnotherKeyAtFullQuorum() {
+    ScriptedShard shard = startShardOfTwo();
+    shard.suspendNode(1, 100, true);
+    shard.runFor(90);
+    runWriteUntilUnknown(shard);
+
+    shard.awaitSuccess(shard.startWrite(1, 1, VALUE, new RequestOptions()));
+  }
+
+  /** Bug 218. Node 1's stream cannot bring the write of the isolated node 0. */
+  @ParameterizedTest
+  @ValueSource(longs = {20, 30})
+  void resumedNodeAcknowledgesNoWriteBelowAnIsolatedPeersUnknownOne(long stopMillis) {
+    ScriptedShard shard = startShard();
+    shard.changeLinksFrom(0, link -> link.cutCount++);
+    shard.runFor(35);
+    shard.suspendNode(FAR_NODE, stopMillis, true);
+    shard.runFor(stopMillis - 10);
+    runWriteUntilUnknown(shard);
+
+    CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    shard.runUntil(second::isDone);
+    shard.changeLinksFrom(0, link -> link.cutCount--);
+
+    assertWinsIfAcknowledged(shard, second);
+  }
+
+  /** Bug 127. */
+  @ParameterizedTest
+  @ValueSource(longs = {25, 45})
+  void shortStopKeepsTheOrderAcrossKeys(long stopMillis) {
+    Scenario scenario = createScenario();
+    scenario.ackHold = AckHold.OFF;
+    ScriptedShard shard = startShard(scenario);
+    shard.suspendNode(FAR_NODE, stopMillis, true);
+    shard.runFor(stopMillis - 25);
+    CompletableFuture<Long> first = shard.startWrite(0, 0, VALUE, new RequestOptions());
+    shard.runFor(25);
+    assertThat(first).isCompleted();
+
+    CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 1, VALUE, new RequestOptions());
+    shard.runUntil(second::isDone);
+
+    assertThat(second.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThan(first.join());
+  }
+
+  /** Bug 217. After both stops, the offset between nodes 1 and 2 is what it was before. */
+  @ParameterizedTest
+  @ValueSource(longs = {800, 2000})
+  void earlierStopOfAPeerDoesNotConfirmALowStamp(long stopMillis) {
+    ScriptedShard shard = startShard();
+    shard.getLink(1, FAR_NODE).cutCount++;
+    shard.getLink(FAR_NODE, 1).cutCount++;
+    shard.runFor(35);
+    shard.suspendNode(1, stopMillis, true);
+    shard.runFor(stopMillis - 35);
+    shard.getLink(0, FAR_NODE).cutCount++;
+    shard.runFor(35);
+    shard.suspendNode(FAR_NODE, stopMillis, true);
+    shard.runFor(stopMillis - 100);
+    CompletableFuture<Long> first = shard.startWrite(0, 0, VALUE, new RequestOptions());
+    shard.runFor(100);
+    assertThat(first).isCompleted();
+
+    CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    shard.getLink(1, FAR_NODE).cutCount--;
+    shard.getLink(FAR_NODE, 1).cutCount--;
+
+    assertWinsIfAcknowledged(shard, second);
+  }
+
+  /** Bug 216. The restart steps the shard's clock between the echoes of nodes 1 and 2. */
+  @Test
+  void clockStepBetweenTwoPeersEchoesFailsNoWrite() {
+    Scenario scenario = new Scenario(1, 5, 3);
+    scenario.setRoundTripsMillis(20, 120, 300, 300, 100, 300, 20, 300, 300, 300);
+    ScriptedShard shard = startShard(scenario);
+    shard.killNode(3, 60_000);
+
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      if (index == 100) {
+        shard.killNode(4, 1);
+      }
+      writes.add(shard.startWrite(index % 2, 0, VALUE, new RequestOptions()));
+      shard.runFor(5);
+    }
+
+    writes.forEach(shard::awaitSuccess);
+  }
+
+  /** Bug 138. */
+  @ParameterizedTest
+  @CsvSource({"0, 83333", "0, -83333", "1, 83333", "1, -83333", "2, 83333", "2, -83333"})
+  void slewFailsNoWriteOfAContendedKey(int nodeIndex, int slewPpm) {
+    ScriptedShard shard = startShard();
+    shard.getNode(nodeIndex).getClock().changeSlew(slewPpm);
+
+    assertThat(runContendedWrites(shard))
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isEmpty();
+  }
+
+  /** Writes one key through three voters for 2 s, and returns the finished writes. */
+  static List<CompletableFuture<Long>> runContendedWrites(ScriptedShard shard) {
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      writes.add(shard.startWrite(index % 3, 0, VALUE, new RequestOptions()));
+      shard.runFor(2);
+    }
+    writes.forEach(write -> shard.runUntil(write::isDone));
+    return writes;
+  }
+
+  /** Writes through node 0, and takes 10 ms. */
+  private static void runWriteUntilUnknown(ScriptedShard shard) {
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = 9 * MILLISECOND;
+    CompletableFuture<Long> write = shard.startWrite(0, 0, VALUE, options);
+    shard.runFor(10);
+    assertThat(write.exceptionNow()).hasMessageStartingWith("UNKNOWN");
+  }
+
+  private static void assertWinsIfAcknowledged(ScriptedShard shard, CompletableFuture<Long> write) {
+    shard.runFor(4000);
+    assertThat(
+            shard.getProcess(0).getStorage().getRowStore().getVisibleRows().getRow(0).getVersion())
+        .isLessThanOrEqualTo(write.exceptionally(_ -> Long.MAX_VALUE).resultNow());
   }
 
   /** A restart puts the shard's clock ahead, and it steps again once the link is measured. */
