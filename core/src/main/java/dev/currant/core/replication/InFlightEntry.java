@@ -46,6 +46,9 @@ public final class InFlightEntry {
    */
   boolean discarded;
 
+  /** Whether the entry is a row of a discarded batch, which may have had votes that it lacks. */
+  boolean splitFromBatch;
+
   /** Whether a slot move kept the last flush from being a vote. */
   boolean voteWithheld;
 

@@ -62,6 +62,7 @@ final class ObsoleteEntries {
         }
       }
       table.advanceGate(inFlight, Times.DISTANT_PAST);
+      inFlight.splitFromBatch = true;
       remainder.add(inFlight);
     }
     return remainder;
