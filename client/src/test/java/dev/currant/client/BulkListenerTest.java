@@ -8,6 +8,8 @@ import dev.currant.client.FakeNode.Command;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,6 +61,34 @@ final class BulkListenerTest {
 
     assertThatThrownBy(writer::flushRows).hasMessageContaining("the client is closed");
     assertThat(writer.getFailedRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void closeReportsEveryRowAlthoughTheListenerThrows() throws Exception {
+    CompletableFuture<Void> firstReport = new CompletableFuture<>();
+    BulkWriter throwingWriter =
+        client.createBulkWriter(
+            (rowIndex, key, value, error) -> {
+              firstReport.complete(null);
+              throw error;
+            });
+    throwingWriter.writeRow(new byte[] {1}, new byte[1]);
+    throwingWriter.deleteRow(new byte[] {2});
+    FutureTask<Boolean> replies =
+        new FutureTask<>(
+            () -> {
+              node.takeCommand().replyError("ERR scripted");
+              firstReport.join();
+              Thread.sleep(50);
+              node.takeCommand().replyError("ERR scripted");
+              return true;
+            });
+    new Thread(replies).start();
+
+    assertThatThrownBy(throwingWriter::close).hasMessageContaining("scripted");
+
+    assertThat(throwingWriter.getFailedRowCount()).isEqualTo(2);
+    assertThat(replies.get()).isTrue();
   }
 
   private void repeatRow(long rowIndex, byte[] key, byte[] value, CurrantException error) {

@@ -201,15 +201,25 @@ public final class WindowedBulkWriter implements BulkWriter {
   @Override
   public void close() {
     boolean interrupted = false;
+    RuntimeException listenerFailure = null;
     while (unfinishedRowCount > 0) {
+      long previousFailedCount = failedRowCount;
       try {
         flushRows();
       } catch (InterruptedException exception) {
         interrupted = true;
+      } catch (RuntimeException exception) {
+        if (failedRowCount == previousFailedCount) {
+          throw exception;
+        }
+        listenerFailure = listenerFailure == null ? exception : listenerFailure;
       }
     }
     if (interrupted) {
       Thread.currentThread().interrupt();
+    }
+    if (listenerFailure != null) {
+      throw listenerFailure;
     }
   }
 
