@@ -11,13 +11,13 @@ import dev.currant.transfer.format.Row;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Reads that are never stale, repeated while the cluster is overloaded or failing over. */
 final class ClusterReader {
@@ -26,6 +26,12 @@ final class ClusterReader {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int PAGE_ROW_COUNT = 10_000;
+
+  /** The stored values of one batch must fit into the heap, whatever the size of the rows. */
+  private static final int MAX_BATCH_KEY_COUNT = 250;
+
+  /** What a row's key holds. {@code equalsRow} compares the values. */
+  record KeyState(long version, boolean hasValue, boolean equalsRow) {}
 
   @FunctionalInterface
   interface PageVisitor {
@@ -43,34 +49,37 @@ final class ClusterReader {
   }
 
   /** Returns the current state of each row's key. */
-  List<ReadResult> readKeys(List<Row> rows) throws IOException, InterruptedException {
-    return readBatch(rows, OPTIONS);
+  List<KeyState> readKeys(List<Row> rows) throws IOException, InterruptedException {
+    return readBatches(rows, OPTIONS);
   }
 
   /** As {@link #readKeys(List)}, but also finds committed writes that were never acknowledged. */
-  List<ReadResult> readKeysByQuorum(List<Row> rows) throws IOException, InterruptedException {
-    return readBatch(rows, OPTIONS.withQuorum(true));
+  List<KeyState> readKeysByQuorum(List<Row> rows) throws IOException, InterruptedException {
+    return readBatches(rows, OPTIONS.withQuorum(true));
   }
 
-  private List<ReadResult> readBatch(List<Row> rows, RequestOptions options)
+  private List<KeyState> readBatches(List<Row> rows, RequestOptions options)
       throws IOException, InterruptedException {
-    byte[][] keys = rows.stream().map(Row::key).toArray(byte[][]::new);
-    try {
-      return retryCall(
-          () -> {
-            BatchResult batch = client.getBatch(keys, options);
-            return IntStream.range(0, keys.length).mapToObj(batch::getResult).toList();
-          });
-    } catch (CurrantException.InvalidRequestException exception) {
-      if (rows.size() == 1) {
-        throw exception;
-      }
-      // The values exceed the size limit of one reply.
-      List<ReadResult> results =
-          new ArrayList<>(readBatch(rows.subList(0, rows.size() / 2), options));
-      results.addAll(readBatch(rows.subList(rows.size() / 2, rows.size()), options));
-      return results;
+    List<KeyState> states = new ArrayList<>();
+    for (int start = 0; start < rows.size(); start += MAX_BATCH_KEY_COUNT) {
+      List<Row> batch = rows.subList(start, Math.min(rows.size(), start + MAX_BATCH_KEY_COUNT));
+      states.addAll(retryCall(() -> readBatch(batch, options)));
     }
+    return states;
+  }
+
+  private List<KeyState> readBatch(List<Row> rows, RequestOptions options) {
+    BatchResult batch =
+        client.getBatch(rows.stream().map(Row::key).toArray(byte[][]::new), options);
+    List<KeyState> states = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      ReadResult result = batch.getResult(index);
+      byte[] value = result.getValue();
+      states.add(
+          new KeyState(
+              result.getVersion(), value != null, Arrays.equals(value, rows.get(index).value())));
+    }
+    return states;
   }
 
   /** Visits every page in order. The next page travels while the visitor runs. */

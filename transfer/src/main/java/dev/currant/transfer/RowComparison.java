@@ -1,8 +1,8 @@
 package dev.currant.transfer;
 
 import dev.currant.client.CurrantClient;
-import dev.currant.client.ReadResult;
 import dev.currant.protocol.Versions;
+import dev.currant.transfer.ClusterReader.KeyState;
 import dev.currant.transfer.format.Cells;
 import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,14 +57,13 @@ public record RowComparison(long rowCount, long differenceCount) {
         if (rows.isEmpty()) {
           return new RowComparison(rowCount, printDifferences(outcomes, output));
         }
-        List<ReadResult> results = cluster.readKeys(rows);
+        List<KeyState> results = cluster.readKeys(rows);
         for (int index = 0; index < rows.size(); index++, rowCount++) {
-          ReadResult current = results.get(index);
-          boolean differs = !Arrays.equals(rows.get(index).value(), current.getValue());
+          KeyState current = results.get(index);
+          boolean differs = !current.equalsRow();
           hasDifference |= differs;
           if (hasDifference) {
-            Outcome outcome =
-                new Outcome(rowCount, current.getVersion(), current.getValue() != null, differs);
+            Outcome outcome = new Outcome(rowCount, current.version(), current.hasValue(), differs);
             outcomes.addKey(rows.get(index).key(), outcome.encodeOutcome());
           }
         }

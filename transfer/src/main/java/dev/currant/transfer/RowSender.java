@@ -3,18 +3,17 @@ package dev.currant.transfer;
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
-import dev.currant.client.ReadResult;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
+import dev.currant.transfer.ClusterReader.KeyState;
 import dev.currant.transfer.format.Cells;
 import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -148,7 +147,7 @@ final class RowSender {
     awaitAttemptExpiry();
     for (int start = 0; start < rows.size(); start += READ_BATCH_ROW_COUNT) {
       List<Row> batch = rows.subList(start, Math.min(rows.size(), start + READ_BATCH_ROW_COUNT));
-      List<ReadResult> results = reader.readKeysByQuorum(batch);
+      List<KeyState> results = reader.readKeysByQuorum(batch);
       for (int index = 0; index < batch.size(); index++) {
         settleRow(batch.get(index), results.get(index));
       }
@@ -159,17 +158,17 @@ final class RowSender {
   }
 
   /** The coordinator repeats the comparison, for the writes that follow {@code current}. */
-  private void settleRow(Row row, ReadResult current) throws InterruptedException {
+  private void settleRow(Row row, KeyState current) throws InterruptedException {
     long bound = versionBounds.floorEntry(Slots.computeSlot(row.key())).getValue();
     if (requiresWrite(row, current, bound)) {
       long maxVersion = mode == WriteMode.BACKFILL ? Versions.computeBackfillVersion(bound) : bound;
-      startAttempt(row, Math.max(maxVersion, current.getVersion()));
+      startAttempt(row, Math.max(maxVersion, current.version()));
     }
   }
 
   /** Decides on a row that may have been sent in this segment, and counts it if it is left out. */
-  private boolean requiresWrite(Row row, ReadResult current, long bound) {
-    long version = current.getVersion();
+  private boolean requiresWrite(Row row, KeyState current, long bound) {
+    long version = current.version();
     // A backfilled value proves that no ordinary write or delete of its key is committed.
     if (Versions.getStamp(version) <= bound
         || (Versions.isBackfill(version) && mode != WriteMode.BACKFILL)) {
@@ -181,7 +180,7 @@ final class RowSender {
     if (Versions.isPurgeBound(version)) {
       return requiresWriteAfterPurge(row);
     }
-    if (!Arrays.equals(current.getValue(), mode == WriteMode.DELETE ? null : row.value())) {
+    if (mode == WriteMode.DELETE ? current.hasValue() : !current.equalsRow()) {
       supersededRowCount++;
     }
     return false;

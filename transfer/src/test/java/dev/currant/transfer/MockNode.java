@@ -56,6 +56,8 @@ final class MockNode implements AutoCloseable {
 
   final List<CompletableFuture<?>> lateWrites = Collections.synchronizedList(new ArrayList<>());
 
+  final AtomicLong maxReadKeyCount = new AtomicLong();
+
   private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
   private final Map<String, Stored> rows = new ConcurrentHashMap<>();
   private final AtomicLong clock = new AtomicLong(Versions.FIRST_LIVE_VERSION);
@@ -144,6 +146,9 @@ final class MockNode implements AutoCloseable {
   }
 
   private String executeCommand(List<String> command, String token) {
+    if (command.getFirst().equals("CMGET")) {
+      maxReadKeyCount.accumulateAndGet(Long.parseLong(command.get(1)), Math::max);
+    }
     return switch (command.getFirst()) {
       case "CMSET" ->
           "*2\r\n*"

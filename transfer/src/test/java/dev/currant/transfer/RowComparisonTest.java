@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.CurrantClient;
+import dev.currant.protocol.Limits;
 import dev.currant.transfer.format.Row;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -32,6 +33,26 @@ class RowComparisonTest {
     }
     assertThat(output.toString().lines())
         .containsExactly("'c' is missing", "'b' was backfilled with another value");
+  }
+
+  @Test
+  void readsNoMoreKeysAtOnceThanFitIntoABatchAtTheLargestValueSize(@TempDir Path directory)
+      throws Exception {
+    Queue<Row> rows = new ArrayDeque<>();
+    for (int index = 0; index < 2100; index++) {
+      rows.add(createRow("key" + index, "1"));
+    }
+    try (MockNode node = new MockNode(false);
+        CurrantClient client = CurrantClient.connect(node.getAddress())) {
+      node.setValue("key2099", "1");
+
+      RowComparison comparison =
+          RowComparison.compareRows(
+              client, rows::poll, directory, new PrintWriter(new StringWriter()));
+
+      assertThat(comparison.differenceCount()).isEqualTo(2099);
+      assertThat(node.maxReadKeyCount.get() * Limits.MAX_VALUE_BYTES).isLessThan(256L << 20);
+    }
   }
 
   private static Row createRow(String key, String value) {
