@@ -2,6 +2,7 @@ package dev.currant.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.NodeConfig;
@@ -20,6 +21,41 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class UnstoredTopologyTest {
   @TempDir private Path directory;
+
+  @Test
+  void damagedCopyOfTheTopologyFailsAStartOnlyWithoutTheOriginal() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 1, Map.of())) {
+      NodeConfig initial = cluster.createConfig("a0");
+      Topology changed = new Membership(initial).mergeTopology(cluster.replaceNode("b0", "b0.v2"));
+      Path copy = Files.writeString(directory.resolve(".a0.started.json"), "{ x");
+
+      assertThat(Membership.recoverConfig(initial).getTopology()).isEqualTo(changed);
+      assertThat(copy).hasSameTextualContentAs(directory.resolve("a0/members.json"));
+
+      Files.writeString(copy, "{ x");
+      DurableFiles.deleteDirectory(directory.resolve("a0"));
+      assertThatThrownBy(() -> Membership.recoverConfig(initial))
+          .hasMessageContaining(copy.toString());
+    }
+  }
+
+  @Test
+  void nodeStartsWithANewerTopologyThatItStoresLater() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 1, Map.of())) {
+      Topology changed = cluster.replaceNode("b0", "b0.v2");
+      Path temporaryFile = directory.resolve("a0/members.json" + DurableFiles.TEMPORARY_SUFFIX);
+      Files.createDirectories(temporaryFile.resolve("child"));
+
+      assertThat(Membership.recoverConfig(cluster.createConfig("a0")).getTopology())
+          .isEqualTo(changed);
+      cluster.enableTopologySync();
+      cluster.startNode("a0");
+      Files.move(temporaryFile, directory.resolve("moved"));
+
+      TestCluster.waitUntil(
+          "the topology is stored", () -> Files.exists(directory.resolve("a0/members.json")));
+    }
+  }
 
   @Test
   void unwritableDirectoryDefersOwnMembersButNotTheSlotMap() throws IOException {

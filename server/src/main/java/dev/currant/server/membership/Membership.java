@@ -2,11 +2,13 @@ package dev.currant.server.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.ReshardState;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.storage.DirectoryRefusedException;
 import dev.currant.storage.NodeStorage;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +40,9 @@ public final class Membership {
   /** Ahead of {@code storedTopology} while the disk fails. Guarded by this. */
   private Topology latestTopology;
 
+  /** Guarded by this. */
+  private boolean isInitialTopologyStored;
+
   public Membership(NodeConfig config) {
     this.config = config;
     this.storedTopology = config.getTopology();
@@ -51,21 +57,23 @@ public final class Membership {
    */
   public static NodeConfig recoverConfig(NodeConfig config) throws IOException {
     Topology topology = config.getTopology();
-    Path file = getTopologyFile(config);
-    Topology stored = Files.exists(file) ? TopologyFile.readTopology(file) : null;
+    Topology stored = readStoredTopology(config);
     if (stored != null && !stored.hasSameOrigin(topology)) {
       // The storage refuses this directory, and says why.
       return config;
     }
     StartRecord startRecord = new StartRecord(config);
     Topology merged =
-        startRecord.addRecordedChanges(stored == null ? topology : topology.mergeChanges(stored));
-    boolean hasChanges =
-        !merged.listChangedEntries().isEmpty() || !merged.resharding().equals(ReshardState.INITIAL);
-    if (hasChanges && !merged.equals(stored)) {
-      storeTopology(merged, config);
-    } else if (hasChanges) {
-      startRecord.writeTopology(merged);
+        startRecord.addRecordedChanges(
+            stored == null ? topology : topology.mergeChanges(stored), stored != null);
+    try {
+      storeInitialTopology(merged, config);
+    } catch (DirectoryRefusedException exception) {
+      throw exception;
+    } catch (IOException exception) {
+      // The changes are in the files from which they were read, and opening the storage frees
+      // space.
+      LOG.warn("the topology is not stored in data_directory yet: {}", exception.toString());
     }
     requireMember(merged, config);
     return new NodeConfig(config.getSettings(), merged);
@@ -116,13 +124,16 @@ public final class Membership {
     return merged;
   }
 
-  /** Repeats a failed {@link #mergeTopology}. */
+  /** Repeats a failed write of {@link #mergeTopology} or {@link #recoverConfig}. */
   synchronized void storePendingChanges() {
     try {
       if (!latestTopology.equals(storedTopology)) {
         mergeTopology(latestTopology);
+      } else if (!isInitialTopologyStored) {
+        storeInitialTopology(storedTopology, config);
+        isInitialTopologyStored = true;
       }
-    } catch (IOException exception) {
+    } catch (IOException | ConfigException exception) {
       LOG.debug("the topology was not stored", exception);
     }
   }
@@ -165,6 +176,24 @@ public final class Membership {
                   current.id(),
                   current.getAddress(current.region()),
                   current.joinedVersion()));
+    }
+  }
+
+  private static @Nullable Topology readStoredTopology(NodeConfig config) {
+    Path file = getTopologyFile(config);
+    return Files.exists(file) ? TopologyFile.readTopology(file) : null;
+  }
+
+  private static void storeInitialTopology(Topology topology, NodeConfig config)
+      throws IOException {
+    if (topology.listChangedEntries().isEmpty()
+        && topology.resharding().equals(ReshardState.INITIAL)) {
+      return;
+    }
+    if (topology.equals(readStoredTopology(config))) {
+      new StartRecord(config).writeTopology(topology);
+    } else {
+      storeTopology(topology, config);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.currant.server.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
@@ -61,13 +62,25 @@ final class StartRecord {
     files.forEach(file -> writeFile(getTopologyFile(file), encoded));
   }
 
-  /** Returns {@code topology} with the changes that {@link #writeTopology} has recorded. */
-  Topology addRecordedChanges(Topology topology) throws IOException {
+  /**
+   * Returns {@code topology} with the changes that {@link #writeTopology} has recorded.
+   *
+   * @param isRedundant whether {@code topology} has them from the data directory, so that a damaged
+   *     copy can be skipped
+   */
+  Topology addRecordedChanges(Topology topology, boolean isRedundant) {
     Topology merged = topology;
     for (Path file : files) {
       if (Files.exists(getTopologyFile(file))) {
-        Topology recorded = TopologyFile.readTopology(getTopologyFile(file));
-        merged = recorded.hasSameOrigin(merged) ? merged.mergeChanges(recorded) : merged;
+        try {
+          Topology recorded = TopologyFile.readTopology(getTopologyFile(file));
+          merged = recorded.hasSameOrigin(merged) ? merged.mergeChanges(recorded) : merged;
+        } catch (ConfigException exception) {
+          if (!isRedundant) {
+            throw exception;
+          }
+          LOG.warn("ignoring a damaged copy of the topology: {}", exception.getMessage());
+        }
       }
     }
     return merged;
