@@ -60,13 +60,20 @@ record DeploymentFiles(Path topologyFile) {
     return template.withValue(Setting.METRICS_PORT, Integer.toString(port));
   }
 
-  private static NodeSettings createSettings(NodeSettings template, Topology.Node node) {
+  private NodeSettings createSettings(NodeSettings template, Topology.Node node) {
     Path dataDirectory =
         Path.of(template.getText(Setting.DATA_DIRECTORY)).resolveSibling(node.id());
     NodeSettings settings =
         template
             .withValue(Setting.NODE_ID, node.id())
             .withValue(Setting.DATA_DIRECTORY, dataDirectory.toString());
+
+    String metricsHost = template.getText(Setting.METRICS_HOST);
+    if (TopologyFile.readTopology(topologyFile).listAllNodes().stream()
+            .anyMatch(other -> other.getAddress(other.region()).host().equals(metricsHost))
+        && !metricsHost.matches("localhost|127\\..*|\\[?::1]?")) {
+      settings = settings.withValue(Setting.METRICS_HOST, node.getAddress(node.region()).host());
+    }
     return template.getText(Setting.LISTEN_HOST).matches("0\\.0\\.0\\.0|\\[?::]?")
         ? settings
         : settings.withValue(Setting.LISTEN_HOST, node.getAddress(node.region()).host());

@@ -68,6 +68,32 @@ final class NodeReplacementTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void metricsHostFollowsTheNodeOnlyIfItWasTheAddressOfTheTemplate() throws IOException {
+    Path remote = directory.resolve("remote");
+    new Deployment(
+            new TreeMap<>(Map.of("east", List.of("192.0.2.1"), "west", List.of("192.0.2.2"))),
+            0,
+            FIRST_PORT,
+            Path.of("data"),
+            Map.of("metrics_port", "9400"),
+            true)
+        .writeFiles(remote);
+    DeploymentFiles files = new DeploymentFiles(remote.resolve("topology.json"));
+    Topology.Node node = TopologyFile.readTopology(files.topologyFile()).getNode("west-0");
+    NodeSettings template = NodeSettings.readSettings(files.getSettingsFile("east-0"));
+
+    for (var expected :
+        Map.of("192.0.2.1", "192.0.2.2", "127.0.0.1", "127.0.0.1", "0.0.0.0", "0.0.0.0")
+            .entrySet()) {
+      files.writeSettings(node, template.withValue(Setting.METRICS_HOST, expected.getKey()));
+      assertThat(
+              NodeSettings.readSettings(files.getSettingsFile("west-0"))
+                  .getText(Setting.METRICS_HOST))
+          .isEqualTo(expected.getValue());
+    }
+  }
+
   private Topology.Node replaceNode(int shardIndex) throws IOException {
     String nodeId = "west-" + shardIndex;
     return new NodeReplacement(
