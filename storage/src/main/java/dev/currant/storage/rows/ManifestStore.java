@@ -12,6 +12,8 @@ import java.util.List;
 
 /** Stores the {@link SlotManifest}, and deletes the rows of slots that have moved. Thread-safe. */
 final class ManifestStore implements SlotCopies.Store {
+  private static final long COMPACTION_RETRY_NANOS = 1_000_000_000;
+
   private record PositionRange(long start, long end) {}
 
   private final RowDatabase database;
@@ -67,13 +69,9 @@ final class ManifestStore implements SlotCopies.Store {
       int endSlot = slots.nextClearBit(firstSlot);
       PositionRange range =
           new PositionRange(RowCodec.getSlotPosition(firstSlot), RowCodec.getSlotPosition(endSlot));
-      database.visitRows(
-          range.start,
-          range.end,
-          _ -> {
-            ranges.add(range);
-            return false;
-          });
+      if (database.hasRows(range.start, range.end)) {
+        ranges.add(range);
+      }
       firstSlot = slots.nextSetBit(endSlot);
     }
     return ranges;
@@ -81,8 +79,13 @@ final class ManifestStore implements SlotCopies.Store {
 
   private void compactRanges(List<PositionRange> ranges) throws IOException {
     for (PositionRange range : ranges) {
-      database.compactRange(
-          RowCodec.encodePosition(range.start), RowCodec.encodePosition(range.end));
+      // CompactionLimiter aborts a compaction on a nearly full disk.
+      while (!database.compactRange(
+          RowCodec.encodePosition(range.start), RowCodec.encodePosition(range.end))) {
+        if (!threads.sleepUnlessStopping(COMPACTION_RETRY_NANOS)) {
+          return;
+        }
+      }
     }
   }
 }

@@ -332,6 +332,12 @@ public final class RowDatabase implements AutoCloseable {
         });
   }
 
+  public boolean hasRows(long startPosition, long endPosition) throws IOException {
+    return !listKeys(
+            RowCodec.encodePosition(startPosition), RowCodec.encodePosition(endPosition), 1)
+        .isEmpty();
+  }
+
   /** Returns the lowest position in use, or 0. */
   public long findFirstPosition() throws IOException {
     long[] position = {0};
