@@ -12,9 +12,9 @@ That file lies on the data disk. A host that loses the disk, as with a cloud's i
 
 A model tester showed that one voter without a record still released the others, by opening its empty directory. A peer now counts only once it has data.
 
-**What remains has no fix.** It takes all voters of a shard. Hosts that are installed again from the original `conf/`, or could write neither copy, have exactly the files and reachable peers of their first start, at which they must serve.
+**What remains has no fix.** It takes all voters of a shard. Hosts that are installed again from the original `conf/`, or could write neither copy, have exactly the files and reachable peers of their first start, at which they must serve. A node's behavior depends only on its files, its messages and its clocks. The first two are equal in both cases, and a first start may happen at any date. So whatever rule keeps these nodes from serving also keeps a new cluster from serving.
 A separate command that creates a cluster, or an age limit on the generated files, would tell the two apart, but would break deployments that follow the released docs.
-The successors could also keep calling the former addresses, but that races with the start, and those may be other people's by then.
+The successors could also keep calling the former addresses, as [bug 192's](bug-192-emptied-shard-claims-moved-slots.md) fix does among current members. That fails across any cut, and would never end, although the addresses may be other people's by then.
 
 **Test.** `MissedMoveTest.votersThatHaveRunBeforeDoNotFormAnEmptyShard`. `reproductions/erased_voters_form_second_cluster.py` shows the remainder.
 

@@ -1,8 +1,9 @@
 """Bug 192: shard 0, installed again from the conf/ of before a reshard, answers for slots that have moved.
 
---control keeps the host's conf/, which has a copy of the last topology.
+--control keeps the host's conf/, which has a copy of the last topology. --running leaves shard 1 running, which is fixed.
 """
 import shutil
+import sys
 from pathlib import Path
 
 from operator_deployment import Deployment, print_log, run_script
@@ -13,8 +14,7 @@ def run_trial(base_port, directory, is_control):
         deployment.start_nodes()
         deployment.reshard_cluster(2, 1)
         deployment.write_rows("east-1", {"{a}": "value"})  # Slot 15495 is shard 1's.
-        # A running east-1 would send the topology within a minute.
-        deployment.stop_nodes(["east-0", "east-1"])
+        deployment.stop_nodes(["east-0"] if "--running" in sys.argv else ["east-0", "east-1"])
         shutil.rmtree(deployment.get_data_directory("east-0"))
         for record_file in Path(deployment.get_data_directory("")).glob(".east-0.started*"):
             record_file.unlink()

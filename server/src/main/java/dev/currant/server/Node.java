@@ -151,6 +151,9 @@ public final class Node implements AutoCloseable {
       closeSteps.push(this::drainConnections);
       closeSteps.push(listener::close);
       listening = true;
+      if (topologySync != null) {
+        topologySync.recordListenerStart();
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.membership.Membership;
+import dev.currant.server.security.SecretFiles;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -111,6 +112,32 @@ final class MissedMoveTest {
     startServingNode("a1");
 
     assertThat(runRequest("a1", "CGET", KEY, "QUORUM").getFirst()).isEqualTo("value");
+  }
+
+  @Test
+  void reinstalledShardZeroLearnsOfARunningShardBeforeItOpens() throws Exception {
+    SecretFiles.createSecretFile(directory.resolve("password"));
+    settings.put("client_password_file", directory.resolve("password").toString());
+    cluster = new TestCluster(directory, List.of("a"), 2, settings);
+    List<Topology.Node> nodes = cluster.getTopology().nodes();
+    Topology initial =
+        new Topology("test", 1, List.of("a"), Topology.createEvenShards(1), nodes.subList(0, 1));
+    cluster.setTopology(
+        initial.applyStep(new ReshardStep(1, 0, 2, nodes.subList(1, 2), List.of())));
+    Node added = cluster.startNode("a1");
+    waitUntil("a1 opens its directory", () -> added.getSupervisor().getInstance() != null);
+    cluster.stopNode("a1");
+    cluster.enableTopologySync();
+    cluster.startNode("a1");
+    waitUntil(
+        "the first exchange of a1 has failed",
+        () -> Files.exists(directory.resolve(".a1.started")));
+
+    cluster.setTopology(initial);
+    Node reinstalled = cluster.startNode("a0");
+
+    waitUntil("a0 opens its directory", () -> reinstalled.getSupervisor().getInstance() != null);
+    assertThat(directory.resolve("a0/members.json")).content().contains("a1");
   }
 
   @Test

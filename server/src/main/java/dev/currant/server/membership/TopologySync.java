@@ -3,6 +3,7 @@ package dev.currant.server.membership;
 import dev.currant.core.replication.Recovery;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.security.PeerTls;
 import dev.currant.storage.NodeStorage;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -29,6 +31,10 @@ public final class TopologySync implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopologySync.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
+
+  /** Covers two of the calls that shard 1 makes at each {@link #CHECK_INTERVAL}. */
+  private static final Duration RESHARD_NOTICE_WAIT = Duration.ofSeconds(3);
+
   private static final int MAX_SILENT_CHECK_COUNT = 8;
   private static final int IDLE_CHECK_COUNT = 60;
   private static final int OTHER_SHARD_BIT = 1 << 31;
@@ -47,6 +53,7 @@ public final class TopologySync implements AutoCloseable {
   private final PeerTls tls;
   private final IntSupplier silentPeerMasks;
   private final Thread thread;
+  private final CountDownLatch listenerStart = new CountDownLatch(1);
   private final StartRecord startRecord;
   private final boolean needsPeerWithData;
   private volatile @Nullable String waitReason;
@@ -70,7 +77,8 @@ public final class TopologySync implements AutoCloseable {
     this.startRecord = new StartRecord(config);
     this.needsPeerWithData =
         isDirectoryNew() && config.getTopology().regions().size() > 1 && startRecord.isPresent();
-    if (needsPeerWithData || (isDirectoryNew() && config.getNode().shard() != 0)) {
+    if (needsPeerWithData
+        || (isDirectoryNew() && (config.getNode().shard() != 0 || maySpanHosts()))) {
       waitReason = NEW_DIRECTORY;
     }
     this.thread = Thread.ofPlatform().name("currant-topology").daemon().start(this::runExchanges);
@@ -84,9 +92,31 @@ public final class TopologySync implements AutoCloseable {
     return waitReason;
   }
 
+  /** Reports that other nodes can reach this one. Thread-safe. */
+  public void recordListenerStart() {
+    listenerStart.countDown();
+  }
+
   @Override
   public void close() {
     thread.interrupt();
+  }
+
+  /** Without a password, nodes listen only on loopback. */
+  private boolean maySpanHosts() {
+    return !membership.getConfig().getSettings().isNone(Setting.CLIENT_PASSWORD_FILE);
+  }
+
+  /**
+   * Hosts of shard 0 that were installed again know only the first topology, which may name no
+   * other shard. So shard 1, which exists whenever slots are elsewhere, calls them too.
+   */
+  private void exchangeWithCounterpart() {
+    NodeConfig config = membership.getConfig();
+    if (config.getTopology().shards().size() > 1) {
+      exchangeTopology(
+          config.getTopology().getReplica(1 - config.getNode().shard(), config.getNode().region()));
+    }
   }
 
   private boolean isDirectoryNew() {
@@ -101,10 +131,7 @@ public final class TopologySync implements AutoCloseable {
     int shardIndex = membership.getConfig().getNode().shard();
     if (needsPeerWithData) {
       exchangeUntil(
-          () ->
-              exchangeWithVoters(shardIndex)
-                  .anyMatch(
-                      state -> state == TargetState.RECOVERING || state == TargetState.SERVING),
+          this::exchangeWithVoterWithData,
           "a voter that has kept its data, since this node has run before; to start the shard empty, delete %s and the other voters' records, and restart"
               .formatted(startRecord.files));
     }
@@ -116,6 +143,11 @@ public final class TopologySync implements AutoCloseable {
               exchangeWithServingVoters(shardIndex, voterCount / 2 + 1)
                   || exchangeWithServingVoters(0, Math.ceilDiv(voterCount, 2)),
           "a serving majority of this shard, or half of shard 0, to confirm the topology");
+    } else if (!needsPeerWithData && !exchangeWithVoterWithData()) {
+      listenerStart.await();
+      Thread.sleep(RESHARD_NOTICE_WAIT);
+      exchangeWithCounterpart();
+      selectTargets(true).forEach(this::exchangeTopology);
     }
     if (!membership.getRetirement().isDone()) {
       waitReason = null;
@@ -129,6 +161,11 @@ public final class TopologySync implements AutoCloseable {
       selectTargets(false).forEach(this::exchangeTopology);
       Thread.sleep(CONFIRMATION_INTERVAL);
     }
+  }
+
+  private boolean exchangeWithVoterWithData() {
+    return exchangeWithVoters(membership.getConfig().getNode().shard())
+        .anyMatch(state -> state == TargetState.RECOVERING || state == TargetState.SERVING);
   }
 
   private boolean exchangeWithServingVoters(int shardIndex, int requiredCount) {
@@ -163,6 +200,10 @@ public final class TopologySync implements AutoCloseable {
           isStartRecorded = true;
         }
         membership.storePendingChanges();
+        Topology.Node node = membership.getConfig().getNode();
+        if (node.shard() == 1 && !node.isReadReplica() && maySpanHosts()) {
+          exchangeWithCounterpart();
+        }
         long sleepStartNanos = System.nanoTime();
         Thread.sleep(CHECK_INTERVAL);
         int mask = silentPeerMasks.getAsInt();
