@@ -4,10 +4,10 @@
 
 **Cause.** Empty voters look like a new shard, and so wrote no `LossRecord` ([bug 30](bug-30-forced-recovery.md)).
 
-**Fix.** They write one if the shard has a read replica or an [active move](bug-193-lost-handoff.md). Its sequence must exceed those that an absent read replica knows, so it is the shard's time in seconds. A read replica that has never heard a voter is not rebuilt.
+**Fix.** They always write one. At first they did so only with a read replica or an [active move](bug-193-lost-handoff.md), which missed a read replica that their [topology](bug-192-emptied-shard-claims-moved-slots.md) lacked. Its sequence must exceed those that an absent read replica knows, so it is the shard's time in seconds. A read replica that has never heard a voter is not rebuilt.
 
-**Limits,** from reading. The voters' [topology](bug-192-emptied-shard-claims-moved-slots.md) must list a read replica, and a majority of their wall clocks must be a few seconds past the shard's previous start.
+**Limit,** from reading. A majority of the voters' wall clocks must be a few seconds past the shard's previous start.
 
-**Test.** `LostWritesTest.emptiedShardRebuildsAReadReplicaThatReturnsLater`.
+**Tests.** `LostWritesTest.emptiedShardRebuildsAReadReplicaThatReturnsLater` and `shardThatIsEmptiedWithoutItsReadReplicaInTheTopologyRebuildsIt`.
 
-**Cost** (reasoned). At a cluster's first start, a read replica that is already running opens its empty directory a second time, which takes about a second. That shard's packets carry the 54 bytes of the purge state from the start, and not only from its first purge.
+**Cost** (reasoned). At a cluster's first start, a read replica that is already running opens its empty directory a second time, which takes about a second. Every shard's packets carry the 54 bytes of the purge state from the start, and not only from its first purge.

@@ -120,7 +120,6 @@ public final class ReplicaNode implements Replica {
   @Override
   public void setActiveMove(@Nullable SlotMove move, CompletedMoves completedMoves) {
     parts.mover.setActiveMove(move, completedMoves);
-    parts.recovery.setHasActiveMove(move != null);
   }
 
   @Override
@@ -149,9 +148,18 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
-  public void forceRecovery() {
-    parts.recovery.forceRecovery();
-    parts.mover.permitCopyLoss();
+  public boolean forceRecovery() {
+    if (parts.recovery.tryForceRecovery()) {
+      parts.mover.permitCopyLoss();
+      return true;
+    }
+    // At W = N no voter can be excluded, so the recovery ends without the override.
+    return local.config.writeQuorum() == local.config.replicaCount();
+  }
+
+  @Override
+  public void markRowsPresent() {
+    parts.recovery.markRowsPresent();
   }
 
   @Override

@@ -3,7 +3,9 @@ package dev.currant.server;
 import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.server.config.Topology;
 import dev.currant.storage.io.DurableFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** After a recovery that gave up a write, no member may still answer with it. */
 class LostWritesTest {
+
   @TempDir Path directory;
   @AutoClose private TestCluster cluster;
   private String readReplicaId;
@@ -110,6 +113,65 @@ class LostWritesTest {
 
     assertThat(readLocalValue("a0")).isEqualTo("new");
     assertThat(readLocalValue("b0")).isEqualTo("new");
+  }
+
+  @Test
+  void survivorWithADamagedDiskReleasesItsErasedPeers() throws Exception {
+    cluster.close();
+    Path root = directory.resolve("pair");
+    cluster = new TestCluster(root, List.of("a", "b"), 1, Map.of());
+    cluster.enableTopologySync();
+    cluster.startAllNodes();
+    writeValue("a0", "new");
+    try (TestClient client = cluster.connectTo("a0")) {
+      // The flush of this write logs the previous one as committed.
+      waitUntil("a later write", () -> client.getText("SET", "later", "value").equals("OK"));
+    }
+    waitUntil("the start is recorded", () -> Files.exists(root.resolve(".b0.started")));
+    List.of("a0", "b0").forEach(cluster::stopNode);
+    DurableFiles.deleteDirectory(root.resolve("b0"));
+    DurableFiles.deleteDirectory(root.resolve("a0/rows"));
+
+    cluster.startNode("a0");
+    cluster.startNode("b0");
+
+    assertThat(readLocalValue("a0")).isEqualTo("new");
+    assertThat(readLocalValue("b0")).isEqualTo("new");
+  }
+
+  @Test
+  void overrideWithoutAWriteQuorumIsRefused() throws Exception {
+    List.of("a0", "b0", "c0").forEach(cluster::stopNode);
+    cluster.startNode("a0");
+    try (TestClient client = cluster.connectTo("a0")) {
+      waitUntil("a0 recovers", () -> client.getText("PING").contains("0 of 2 peers"));
+      assertThat(client.getText("FORCERECOVERY")).startsWith("-UNAVAILABLE FORCERECOVERY needs");
+    }
+  }
+
+  @Test
+  void shardThatIsEmptiedWithoutItsReadReplicaInTheTopologyRebuildsIt() throws Exception {
+    cluster.close();
+    cluster =
+        new TestCluster(
+            directory.resolve("single"), List.of("a"), 1, Map.of("repair_rows_per_second", "0"));
+    Topology initial = cluster.getTopology();
+    readReplicaId = cluster.addReadReplica("a0");
+    Topology extended = cluster.getTopology();
+    cluster.startAllNodes();
+    cluster.startNode(readReplicaId);
+    writeValue("a0", "lost");
+    assertThat(readLocalValue(readReplicaId)).isEqualTo("lost");
+    List.of("a0", readReplicaId).forEach(cluster::stopNode);
+    DurableFiles.deleteDirectory(directory.resolve("single/a0"));
+    cluster.setTopology(initial);
+    cluster.startAllNodes();
+
+    cluster.setTopology(extended);
+    cluster.sendTopology("a0");
+    cluster.startNode(readReplicaId);
+
+    assertThat(readLocalValue(readReplicaId)).isNull();
   }
 
   /** Leaves a0 running on an empty disk, b0 running without the write, and c0 stopped. */

@@ -21,6 +21,7 @@ import dev.currant.storage.peer.PeerServices;
 import dev.currant.storage.peer.ReplicaAccess;
 import dev.currant.storage.rows.CachedRowStore;
 import dev.currant.storage.rows.CorruptDatabaseException;
+import dev.currant.storage.rows.RowCodec;
 import dev.currant.storage.rows.RowDatabase;
 import dev.currant.storage.rows.RowScanner;
 import dev.currant.storage.rows.ScanPage;
@@ -141,6 +142,11 @@ public final class NodeStorage implements AutoCloseable {
 
   public RecoveredState getRecoveredState() {
     return recoveredState;
+  }
+
+  public boolean hasRows() throws IOException {
+    rowStore.writeInstalledRows();
+    return rowStore.getDatabase().hasRows(0, RowCodec.END_POSITION);
   }
 
   /** See {@code Replica.markDiskLost}. */

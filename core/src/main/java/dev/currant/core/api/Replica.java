@@ -54,13 +54,20 @@ public interface Replica {
 
   /**
    * The operator's override: recovers with any W-1 peers that agree to exclude the other voters.
+   *
+   * @return false if it is refused, since fewer than W-1 peers are reachable
    */
-  void forceRecovery();
+  boolean forceRecovery();
 
   /**
    * Says, before the first poll, that the disk was empty or damaged and has not caught up since.
    */
   void markDiskLost();
+
+  /**
+   * Says, before the first poll, that the store has rows, even if a damaged log vouches for none.
+   */
+  void markRowsPresent();
 
   /** Returns the state, counters and per-peer figures, named as {@code INFO} shows them. */
   SequencedMap<String, String> describeStatus();

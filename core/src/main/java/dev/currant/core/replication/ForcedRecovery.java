@@ -8,15 +8,13 @@ import dev.currant.core.spi.LossRecord;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One {@code FORCERECOVERY}. Each attempt takes a cutoff clock, catches up again on streams that
  * start after it, and proposes to exclude the other voters. Owned by the replica thread.
  */
 final class ForcedRecovery {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ForcedRecovery.class);
+
   private static final int MAX_RETRY_DELAY_MILLIS = 1_000;
 
   private final LocalReplica local;
@@ -44,11 +42,11 @@ final class ForcedRecovery {
     this.agreement = agreement;
     this.initialIncarnations = local.incarnations.clone();
     recordReachableVoters(local.getNowNanos());
-    // Without a write quorum, any silent voter can be one that the operator relies on.
-    if (Integer.bitCount(requiredVoterMask) < local.config.getWriteQuorumPeerCount()) {
-      LOGGER.warn("FORCERECOVERY gives up no voter; send it again once this node hears W-1 peers");
-      requiredVoterMask = (1 << local.config.replicaCount()) - 1;
-    }
+  }
+
+  /** Without a write quorum, any silent voter can be one that the operator relies on. */
+  boolean hasWriteQuorum() {
+    return Integer.bitCount(requiredVoterMask) >= local.config.getWriteQuorumPeerCount();
   }
 
   /** The operator has not accepted the loss of a disk that became unproven after the command. */

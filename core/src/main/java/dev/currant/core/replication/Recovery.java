@@ -57,7 +57,7 @@ public final class Recovery {
   private long lastUnprovenSyncNanos = Times.DISTANT_PAST;
   private @Nullable ForcedRecovery forcedRecovery;
   private boolean diskLost;
-  private boolean hasActiveMove;
+  private boolean rowsPresent;
 
   private long caughtUpClock = NOT_CAUGHT_UP;
   private volatile long votingStartClock;
@@ -78,21 +78,24 @@ public final class Recovery {
     this.nextReportNanos = local.getNowNanos() + REPORT_INTERVAL_NANOS;
   }
 
-  /** See {@code Replica.forceRecovery}. */
-  public void forceRecovery() {
+  /** See {@code Replica.forceRecovery}. It has no effect on a read replica. */
+  public boolean tryForceRecovery() {
     if (!local.config.isReadReplica()) {
       lossAgreement.withdrawStalledProposal(local.getNowNanos());
-      forcedRecovery = new ForcedRecovery(local, peers, commit, lossAgreement);
+      ForcedRecovery next = new ForcedRecovery(local, peers, commit, lossAgreement);
+      forcedRecovery = next.hasWriteQuorum() ? next : null;
     }
+    return forcedRecovery != null || local.config.isReadReplica();
+  }
+
+  /** See {@code Replica.markRowsPresent}. */
+  public void markRowsPresent() {
+    rowsPresent = true;
   }
 
   /** See {@code Replica.markDiskLost}. */
   public void markDiskLost() {
     diskLost = true;
-  }
-
-  public void setHasActiveMove(boolean value) {
-    hasActiveMove = value;
   }
 
   public void advanceState(long nowNanos) {
@@ -211,7 +214,9 @@ public final class Recovery {
       return describeProgress() + "; FORCERECOVERY waits for every asked voter to accept it";
     }
     return describeProgress()
-        + (local.getVisibleThrough() == 0 && !local.config.isReadReplica() ? NO_DATA_DETAIL : "")
+        + (local.getVisibleThrough() == 0 && !rowsPresent && !local.config.isReadReplica()
+            ? NO_DATA_DETAIL
+            : "")
         + (forcedRecovery != null && caughtUpClock == NOT_CAUGHT_UP
             ? "; FORCERECOVERY waits for a write quorum that hears no other voter, and must be sent again if that quorum has changed"
             : "");
@@ -273,7 +278,8 @@ public final class Recovery {
   /**
    * After the loss of W disks, makes the read replicas drop what this recovery may have missed. It
    * has asked every voter. The record is durable, and in every packet, before this replica votes. A
-   * new shard cannot tell whether it was emptied, which matters to read replicas and to a move.
+   * new shard cannot tell whether it was emptied, which matters to a move and to read replicas,
+   * also those that its topology lacks.
    */
   private void recordPossibleLoss() {
     int recoveringCount =
@@ -287,10 +293,8 @@ public final class Recovery {
       return;
     }
     if (local.getVisibleThrough() == 0) {
-      if (peers.getReadReplicaMask() != 0 || hasActiveMove) {
-        local.purgeBound.setState(
-            local.purgeBound.getState().addTotalLoss(local.clock.readClock()));
-      }
+
+      local.purgeBound.setState(local.purgeBound.getState().addTotalLoss(local.clock.readClock()));
       return;
     }
     LOGGER.warn(

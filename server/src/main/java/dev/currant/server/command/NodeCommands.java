@@ -164,8 +164,12 @@ final class NodeCommands {
   }
 
   private static String forceRecovery(ReplicaInstance instance) {
+    if (!instance.replica().forceRecovery()) {
+      throw new CommandException(
+          ErrorCode.UNAVAILABLE,
+          "FORCERECOVERY needs write_quorum reachable voters, this node included; send it again then");
+    }
     LOG.warn("FORCERECOVERY: trusting the local disk; writes that it lacks may be lost");
-    instance.replica().forceRecovery();
     return "OK";
   }
 

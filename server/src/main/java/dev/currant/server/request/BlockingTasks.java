@@ -2,6 +2,7 @@ package dev.currant.server.request;
 
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.config.ConfigException;
+import dev.currant.server.resp.CommandException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -88,6 +89,8 @@ public record BlockingTasks(Executor workers, Executor ioExecutor) {
     try {
       T result = task.call();
       return () -> onSuccess.accept(result);
+    } catch (CommandException exception) {
+      return () -> onFailure.accept(exception.getCode(), exception.getDetail());
     } catch (ConfigException exception) {
       return () -> onFailure.accept(ErrorCode.ERR, String.valueOf(exception.getMessage()));
     } catch (Exception exception) {

@@ -11,6 +11,12 @@ import java.util.function.Consumer;
  * owns it.
  */
 public final class LogReplay {
+  /**
+   * Every snapshot covers this clock, which precedes all entries. A peer at clock 0 thus gets the
+   * rows of a disk whose replaced log vouches for none.
+   */
+  public static final long MIN_SNAPSHOT_CLOCK = 1;
+
   /** Receives batches in order. */
   public interface LogBatchVisitor {
     /** Must not retain {@code committedEntries}, which holds encoded entries. */
@@ -51,7 +57,9 @@ public final class LogReplay {
   /** Returns the clock after which the log has every committed entry that this disk may claim. */
   public long getFloorClock() {
     // A log that was replaced after damage starts later than any snapshot of this disk reaches.
-    return isTrimmed() ? getDeletedThrough() : Math.min(getDeletedThrough(), getVisibleThrough());
+    return isTrimmed()
+        ? getDeletedThrough()
+        : Math.min(getDeletedThrough(), Math.max(MIN_SNAPSHOT_CLOCK, getVisibleThrough()));
   }
 
   /** Returns whether the retention has deleted a segment of this log. */

@@ -164,7 +164,10 @@ final class Donor {
     if (firstSlot < 0 || firstSlot >= endSlot || endSlot > Slots.SLOT_COUNT) {
       throw new ProtocolException("invalid slot range " + firstSlot + " to " + endSlot);
     }
-    long visibleThrough = Math.max(log.getInstalledThrough(), importProgress.getMinimumClock());
+    long visibleThrough =
+        Math.max(
+            LogReplay.MIN_SNAPSHOT_CLOCK,
+            Math.max(log.getInstalledThrough(), importProgress.getMinimumClock()));
     log.getPins().pinLog(transferId, visibleThrough);
     SlotManifest manifest = getManifest();
     if (moveEpoch != SnapshotOrigin.OWN_SHARD) {
