@@ -18,8 +18,10 @@
 - Reports from N-W+1 voters. They prove that nothing was committed, but the source reuses its attempt numbers, so the missing voter's old copy could count as complete without the new writes.
 - New attempt numbers after a loss. A step is true once it is written, so a delayed jump could reopen a committed attempt.
 
-**Limits,** from reading. A write that the survivor stamped while it was cut off, before the record, can still commit. Of a handoff in which both shards lose W voters, no case was tried.
+A write that the survivor had stamped while it was cut off was still acknowledged after the recovery, and then lost with the release; the simulation showed it. A new record now ends the pending writes of unwritable slots with `UNKNOWN`.
 
-**Tests.** `MissedMoveTest.sourceThatLostItsHandoffDoesNotServeTheSlots` and `forcedRecoveryEndsAMoveWhoseDestinationLostTheReleasedRows`.
+**Limit.** Of a handoff in which both shards lose W voters, no case was tried.
+
+**Tests.** `MissedMoveTest.sourceThatLostItsHandoffDoesNotServeTheSlots` and `forcedRecoveryEndsAMoveWhoseDestinationLostTheReleasedRows`; `SourceLossTest.writeFromBeforeTheLossIsNotAcknowledgedAfterTheRelease`.
 
 **Cost** (reasoned). One byte in a move's status. With a destination voter down, the moving keys fail from such a recovery until the move ends. A read replica of the source forwards them until then. A [record from before the move](bug-198-old-loss-record-fences-move.md) has no such cost.

@@ -459,6 +459,7 @@ final class MissedMoveTest {
             2,
             /* following= */ false,
             1,
+            /* lossSequence= */ 0,
             /* hasFinalRows= */ true,
             /* readable= */ true,
             /* open= */ false);
@@ -515,9 +516,8 @@ final class MissedMoveTest {
     assertThat(readLocalValue("c1.v2")).isEqualTo("value");
   }
 
-  /** An expected failure: see journal/bug-199-destination-keeps-lost-writes.md. */
   @Test
-  void destinationVotersDisagreeAfterTheirSourceLostAWrite() throws Exception {
+  void destinationVotersAgreeAfterTheirSourceLostAWrite() throws Exception {
     settings.put("repair_rows_per_second", "0");
     startCluster(THREE_REGIONS);
     cluster.stopNode("a1");
@@ -533,11 +533,7 @@ final class MissedMoveTest {
           exchangeTopology("a0", "b0");
           return cluster.getTopology().listActiveMoves().isEmpty();
         });
-    Object firstValue = readLocalValue("a0");
-    Object secondValue = readLocalValue("b0");
-
-    assertThatThrownBy(() -> assertThat(secondValue).isEqualTo(firstValue))
-        .isInstanceOf(AssertionError.class);
+    assertThat(readLocalValue("a0")).isEqualTo(readLocalValue("b0"));
   }
 
   @Test

@@ -177,6 +177,9 @@ class DiskSpaceTest {
           public void recordMissingLog() {}
 
           @Override
+          public void reportLossSequence(int donorSequence) {}
+
+          @Override
           public void completeFetch() {
             result.complete(null);
           }

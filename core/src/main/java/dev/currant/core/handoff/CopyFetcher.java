@@ -1,6 +1,8 @@
 package dev.currant.core.handoff;
 
+import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.MoveTransport;
+import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -81,6 +83,11 @@ final class CopyFetcher {
             : nowNanos < neededCopy.getNextFetchNanos())) {
       return;
     }
+    if (neededCopy != null) {
+      neededCopy.prepareFetch();
+    } else {
+      preparePeerCopy();
+    }
     List<ActiveFetch> candidates =
         listCandidates(mayAskPeers && !incompleteSlots.isEmpty(), nowNanos);
     if (!candidates.isEmpty()) {
@@ -91,6 +98,18 @@ final class CopyFetcher {
               ? fetch.copy.startFetch(fetch.donorIndex, fetch, nowNanos)
               : local.slots.transport.fetchPeerCopy(
                   (BitSet) incompleteSlots.clone(), fetch.donorIndex, fetch);
+    }
+  }
+
+  /**
+   * Until the opening is committed, a disk accepts a peer's rows only once it has begun the copy.
+   */
+  private void preparePeerCopy() {
+    SlotView view = local.slots.getView();
+    if (view.known.phase() == MovePhase.OPEN
+        && view.known.isAfter(view.committed)
+        && view.incompleteSlots.intersects(view.known.move().slots())) {
+      local.slots.copies.beginCopy(view.known.move(), view.known.lossSequence());
     }
   }
 
@@ -177,6 +196,18 @@ final class CopyFetcher {
     @Override
     public void recordMissingLog() {
       updateCopy(SourceCopy::restartCopy);
+    }
+
+    @Override
+    public void reportLossSequence(int donorSequence) {
+      executeIfActive(
+          () -> {
+            activeFetch = null;
+            if (copy == null || !copy.tryFollowDonor(donorSequence)) {
+              recordFailure(
+                  "its loss sequence " + donorSequence + " differs from that of the copy");
+            }
+          });
     }
 
     @Override

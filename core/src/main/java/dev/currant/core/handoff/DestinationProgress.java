@@ -57,13 +57,13 @@ final class DestinationProgress {
         : waitedNanos > DISCOVERY_NANOS + 2 * (quorumFollowingNanos - startNanos);
   }
 
-  boolean hasCompleteQuorum(int attempt) {
-    return countVoters(status -> status.completeAttempt() == attempt) >= writeQuorum;
+  boolean hasCompleteQuorum(int attempt, int lossSequence) {
+    return countVoters(status -> status.isCompleteFor(attempt, lossSequence)) >= writeQuorum;
   }
 
-  boolean areFollowersComplete(int attempt, long nowNanos) {
+  boolean areFollowersComplete(int attempt, int lossSequence, long nowNanos) {
     return holdsForLiveMembers(
-        status -> !status.following() || status.completeAttempt() == attempt, nowNanos);
+        status -> !status.following() || status.isCompleteFor(attempt, lossSequence), nowNanos);
   }
 
   private int countVoters(Predicate<MoveMessage.DestinationStatus> predicate) {

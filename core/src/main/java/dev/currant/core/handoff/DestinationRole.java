@@ -45,6 +45,7 @@ final class DestinationRole implements MoveRole {
     local.clock.observeClock(status.clock());
     if (status.state().hasCommittedAttempt()) {
       committedState = status.state();
+      copy.recordCommit(committedState);
     }
     releaseClock = Math.max(releaseClock, status.releaseClock());
   }
@@ -60,6 +61,7 @@ final class DestinationRole implements MoveRole {
             local.config.writeQuorum(),
             copy.isFollowing(nowNanos),
             copy.getCompleteAttempt(),
+            copy.getLossSequence(),
             copy.hasFinalRows() || committedState != null || view.known.getEpoch() >= move.epoch(),
             view.known.getEpoch() == move.epoch() && writer.hasPropagated(view.known, nowNanos),
             move.equals(local.slots.findCompletedMove()));

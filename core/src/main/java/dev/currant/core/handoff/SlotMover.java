@@ -54,6 +54,12 @@ public final class SlotMover {
     this.sourceFence = new SourceFence(local);
     this.fetcher = new CopyFetcher(local, peers, historyUpdater, lostCopies);
     this.lastView = local.slots.getView();
+    local.purgeBound.setLossListener(this::handleLoss);
+  }
+
+  private void handleLoss() {
+    sourceFence.updateFence();
+    entries.abandonUnwritableRows();
   }
 
   /** See {@code Replica.setActiveMove}. */

@@ -1,6 +1,7 @@
 package dev.currant.core.handoff;
 
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.move.MoveState;
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.move.SlotManifest;
 import dev.currant.core.move.SlotMove;
@@ -36,6 +37,12 @@ final class SourceCopy {
   private int finalAttempt;
   private boolean flushing;
   private boolean knowsEarlierMoves;
+  private boolean hadFinalRows;
+
+  /** The loss sequence of the source's commit, or -1. */
+  private int committedLossSequence = -1;
+
+  private int refusedDonorCount;
 
   SourceCopy(SlotMove move, LocalReplica local, PeerSet peers) {
     this.move = move;
@@ -78,11 +85,78 @@ final class SourceCopy {
   CatchUpSource.Fetch startFetch(int donorIndex, MoveTransport.Listener listener, long nowNanos) {
     MoveTransport transport = local.slots.transport;
     fetchStartNanos = nowNanos;
+    int lossSequence = getLossSequence();
     if (missingSlots.isEmpty()) {
-      return transport.fetchChanges(move, sinceClock, donorIndex, listener);
+      return transport.fetchChanges(move, lossSequence, sinceClock, donorIndex, listener);
     }
-    local.slots.copies.beginCopy(move);
-    return transport.fetchSnapshot(move, (BitSet) missingSlots.clone(), donorIndex, listener);
+    local.slots.copies.beginCopy(move, lossSequence);
+    return transport.fetchSnapshot(
+        move, lossSequence, (BitSet) missingSlots.clone(), donorIndex, listener);
+  }
+
+  /** Notes that W voters had complete copies for {@code state}, a commit or the step after it. */
+  void recordCommit(MoveState state) {
+    if (state.lossSequence() > committedLossSequence) {
+      committedLossSequence = state.lossSequence();
+      refusedDonorCount = 0;
+    }
+  }
+
+  /**
+   * Gives an incomplete copy the loss sequence of the readable ones, so that it accepts their rows.
+   * Call it between fetches.
+   */
+  void prepareFetch() {
+    MoveState known = local.slots.getView().known;
+    if (known.getEpoch() == move.epoch()) {
+      recordCommit(known);
+      if (requiresCommittedRows()) {
+        tryChangeLossSequence(committedLossSequence);
+      }
+    }
+  }
+
+  /**
+   * Starts again with a donor of another loss sequence, since either side may have writes that the
+   * source has given up. A donor has not released the slots, so it has all other rows.
+   */
+  boolean tryFollowDonor(int donorSequence) {
+    if ((requiresCommittedRows() && donorSequence > committedLossSequence)
+        || donorSequence < committedLossSequence
+        || (donorSequence < getLossSequence() && hasFinalRows())) {
+      // Peers are asked only once the step is known.
+      refusedDonorCount += local.slots.hasAllCopies() ? 0 : 1;
+      return false;
+    }
+    return tryChangeLossSequence(donorSequence);
+  }
+
+  /**
+   * The peers may have deleted their copies of a commit that is not readable, so each gets one
+   * turn.
+   */
+  private boolean requiresCommittedRows() {
+    return local.slots.getView().committed.getEpoch() == move.epoch()
+        || (committedLossSequence >= 0 && refusedDonorCount <= local.config.replicaCount());
+  }
+
+  private boolean tryChangeLossSequence(int sequence) {
+    local.slots.refreshView();
+    if (sequence == getLossSequence() || flushing || !isNeeded()) {
+      return false;
+    }
+    hadFinalRows = hasFinalRows();
+    finalAttempt = 0;
+    followingUntilNanos = Times.DISTANT_PAST;
+    flushEndNanos = Times.DISTANT_PAST;
+    restartCopy();
+    local.slots.copies.beginCopy(move, sequence);
+    local.slots.refreshView();
+    return true;
+  }
+
+  int getLossSequence() {
+    return local.slots.copies.getManifest().getLossSequence(move);
   }
 
   void recordImport(BitSet slots, long visibleThrough) {
@@ -103,7 +177,7 @@ final class SourceCopy {
             || (wasShort && nowNanos - flushEndNanos > FLUSH_INTERVAL_NANOS))) {
       flushing = true;
       local.slots.copies.completeCopiesAsync(
-          SlotManifest.describeSource(move, finalAttempt),
+          SlotManifest.describeSource(move, getLossSequence(), finalAttempt),
           move.slots(),
           () -> local.executeUnlessStopped(this::finishFlush));
     }
@@ -121,7 +195,7 @@ final class SourceCopy {
   }
 
   boolean hasFinalRows() {
-    return finalAttempt > 0 || getCompleteAttempt() > 0;
+    return hadFinalRows || finalAttempt > 0 || getCompleteAttempt() > 0;
   }
 
   int getCompleteAttempt() {

@@ -145,14 +145,18 @@ final class SourceRole implements MoveRole {
         (HANDOFF_MARGIN_NANOS + 4 * peers.getLongestRoundTripNanos(nowNanos))
             * Math.ceilDiv(state.attempt(), ATTEMPTS_PER_EXTENSION);
     long sealedNanos = nowNanos - sealNanos;
+    int lossSequence = local.slots.getLossSequence();
     if (local.slots.getFinalAttempt(move.epoch()) == state.attempt()
-        && destination.hasCompleteQuorum(state.attempt())
-        && (destination.areFollowersComplete(state.attempt(), nowNanos)
+        && destination.hasCompleteQuorum(state.attempt(), lossSequence)
+        && (destination.areFollowersComplete(state.attempt(), lossSequence, nowNanos)
             || sealedNanos > timeoutNanos * 3 / 4)) {
       MoveState withPurges =
-          state.addPurges(
-              new PurgeHistory(
-                  local.purgeBound.getCommittedBound(), local.purgeBound.getState().readerClock()));
+          state
+              .replaceLossSequence(lossSequence)
+              .addPurges(
+                  new PurgeHistory(
+                      local.purgeBound.getCommittedBound(),
+                      local.purgeBound.getState().readerClock()));
       return proposeOutcome(withPurges, local.clock.advanceClock(nowNanos, 0), nowNanos);
     }
     return sealedNanos > timeoutNanos || finalRows.isBlocked(nowNanos)

@@ -24,7 +24,8 @@ public final class CompletedMoves {
                     epochs.applyAsInt(slot),
                     CopyMark.LOST,
                     0,
-                    PurgeHistory.NONE));
+                    PurgeHistory.NONE,
+                    CopyMark.LOST));
   }
 
   /** Returns the slots that moved into or out of the shard after {@code state}. */
@@ -55,8 +56,8 @@ public final class CompletedMoves {
             state
                 .computeReadOwnership()
                 .combineWith(
-                    ownership,
-                    (last, next) -> isMissed(last, next) ? applyMove(last, next) : last));
+                    ownership, (last, next) -> isMissed(last, next) ? applyMove(last, next) : last),
+            0);
     return applied.isAfter(state) ? applied : null;
   }
 
@@ -67,7 +68,8 @@ public final class CompletedMoves {
             completed.epoch(),
             CopyMark.encodeRetainingAttempt(last.epoch()),
             last.handoffClock(),
-            last.purges())
+            last.purges(),
+            completed.lossSequence())
         : completed.addPurges(last.purges());
   }
 

@@ -11,17 +11,33 @@ import java.nio.ByteBuffer;
  * @param settled whether that move has opened or released the slot
  * @param attempt the last attempt whose final rows the disk holds, or {@link #INCOMPLETE} or {@link
  *     #RELEASED}
+ * @param lossSequence that of the source voters from which the rows came; 0 once settled
  */
-record CopyMark(int epoch, boolean settled, int attempt) {
-  static final CopyMark NEVER_MOVED = new CopyMark(0, true, 0);
+record CopyMark(int epoch, boolean settled, int attempt, int lossSequence) {
+  static final CopyMark NEVER_MOVED = new CopyMark(0, true, 0, 0);
   static final int INCOMPLETE = 0;
   static final int RELEASED = -1;
 
   /** The attempt of a move whose rows a forced recovery gave up, so that no disk lacks any. */
   static final int LOST = Integer.MAX_VALUE;
 
+  /** A source reuses its attempt numbers after a loss. Those attempts follow all earlier ones. */
   boolean isCompleteFor(SlotOwnership ownership) {
-    return epoch == ownership.epoch() && attempt >= ownership.attempt();
+    if (epoch != ownership.epoch()) {
+      return false;
+    }
+    return settled || lossSequence == ownership.lossSequence()
+        ? attempt >= ownership.attempt()
+        : lossSequence > ownership.lossSequence() && attempt > INCOMPLETE;
+  }
+
+  boolean isSupersededBy(CopyMark newCopy) {
+    return epoch < newCopy.epoch
+        || (epoch == newCopy.epoch && !settled && lossSequence != newCopy.lossSequence);
+  }
+
+  CopyMark replaceLossSequence(int sequence) {
+    return new CopyMark(epoch, settled, attempt, sequence);
   }
 
   /**
@@ -36,12 +52,13 @@ record CopyMark(int epoch, boolean settled, int attempt) {
     if (ownership.attempt() == LOST || isRetainedBy(ownership.attempt())) {
       keptAttempt = ownership.attempt();
     }
-    return new CopyMark(ownership.epoch(), true, ownership.owned() ? keptAttempt : RELEASED);
+    return new CopyMark(ownership.epoch(), true, ownership.owned() ? keptAttempt : RELEASED, 0);
   }
 
   /** Returns whether the rows that the disk had under {@code earlier} must be deleted. */
   boolean discardsRowsOf(CopyMark earlier) {
     return (epoch != earlier.epoch && !earlier.isRetainedBy(attempt))
+        || (!settled && lossSequence != earlier.lossSequence)
         || (settled && !earlier.settled && (attempt == INCOMPLETE || attempt == LOST));
   }
 
@@ -64,7 +81,10 @@ record CopyMark(int epoch, boolean settled, int attempt) {
 
   /** Returns whether rows from a disk with the mark {@code donor} belong on this one. */
   boolean acceptsRowsOf(CopyMark donor) {
-    return epoch == donor.epoch && settled == donor.settled && attempt != RELEASED;
+    return epoch == donor.epoch
+        && settled == donor.settled
+        && lossSequence == donor.lossSequence
+        && attempt != RELEASED;
   }
 
   /** Returns the mark after all rows of a disk with the mark {@code donor} were added. */
@@ -79,6 +99,6 @@ record CopyMark(int epoch, boolean settled, int attempt) {
   }
 
   static CopyMark decodeFrom(ByteBuffer input) {
-    return new CopyMark(input.getInt(), input.get() != 0, input.getInt());
+    return new CopyMark(input.getInt(), input.get() != 0, input.getInt(), 0);
   }
 }

@@ -286,6 +286,11 @@ public final class LocalSlots implements SlotAccess {
   }
 
   @Override
+  public int getLossSequence() {
+    return purgeBound.getLossSequence();
+  }
+
+  @Override
   public int getFinalAttempt(int epoch) {
     return finalAttemptsByEpoch.getOrDefault(epoch, NOT_FINAL);
   }

@@ -23,6 +23,7 @@ public sealed interface MoveMessage {
    * @param writeQuorum the destination's, which may differ from the source's
    * @param following whether it lacks only the latest changes
    * @param completeAttempt the last attempt whose final rows are on its disk, or 0
+   * @param lossSequence the source's, under which it got those rows
    * @param hasFinalRows whether it has received those of any attempt, or knows of a commit
    * @param readable whether {@link MovePhase#READABLE} was acknowledged
    * @param open whether {@link MovePhase#OPEN} is committed
@@ -33,10 +34,15 @@ public sealed interface MoveMessage {
       int writeQuorum,
       boolean following,
       int completeAttempt,
+      int lossSequence,
       boolean hasFinalRows,
       boolean readable,
       boolean open)
-      implements MoveMessage {}
+      implements MoveMessage {
+    public boolean isCompleteFor(int attempt, int sourceLossSequence) {
+      return completeAttempt == attempt && lossSequence == sourceLossSequence;
+    }
+  }
 
   default byte[] encodeMessage() {
     return Encoder.encodeValue(this, MoveMessage::encodeTo);
@@ -46,9 +52,9 @@ public sealed interface MoveMessage {
     output.writeBoolean(this instanceof SourceStatus);
     switch (this) {
       case SourceStatus status -> {
-        status.state().encodeTo(output);
         output.writeLong(status.clock());
         output.writeLong(status.releaseClock());
+        status.state().encodeTo(output);
       }
       case DestinationStatus status -> {
         output.writeInt(status.epoch());
@@ -56,6 +62,7 @@ public sealed interface MoveMessage {
         output.writeInt(status.writeQuorum());
         output.writeBoolean(status.following());
         output.writeInt(status.completeAttempt());
+        output.writeInt(status.lossSequence());
         output.writeBoolean(status.hasFinalRows());
         output.writeBoolean(status.readable());
         output.writeBoolean(status.open());
@@ -64,16 +71,20 @@ public sealed interface MoveMessage {
   }
 
   static MoveMessage decodeFrom(ByteBuffer input) {
-    return input.get() != 0
-        ? new SourceStatus(MoveState.decodeFrom(input), input.getLong(), input.getLong())
-        : new DestinationStatus(
-            input.getInt(),
-            input.getInt(),
-            input.getInt(),
-            input.get() != 0,
-            input.getInt(),
-            input.get() != 0,
-            input.get() != 0,
-            input.get() != 0);
+    if (input.get() != 0) {
+      long clock = input.getLong();
+      long releaseClock = input.getLong();
+      return new SourceStatus(MoveState.decodeFrom(input), clock, releaseClock);
+    }
+    return new DestinationStatus(
+        input.getInt(),
+        input.getInt(),
+        input.getInt(),
+        input.get() != 0,
+        input.getInt(),
+        input.getInt(),
+        input.get() != 0,
+        input.get() != 0,
+        input.get() != 0);
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
  *     #beginMove}
  * @param fenceClock by this clock, every earlier owner of this shard's slots had committed its
  *     release, or its last write while it still answers
+ * @param lossSequence from a proposal on, the source's at the time at which the rows became final
  */
 public record MoveState(
     SlotMove move,
@@ -25,21 +26,23 @@ public record MoveState(
     long ballot,
     long handoffClock,
     long fenceClock,
-    SlotRangeMap<SlotOwnership> ownership)
+    SlotRangeMap<SlotOwnership> ownership,
+    int lossSequence)
     implements ControlValue {
   private static final List<MovePhase> PHASES = List.of(MovePhase.values());
   private static final Comparator<MoveState> ORDER =
       Comparator.comparingInt(MoveState::getEpoch)
           .thenComparingInt(MoveState::attempt)
           .thenComparing(MoveState::phase)
-          .thenComparingLong(MoveState::ballot);
+          .thenComparingLong(MoveState::ballot)
+          .thenComparingInt(MoveState::lossSequence);
 
   /** Returns the state of a shard that has taken part in no move. */
   public static MoveState createInitial(BitSet ownedSlots) {
     SlotRangeMap<SlotOwnership> ownership =
-        SlotRangeMap.createUniform(new SlotOwnership(false, 0, 0, 0, PurgeHistory.NONE))
-            .updateSlots(ownedSlots, _ -> new SlotOwnership(true, 0, 0, 0, PurgeHistory.NONE));
-    return new MoveState(SlotMove.NONE, 0, MovePhase.OPEN, 0, 0, 0, ownership);
+        SlotRangeMap.createUniform(new SlotOwnership(false, 0, 0, 0, PurgeHistory.NONE, 0))
+            .updateSlots(ownedSlots, _ -> new SlotOwnership(true, 0, 0, 0, PurgeHistory.NONE, 0));
+    return new MoveState(SlotMove.NONE, 0, MovePhase.OPEN, 0, 0, 0, ownership, 0);
   }
 
   public int getEpoch() {
@@ -69,12 +72,12 @@ public record MoveState(
   }
 
   public MoveState beginAttempt(SlotMove nextMove, int nextAttempt) {
-    return new MoveState(nextMove, nextAttempt, MovePhase.COPYING, 0, 0, fenceClock, ownership);
+    return new MoveState(nextMove, nextAttempt, MovePhase.COPYING, 0, 0, fenceClock, ownership, 0);
   }
 
   /** Begins the first attempt. The loss with {@code lossSequence} lost no commit of the move. */
   public MoveState beginMove(SlotMove nextMove, int lossSequence) {
-    return new MoveState(nextMove, 1, MovePhase.COPYING, 0, lossSequence, fenceClock, ownership);
+    return new MoveState(nextMove, 1, MovePhase.COPYING, 0, lossSequence, fenceClock, ownership, 0);
   }
 
   public boolean hasBegunAfterLoss(int epoch, int lossSequence) {
@@ -84,20 +87,34 @@ public record MoveState(
   }
 
   public MoveState enterPhase(MovePhase nextPhase) {
-    return new MoveState(move, attempt, nextPhase, 0, handoffClock, fenceClock, ownership);
+    return new MoveState(
+        move, attempt, nextPhase, 0, handoffClock, fenceClock, ownership, lossSequence);
   }
 
   /** A {@code proposedClock} of 0 proposes to reopen the slots. */
   public MoveState proposeOutcome(long proposerBallot, long proposedClock) {
     return new MoveState(
-        move, attempt, MovePhase.PROPOSED, proposerBallot, proposedClock, fenceClock, ownership);
+        move,
+        attempt,
+        MovePhase.PROPOSED,
+        proposerBallot,
+        proposedClock,
+        fenceClock,
+        ownership,
+        lossSequence);
   }
 
   /** Returns this state with the source's own purges among those that the slots take along. */
   public MoveState addPurges(PurgeHistory purges) {
     SlotRangeMap<SlotOwnership> raised =
         ownership.updateSlots(move.slots(), last -> last.addPurges(purges));
-    return new MoveState(move, attempt, phase, ballot, handoffClock, fenceClock, raised);
+    return new MoveState(
+        move, attempt, phase, ballot, handoffClock, fenceClock, raised, lossSequence);
+  }
+
+  public MoveState replaceLossSequence(int sequence) {
+    return new MoveState(
+        move, attempt, phase, ballot, handoffClock, fenceClock, ownership, sequence);
   }
 
   /** Returns the state that follows once this proposal is chosen. */
@@ -136,7 +153,8 @@ public record MoveState(
         0,
         committed.handoffClock,
         Math.max(fenceClock, committed.handoffClock),
-        ownership.combineWith(sourcePurges, SlotOwnership::addPurges));
+        ownership.combineWith(sourcePurges, SlotOwnership::addPurges),
+        committed.lossSequence);
   }
 
   public MoveState openSlots(long releaseClock) {
@@ -148,8 +166,11 @@ public record MoveState(
     SlotRangeMap<SlotOwnership> changed =
         ownership.updateSlots(
             move.slots(),
-            last -> new SlotOwnership(owned, getEpoch(), attempt, handoffClock, last.purges()));
-    return new MoveState(move, attempt, nextPhase, 0, handoffClock, nextFenceClock, changed);
+            last ->
+                new SlotOwnership(
+                    owned, getEpoch(), attempt, handoffClock, last.purges(), lossSequence));
+    return new MoveState(
+        move, attempt, nextPhase, 0, handoffClock, nextFenceClock, changed, lossSequence);
   }
 
   /** As {@link #ownership}, with the slots that are readable but not yet open counted as owned. */
@@ -157,6 +178,7 @@ public record MoveState(
     return phase == MovePhase.READABLE ? openSlots(0).ownership : ownership;
   }
 
+  /** Must be last in {@code output}. Without a loss, this is the format of earlier releases. */
   void encodeTo(DataOutput output) throws IOException {
     move.encodeTo(output);
     output.writeInt(attempt);
@@ -165,16 +187,30 @@ public record MoveState(
     output.writeLong(handoffClock);
     output.writeLong(fenceClock);
     ownership.encodeTo(output, SlotOwnership::encodeTo);
+    if (lossSequence != 0 || !ownership.selectSlots(owner -> owner.lossSequence() != 0).isEmpty()) {
+      output.writeInt(lossSequence);
+      ownership.encodeTrailingField(output, SlotOwnership::lossSequence);
+    }
   }
 
   static MoveState decodeFrom(ByteBuffer input) {
+    SlotMove move = SlotMove.decodeFrom(input);
+    int attempt = input.getInt();
+    MovePhase phase = PHASES.get(input.get());
+    long ballot = input.getLong();
+    long handoffClock = input.getLong();
+    long fenceClock = input.getLong();
+    SlotRangeMap<SlotOwnership> ownership =
+        SlotRangeMap.decodeFrom(input, SlotOwnership::decodeFrom);
+    int lossSequence = input.hasRemaining() ? input.getInt() : 0;
     return new MoveState(
-        SlotMove.decodeFrom(input),
-        input.getInt(),
-        PHASES.get(input.get()),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        SlotRangeMap.decodeFrom(input, SlotOwnership::decodeFrom));
+        move,
+        attempt,
+        phase,
+        ballot,
+        handoffClock,
+        fenceClock,
+        ownership.decodeTrailingField(input, SlotOwnership::replaceLossSequence),
+        lossSequence);
   }
 }

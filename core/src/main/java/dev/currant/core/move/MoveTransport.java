@@ -17,14 +17,15 @@ public interface MoveTransport {
    * Imports the rows of {@code slots} from a source voter, through {@link SlotCopies#importRows}.
    * {@link SlotAccess#canDonate} must hold there before and after it reads them.
    */
-  CatchUpSource.Fetch fetchSnapshot(SlotMove move, BitSet slots, int donorIndex, Listener listener);
+  CatchUpSource.Fetch fetchSnapshot(
+      SlotMove move, int lossSequence, BitSet slots, int donorIndex, Listener listener);
 
   /**
    * Delivers the committed entries of the move's slots in a source voter's durable batches after
    * {@code sinceClock}. It may leave out batches that an earlier call delivered.
    */
   CatchUpSource.Fetch fetchChanges(
-      SlotMove move, long sinceClock, int donorIndex, Listener listener);
+      SlotMove move, int lossSequence, long sinceClock, int donorIndex, Listener listener);
 
   /**
    * Imports the rows of {@code slots} from a voter of this shard, and adopts its complete copies,
@@ -50,6 +51,12 @@ public interface MoveTransport {
 
     /** Reports that the donor's replay floor is above {@code sinceClock}. */
     void recordMissingLog();
+
+    /**
+     * Ends a fetch from a source voter that can donate, but has another {@link
+     * SlotAccess#getLossSequence} than the request.
+     */
+    void reportLossSequence(int donorSequence);
 
     void completeFetch();
 

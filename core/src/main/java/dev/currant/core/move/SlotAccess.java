@@ -64,6 +64,9 @@ public interface SlotAccess {
    */
   boolean canDonate(int epoch);
 
+  /** Returns the sequence of this shard's last loss. A copy must not mix the rows of two. */
+  int getLossSequence();
+
   /** Returns the attempt whose final rows are all in the durable log, or {@link #NOT_FINAL}. */
   int getFinalAttempt(int epoch);
 

@@ -99,12 +99,10 @@ public final class SlotCopies {
    */
   public void importRows(SlotManifest donor, BitSet slots, Import rowImport) throws IOException {
     synchronized (diskLock) {
-      BitSet refusedSlots = (BitSet) slots.clone();
-      refusedSlots.andNot(manifest.selectAcceptedSlots(donor));
-      if (!refusedSlots.isEmpty()) {
-        throw new IOException("slot " + refusedSlots.nextSetBit(0) + " moved during its import");
-      }
+      requireAcceptedSlots(donor, slots);
       flushManifest();
+      // The flush may have included the deletion for a newer mark.
+      requireAcceptedSlots(donor, slots);
       importListeners.forEach(listener -> listener.beginImport(slots));
       try {
         rowImport.addRows();
@@ -120,6 +118,14 @@ public final class SlotCopies {
   /** Call this before the first import. */
   public void addImportListener(ImportListener listener) {
     importListeners.add(listener);
+  }
+
+  private void requireAcceptedSlots(SlotManifest donor, BitSet slots) throws IOException {
+    BitSet refusedSlots = (BitSet) slots.clone();
+    refusedSlots.andNot(manifest.selectAcceptedSlots(donor));
+    if (!refusedSlots.isEmpty()) {
+      throw new IOException("slot " + refusedSlots.nextSetBit(0) + " moved during its import");
+    }
   }
 
   /** Records, durably, that this disk has every row that {@code donor} had in {@code slots}. */
@@ -140,13 +146,16 @@ public final class SlotCopies {
     }
   }
 
-  /** Prepares the disk for the source's rows of {@code move}. */
-  public synchronized void beginCopy(SlotMove move) {
-    CopyMark incomplete = new CopyMark(move.epoch(), false, CopyMark.INCOMPLETE);
+  /**
+   * Prepares the disk for the source's rows of {@code move}, and deletes those of another {@code
+   * lossSequence}. Opened slots are not affected.
+   */
+  public synchronized void beginCopy(SlotMove move, int lossSequence) {
+    CopyMark incomplete = new CopyMark(move.epoch(), false, CopyMark.INCOMPLETE, lossSequence);
     adoptManifest(
         manifest.replaceMarks(
             manifest.marks.updateSlots(
-                move.slots(), mark -> mark.epoch() < move.epoch() ? incomplete : mark)));
+                move.slots(), mark -> mark.isSupersededBy(incomplete) ? incomplete : mark)));
   }
 
   /** As {@link #completeCopies}, in the background. Runs {@code onEnd} after a failure too. */
@@ -167,7 +176,8 @@ public final class SlotCopies {
     SlotRangeMap<CopyMark> marks =
         manifest.marks.combineWith(
             state.computeReadOwnership(),
-            (mark, owner) -> new CopyMark(owner.epoch(), mark.settled(), owner.attempt()));
+            (mark, owner) ->
+                new CopyMark(owner.epoch(), mark.settled(), owner.attempt(), mark.lossSequence()));
     completeCopiesAsync(SlotManifest.EMPTY.replaceMarks(marks), slots, () -> {});
   }
 

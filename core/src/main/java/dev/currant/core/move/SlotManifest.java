@@ -43,13 +43,14 @@ public final class SlotManifest {
   }
 
   /** Describes the source's rows of {@code move} to {@link SlotCopies#importRows}. */
-  public static SlotManifest describeSource(SlotMove move) {
-    return describeSource(move, CopyMark.INCOMPLETE);
+  public static SlotManifest describeSource(SlotMove move, int lossSequence) {
+    return describeSource(move, lossSequence, CopyMark.INCOMPLETE);
   }
 
-  public static SlotManifest describeSource(SlotMove move, int attempt) {
+  public static SlotManifest describeSource(SlotMove move, int lossSequence, int attempt) {
     return EMPTY.replaceMarks(
-        EMPTY.marks.updateSlots(move.slots(), _ -> new CopyMark(move.epoch(), false, attempt)));
+        EMPTY.marks.updateSlots(
+            move.slots(), _ -> new CopyMark(move.epoch(), false, attempt, lossSequence)));
   }
 
   /**
@@ -105,6 +106,12 @@ public final class SlotManifest {
     CopyMark first = marks.getValue(move.slots().nextSetBit(0));
     boolean isUniform = !marks.selectSlots(mark -> !mark.equals(first)).intersects(move.slots());
     return isUniform && first.epoch() == move.epoch() ? first.attempt() : CopyMark.INCOMPLETE;
+  }
+
+  /** Returns the source's loss sequence of the copy of {@code move}, or 0 if there is none. */
+  public int getLossSequence(SlotMove move) {
+    CopyMark first = marks.getValue(move.slots().nextSetBit(0));
+    return first.epoch() == move.epoch() ? first.lossSequence() : 0;
   }
 
   /** Returns the owned slots of which this disk lacks rows that a move brought. */
@@ -164,6 +171,7 @@ public final class SlotManifest {
       output.writeInt(value.length);
       output.write(value);
     }
+    marks.encodeTrailingField(output, CopyMark::lossSequence);
   }
 
   public static SlotManifest decodeFrom(ByteBuffer input) {
@@ -175,6 +183,6 @@ public final class SlotManifest {
       input.get(value);
       rows.add(Entry.createControl(value, version));
     }
-    return new SlotManifest(marks, rows);
+    return new SlotManifest(marks.decodeTrailingField(input, CopyMark::replaceLossSequence), rows);
   }
 }

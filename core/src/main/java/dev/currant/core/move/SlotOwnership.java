@@ -11,11 +11,22 @@ import java.nio.ByteBuffer;
  * @param attempt its committed attempt
  * @param handoffClock the source's writes were committed by this clock, and the destination's are
  *     stamped above it
+ * @param lossSequence the source's at that attempt
  */
 record SlotOwnership(
-    boolean owned, int epoch, int attempt, long handoffClock, PurgeHistory purges) {
+    boolean owned,
+    int epoch,
+    int attempt,
+    long handoffClock,
+    PurgeHistory purges,
+    int lossSequence) {
   SlotOwnership addPurges(PurgeHistory other) {
-    return new SlotOwnership(owned, epoch, attempt, handoffClock, purges.mergeHistory(other));
+    return new SlotOwnership(
+        owned, epoch, attempt, handoffClock, purges.mergeHistory(other), lossSequence);
+  }
+
+  SlotOwnership replaceLossSequence(int sequence) {
+    return new SlotOwnership(owned, epoch, attempt, handoffClock, purges, sequence);
   }
 
   void encodeTo(DataOutput output) throws IOException {
@@ -33,6 +44,7 @@ record SlotOwnership(
         input.getInt(),
         input.getInt(),
         input.getLong(),
-        new PurgeHistory(input.getLong(), input.getLong()));
+        new PurgeHistory(input.getLong(), input.getLong()),
+        0);
   }
 }

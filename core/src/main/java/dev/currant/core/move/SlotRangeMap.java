@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 
 /** One value for each slot, stored as ranges of equal values. Immutable. */
@@ -72,6 +73,19 @@ final class SlotRangeMap<T> {
 
   static <T> SlotRangeMap<T> decodeFrom(ByteBuffer input, Function<ByteBuffer, T> valueDecoder) {
     return buildMap(_ -> valueDecoder.apply(input), _ -> input.getChar());
+  }
+
+  /** Appends one more field of each value. It is omitted if it is 0 in every slot. */
+  void encodeTrailingField(DataOutput output, ToIntFunction<T> getter) throws IOException {
+    if (values.stream().anyMatch(value -> getter.applyAsInt(value) != 0)) {
+      combineWith(this, (value, _) -> getter.applyAsInt(value))
+          .encodeTo(output, (field, target) -> target.writeInt(field));
+    }
+  }
+
+  /** Returns this map with the field that {@link #encodeTrailingField} wrote. */
+  SlotRangeMap<T> decodeTrailingField(ByteBuffer input, BiFunction<T, Integer, T> setter) {
+    return input.hasRemaining() ? combineWith(decodeFrom(input, ByteBuffer::getInt), setter) : this;
   }
 
   /** Calls {@code valueSource} and then {@code endSource} with the first slot of each range. */

@@ -16,8 +16,10 @@ public final class PurgeBound {
   private long durableVisibleThrough;
   private volatile long knownBound;
   private volatile long committedBound;
+  private volatile int lossSequence;
 
   private long sealedCandidate;
+  private Runnable lossListener = () -> {};
 
   /** Whether this voter has introduced an entry up to {@link #sealedCandidate} since the seal. */
   private boolean sealBroken;
@@ -37,9 +39,19 @@ public final class PurgeBound {
   public void setState(PurgeState newState) {
     state = newState;
     knownBound = state.bound();
+
     if (state.boundCommitted()) {
       committedBound = state.bound();
     }
+    if (lossSequence != state.loss().sequence()) {
+      lossSequence = state.loss().sequence();
+      lossListener.run();
+    }
+  }
+
+  /** {@code listener} runs at each new loss record, before any vote that follows it counts. */
+  public void setLossListener(Runnable listener) {
+    lossListener = listener;
   }
 
   /** Returns the highest bound, which may be pending. Thread-safe. */
@@ -50,6 +62,11 @@ public final class PurgeBound {
   /** Thread-safe. */
   public long getCommittedBound() {
     return committedBound;
+  }
+
+  /** Thread-safe. */
+  public int getLossSequence() {
+    return lossSequence;
   }
 
   /** Thread-safe. */

@@ -97,6 +97,18 @@ public final class ControlEntries {
     return false;
   }
 
+  /**
+   * Reports UNKNOWN for the pending writes of slots that a lost handoff may have moved without
+   * them.
+   */
+  public void abandonUnwritableRows() {
+    for (InFlightEntry inFlight : table.listPendingEntries()) {
+      if (local.slots.refusesWrite(inFlight.getPayload())) {
+        inFlight.abandonWrite("the slot may have moved before a forced recovery");
+      }
+    }
+  }
+
   /** Runs {@code action} once every entry that is visible now is logged as committed. */
   public void awaitLoggedRows(Runnable action) {
     commit.awaitNextBatch(_ -> action.run());

@@ -49,7 +49,7 @@ class SlotCopiesTest {
     assertThat(deletionCount).isEqualTo(2);
     assertThatIOException()
         .isThrownBy(
-            () -> copies.importRows(SlotManifest.describeSource(returnMove), slots, () -> {}));
+            () -> copies.importRows(SlotManifest.describeSource(returnMove, 0), slots, () -> {}));
   }
 
   @Test
@@ -69,6 +69,38 @@ class SlotCopiesTest {
         .isFalse();
   }
 
+  @Test
+  void finalCopyFromBeforeALossIsKeptUntilALaterCommitOpens() throws IOException {
+    copyRows(2);
+    MoveState readable =
+        released.acceptSlots(commitMove(returnMove, RETURN_CLOCK).replaceLossSequence(7));
+    installState(readable);
+    assertThat(deletionCount).isEqualTo(1);
+
+    installState(readable.openSlots(RETURN_CLOCK).beginAttempt(new SlotMove(3, 0, 1, slots), 1));
+
+    assertThat(deletionCount).isEqualTo(2);
+  }
+
+  @Test
+  void copyOfAnotherLossSequenceIsReplacedUnlessItIsOpen() throws IOException {
+    copyRows(CopyMark.INCOMPLETE);
+    copies.beginCopy(returnMove, 7);
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                copies.importRows(SlotManifest.describeSource(returnMove, 0, 1), slots, () -> {}));
+    copies.importRows(SlotManifest.describeSource(returnMove, 7, 1), slots, () -> {});
+    assertThat(storedManifest.getLossSequence(returnMove)).isEqualTo(7);
+    assertThat(deletionCount).isEqualTo(2);
+
+    installState(reopened);
+    copies.beginCopy(returnMove, 8);
+    diskTasks.forEach(Runnable::run);
+
+    assertThat(deletionCount).isEqualTo(2);
+  }
+
   private MoveState commitMove(SlotMove move, long handoffClock) {
     return MoveState.createInitial(slots)
         .beginAttempt(move, 1)
@@ -78,9 +110,9 @@ class SlotCopiesTest {
 
   private void copyRows(int attempt) throws IOException {
     installState(released);
-    copies.beginCopy(returnMove);
+    copies.beginCopy(returnMove, 0);
     copies.importRows(
-        SlotManifest.describeSource(returnMove, attempt),
+        SlotManifest.describeSource(returnMove, 0, attempt),
         slots,
         () -> assertThat(deletionCount).isEqualTo(1));
   }

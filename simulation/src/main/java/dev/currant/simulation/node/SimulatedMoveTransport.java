@@ -57,16 +57,17 @@ final class SimulatedMoveTransport implements MoveTransport {
 
   @Override
   public CatchUpSource.Fetch fetchSnapshot(
-      SlotMove move, BitSet slots, int donorIndex, Listener listener) {
+      SlotMove move, int lossSequence, BitSet slots, int donorIndex, Listener listener) {
     Transfer transfer = new Transfer(getVoter(move.sourceShard(), donorIndex), listener);
-    return transfer.startTransfer(donor -> transfer.serveChunk(donor, move, slots));
+    return transfer.startTransfer(donor -> transfer.serveChunk(donor, move, lossSequence, slots));
   }
 
   @Override
   public CatchUpSource.Fetch fetchChanges(
-      SlotMove move, long sinceClock, int donorIndex, Listener listener) {
+      SlotMove move, int lossSequence, long sinceClock, int donorIndex, Listener listener) {
     Transfer transfer = new Transfer(getVoter(move.sourceShard(), donorIndex), listener);
-    return transfer.startTransfer(donor -> transfer.serveChanges(donor, move, sinceClock));
+    return transfer.startTransfer(
+        donor -> transfer.serveChanges(donor, move, lossSequence, sinceClock));
   }
 
   @Override
@@ -94,8 +95,8 @@ final class SimulatedMoveTransport implements MoveTransport {
       return connection;
     }
 
-    void serveChunk(NodeProcess donor, SlotMove move, BitSet slots) {
-      if (refuseUnlessDonor(donor, move)) {
+    void serveChunk(NodeProcess donor, SlotMove move, int lossSequence, BitSet slots) {
+      if (refuseUnlessDonor(donor, move, lossSequence)) {
         return;
       }
       BitSet chunkSlots = slots.get(0, slots.nextSetBit(0) + SLOTS_PER_CHUNK);
@@ -104,12 +105,14 @@ final class SimulatedMoveTransport implements MoveTransport {
       SnapshotChunk chunk = SnapshotChunk.readChunk(donor, chunkSlots);
       sendReply(
           () -> {
-            if (chunk.tryImport(process, SlotManifest.describeSource(move), connection)) {
+            if (chunk.tryImport(
+                process, SlotManifest.describeSource(move, lossSequence), connection)) {
               listener.recordImport(chunkSlots, chunk.visibleThrough());
               if (remainingSlots.isEmpty()) {
                 completeFetch();
               } else {
-                connection.callDonor(nextDonor -> serveChunk(nextDonor, move, remainingSlots));
+                connection.callDonor(
+                    nextDonor -> serveChunk(nextDonor, move, lossSequence, remainingSlots));
               }
             }
           });
@@ -125,8 +128,8 @@ final class SimulatedMoveTransport implements MoveTransport {
           });
     }
 
-    void serveChanges(NodeProcess donor, SlotMove move, long sinceClock) {
-      if (refuseUnlessDonor(donor, move)) {
+    void serveChanges(NodeProcess donor, SlotMove move, int lossSequence, long sinceClock) {
+      if (refuseUnlessDonor(donor, move, lossSequence)) {
         return;
       }
       donor.getStorage().pinLogFor(DonorConnection.STEP_TIMEOUT_NANOS);
@@ -152,15 +155,22 @@ final class SimulatedMoveTransport implements MoveTransport {
       sendReply(() -> listener.deliverRows(rows, () -> connection.executeTask(finish)));
     }
 
-    private boolean refuseUnlessDonor(NodeProcess donor, SlotMove move) {
+    private boolean refuseUnlessDonor(NodeProcess donor, SlotMove move, int lossSequence) {
       Replica replica = donor.getReplica();
-      boolean refuses =
-          replica.getState() != ReplicaState.SERVING
-              || !replica.getSlotAccess().canDonate(move.epoch());
-      if (refuses) {
+      if (replica.getState() != ReplicaState.SERVING
+          || !replica.getSlotAccess().canDonate(move.epoch())) {
         sendReply(() -> connection.failFetch("it cannot send the rows of the move now"));
+        return true;
       }
-      return refuses;
+      int donorSequence = replica.getSlotAccess().getLossSequence();
+      if (donorSequence != lossSequence) {
+        sendReply(
+            () -> {
+              connection.closeConnection();
+              listener.reportLossSequence(donorSequence);
+            });
+      }
+      return donorSequence != lossSequence;
     }
 
     private void sendReply(Runnable continuation) {

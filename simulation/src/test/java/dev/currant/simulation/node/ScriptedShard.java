@@ -173,6 +173,10 @@ final class ScriptedShard {
     return shard.getNetwork().getLink(fromIndex, toIndex);
   }
 
+  Cluster getCluster() {
+    return shard.getCluster();
+  }
+
   Node getNode(int nodeIndex) {
     return shard.getNode(nodeIndex);
   }

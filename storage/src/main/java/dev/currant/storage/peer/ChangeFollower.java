@@ -29,12 +29,13 @@ final class ChangeFollower implements AutoCloseable {
   }
 
   /** See {@link MoveTransport#fetchChanges}. A failure closes this follower. */
-  void fetchChanges(long sinceClock, MoveTransport.Listener listener) throws IOException {
+  void fetchChanges(int lossSequence, long sinceClock, MoveTransport.Listener listener)
+      throws IOException {
     try {
       if (connection == null) {
         connection = connections.connectToPeer(donorIndex);
       }
-      sendRequest(connection, sinceClock);
+      sendRequest(connection, lossSequence, sinceClock);
       receiveChanges(connection, listener);
     } catch (IOException | RuntimeException error) {
       close();
@@ -48,12 +49,13 @@ final class ChangeFollower implements AutoCloseable {
     connections.close();
   }
 
-  private void sendRequest(FrameConnection donor, long sinceClock) throws IOException {
+  private void sendRequest(FrameConnection donor, int lossSequence, long sinceClock)
+      throws IOException {
     byte[] slots = move.slots().toByteArray();
     ByteBuffer request =
         FrameConnection.allocateFrame(
-            Integer.BYTES + Long.BYTES + LogPosition.ENCODED_BYTES + slots.length);
-    position.writePosition(request.putInt(move.epoch()).putLong(sinceClock));
+            2 * Integer.BYTES + Long.BYTES + LogPosition.ENCODED_BYTES + slots.length);
+    position.writePosition(request.putInt(move.epoch()).putInt(lossSequence).putLong(sinceClock));
     donor.sendFrame(FrameType.CHANGES_REQUEST, request.put(slots));
   }
 

@@ -99,8 +99,7 @@ final class Donor {
       sendReplay(transferId, payload, connection);
       unconfirmedTransfers.remove(connection);
     } else {
-      sendSnapshot(
-          transferId, payload.getLong(), payload.getLong(), (int) payload.getLong(), connection);
+      sendSnapshot(transferId, payload, connection);
     }
   }
 
@@ -158,9 +157,11 @@ final class Donor {
     sender.finishRows(replay.getVisibleThrough());
   }
 
-  private void sendSnapshot(
-      long transferId, long firstSlot, long endSlot, int moveEpoch, FrameConnection connection)
+  private void sendSnapshot(long transferId, ByteBuffer request, FrameConnection connection)
       throws IOException {
+    long firstSlot = request.getLong();
+    long endSlot = request.getLong();
+    int moveEpoch = (int) request.getLong();
     if (firstSlot < 0 || firstSlot >= endSlot || endSlot > Slots.SLOT_COUNT) {
       throw new ProtocolException("invalid slot range " + firstSlot + " to " + endSlot);
     }
@@ -171,7 +172,7 @@ final class Donor {
     log.getPins().pinLog(transferId, visibleThrough);
     SlotManifest manifest = getManifest();
     if (moveEpoch != SnapshotOrigin.OWN_SHARD) {
-      moveDonor.requireDonor(moveEpoch);
+      moveDonor.requireDonor(moveEpoch, (int) request.getLong());
     }
     // Deletes the rows that the manifest has disowned.
     rowStore.getSlotCopies().flushManifest();

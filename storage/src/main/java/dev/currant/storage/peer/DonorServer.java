@@ -137,7 +137,7 @@ final class DonorServer implements AutoCloseable {
 
   private void reportError(FrameConnection connection, Exception cause) {
     try {
-      connection.sendError(cause.toString());
+      connection.sendError(cause);
       threads.sleepUnlessStopping(ERROR_DELIVERY_NANOS);
     } catch (IOException error) {
       LOG.debug("The peer is gone before its error reply", error);

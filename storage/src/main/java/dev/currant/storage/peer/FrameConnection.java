@@ -88,8 +88,12 @@ final class FrameConnection implements AutoCloseable {
     sendFrame(type, frame);
   }
 
-  void sendError(String reason) throws IOException {
-    byte[] text = reason.getBytes(UTF_8);
+  void sendError(Exception cause) throws IOException {
+    if (cause instanceof LossSequenceException mismatch) {
+      sendNumbers(FrameType.LOSS_SEQUENCE, mismatch.donorSequence);
+      return;
+    }
+    byte[] text = cause.toString().getBytes(UTF_8);
     sendFrame(FrameType.ERROR, allocateFrame(text.length).put(text));
   }
 
@@ -110,6 +114,9 @@ final class FrameConnection implements AutoCloseable {
     do {
       frame = readFrame();
     } while (frame.type() == FrameType.HEARTBEAT);
+    if (frame.type() == FrameType.LOSS_SEQUENCE) {
+      throw new LossSequenceException((int) frame.payload().getLong());
+    }
     if (frame.type() == FrameType.ERROR) {
       String reason = UTF_8.decode(frame.payload()).toString().replaceAll("\\p{Cntrl}", "?");
       throw new IOException("the peer reported: " + reason);

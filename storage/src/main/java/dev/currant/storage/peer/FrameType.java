@@ -24,8 +24,8 @@ enum FrameType {
   SNAPSHOT_REQUIRED,
 
   /**
-   * Transfer id, first slot, end slot, and the epoch of the move or 0. {@link #SNAPSHOT_START},
-   * {@link #ROWS} and {@link #END} answer it.
+   * Transfer id, first slot, end slot, and the epoch and loss sequence of the move or 0. {@link
+   * #SNAPSHOT_START}, {@link #ROWS} and {@link #END} answer it.
    */
   SNAPSHOT_REQUEST,
 
@@ -68,8 +68,8 @@ enum FrameType {
   /** Donor: the approximate size of all its rows, and of those in the request's slots. */
   SIZE,
   /**
-   * A move's epoch, since clock, {@link LogPosition} and slots. An empty {@link #SNAPSHOT_REQUIRED}
-   * may answer it.
+   * A move's epoch, loss sequence, since clock, {@link LogPosition} and slots. An empty {@link
+   * #SNAPSHOT_REQUIRED} may answer it.
    */
   CHANGES_REQUEST,
   /** Donor: its final attempt. {@link #ENTRIES}, {@link #END} and {@link #LOG_POSITION} follow. */
@@ -80,5 +80,7 @@ enum FrameType {
    * Empty, and answered in kind. A connection that ends without it after a snapshot request shows
    * that the transfer has failed.
    */
-  SNAPSHOT_RECEIVED
+  SNAPSHOT_RECEIVED,
+  /** Donor: its loss sequence, in place of a move's rows that were requested with another. */
+  LOSS_SEQUENCE
 }

@@ -29,20 +29,25 @@ final class MoveDonor {
     replica.receiveMoveMessage(message);
   }
 
-  void requireDonor(int epoch) throws IOException {
+  void requireDonor(int epoch, int lossSequence) throws IOException {
     if (!replica.isServing() || !replica.getSlotAccess().canDonate(epoch)) {
       throw new IOException("this replica cannot send the rows of move " + epoch + " now");
+    }
+    int ownSequence = replica.getSlotAccess().getLossSequence();
+    if (ownSequence != lossSequence) {
+      throw new LossSequenceException(ownSequence);
     }
   }
 
   void sendChanges(ByteBuffer request, FrameConnection connection) throws IOException {
     int epoch = request.getInt();
+    int lossSequence = request.getInt();
     long sinceClock = request.getLong();
     LogPosition resumed = LogPosition.readPosition(request);
     BitSet slots = BitSet.valueOf(request);
     int finalAttempt = replica.getSlotAccess().getFinalAttempt(epoch);
     LogReplay replay = log.openReplay();
-    requireDonor(epoch);
+    requireDonor(epoch, lossSequence);
     if (sinceClock < Math.max(replay.getFloorClock(), importProgress.getMinimumClock())) {
       connection.sendNumbers(FrameType.SNAPSHOT_REQUIRED);
       return;

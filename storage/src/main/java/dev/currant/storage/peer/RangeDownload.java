@@ -80,7 +80,8 @@ final class RangeDownload implements AutoCloseable {
         transferId,
         range.firstSlot(),
         range.endSlot(),
-        destination.origin().getMoveEpoch());
+        destination.origin().getMoveEpoch(),
+        destination.origin().getLossSequence());
     ByteBuffer start = connection.receiveFrame().requireType(FrameType.SNAPSHOT_START);
     visibleThrough = start.getLong();
     acceptedSlots = destination.origin().acceptManifest(start);

@@ -23,6 +23,7 @@ final class SnapshotOrigin {
 
   private final SlotCopies copies;
   private final int moveEpoch;
+  private final int lossSequence;
   private final ControlRowInstaller installer;
   private @Nullable SlotManifest donorManifest;
 
@@ -30,15 +31,21 @@ final class SnapshotOrigin {
   SnapshotOrigin(SlotCopies copies, ControlRowInstaller installer) {
     this.copies = copies;
     this.moveEpoch = OWN_SHARD;
+    this.lossSequence = 0;
     this.installer = installer;
   }
 
   /** Describes a snapshot of the source of {@code move}. */
-  SnapshotOrigin(SlotCopies copies, SlotMove move) {
+  SnapshotOrigin(SlotCopies copies, SlotMove move, int lossSequence) {
     this.copies = copies;
     this.moveEpoch = move.epoch();
+    this.lossSequence = lossSequence;
     this.installer = _ -> {};
-    this.donorManifest = SlotManifest.describeSource(move);
+    this.donorManifest = SlotManifest.describeSource(move, lossSequence);
+  }
+
+  int getLossSequence() {
+    return lossSequence;
   }
 
   int getMoveEpoch() {

@@ -78,13 +78,13 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
 
   @Override
   public CatchUpSource.Fetch fetchSnapshot(
-      SlotMove move, BitSet slots, int donorIndex, Listener listener) {
+      SlotMove move, int lossSequence, BitSet slots, int donorIndex, Listener listener) {
     closeFollower();
     return startFetch(
         shardNetworks.apply(move.sourceShard()),
         listener,
         connections -> {
-          SnapshotOrigin origin = new SnapshotOrigin(rowStore.getSlotCopies(), move);
+          SnapshotOrigin origin = new SnapshotOrigin(rowStore.getSlotCopies(), move, lossSequence);
           new SnapshotImport(sourceTarget, connections, donorIndex, origin, _ -> {})
               .importSlots(
                   requestPlan(connections, donorIndex, slots),
@@ -112,7 +112,7 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
 
   @Override
   public CatchUpSource.Fetch fetchChanges(
-      SlotMove move, long sinceClock, int donorIndex, Listener listener) {
+      SlotMove move, int lossSequence, long sinceClock, int donorIndex, Listener listener) {
     ChangeFollower last = follower;
     if (last == null || !last.canContinue(move, donorIndex)) {
       closeFollower();
@@ -121,7 +121,8 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
     }
     ChangeFollower current = last;
     threads.startThread(
-        "move-changes", () -> runFetch(() -> current.fetchChanges(sinceClock, listener), listener));
+        "move-changes",
+        () -> runFetch(() -> current.fetchChanges(lossSequence, sinceClock, listener), listener));
     return current::close;
   }
 
@@ -166,6 +167,8 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
     try {
       task.runTask();
       listener.completeFetch();
+    } catch (LossSequenceException mismatch) {
+      listener.reportLossSequence(mismatch.donorSequence);
     } catch (IOException | RuntimeException error) {
       LOG.debug("A fetch of moved rows failed", error);
       listener.failFetch(error.toString());

@@ -1,0 +1,131 @@
+package dev.currant.simulation.node;
+
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.move.MovePhase;
+import dev.currant.core.move.SlotMove;
+import dev.currant.protocol.Slots;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ScheduledMove;
+import dev.currant.simulation.storage.Disk;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** During a move, the source loses voters 0 and 2, and recovers from voter 1, which was cut off. */
+class SourceLossTest {
+  private static final int KEPT_KEY = 0;
+  private static final int LOST_KEY = 1;
+  private static final byte[] VALUE = {1};
+
+  private final Scenario scenario = new Scenario(1, 3, 2);
+  private final ScriptedShard source;
+  private final Shard destination;
+
+  SourceLossTest() {
+    scenario.setRoundTripsMillis(20, 20, 20);
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.SLOT_COUNT);
+    scenario.moves.add(new ScheduledMove(3 * SECOND, new SlotMove(1, 0, 1, slots)));
+    source = new ScriptedShard(scenario);
+    destination = source.getCluster().getShard(1);
+    source.writeKey(KEPT_KEY, VALUE);
+    source.runFor(100);
+  }
+
+  static Stream<Arguments> listLossTimesAndOutages() {
+    return IntStream.of(0, 45, 72, 78, 120)
+        .boxed()
+        .flatMap(
+            millis ->
+                Stream.of(
+                    Arguments.of(millis, 0, 0),
+                    Arguments.of(millis, 100, 100),
+                    Arguments.of(millis, 0, 9000),
+                    Arguments.of(millis, 9000, 0),
+                    Arguments.of(millis, 9000, 100)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listLossTimesAndOutages")
+  void destinationVotersAgree(int sealedMillis, int firstDownMillis, int lastDownMillis) {
+    setSurvivorCutCount(1);
+    source.writeKey(LOST_KEY, VALUE);
+    runUntilPhase(MovePhase.SEALED);
+    source.runFor(sealedMillis);
+    boolean isReleased = getSourcePhase() == MovePhase.RELEASED;
+    killDestinationVoter(0, firstDownMillis);
+    killDestinationVoter(2, lastDownMillis);
+
+    recoverFromSurvivor();
+
+    source.runUntil(() -> source.getCluster().getCompletedMoveCount() == 1);
+    source.runUntil(() -> destination.getVoters().stream().allMatch(Node::isServing));
+    source.runFor(2000);
+    assertThat(listHolders(KEPT_KEY)).hasSize(3);
+    assertThat(listHolders(LOST_KEY).size())
+        .as("count of %s", listHolders(LOST_KEY))
+        .isIn(isReleased ? 3 : 0, 3);
+  }
+
+  @Test
+  void writeFromBeforeTheLossIsNotAcknowledgedAfterTheRelease() {
+    setSurvivorCutCount(1);
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = 60 * SECOND;
+    CompletableFuture<Long> outcome = source.startWrite(1, LOST_KEY, VALUE, options);
+    runUntilPhase(MovePhase.RELEASED);
+
+    recoverFromSurvivor();
+
+    source.runUntil(outcome::isDone);
+    assertThat(listHolders(LOST_KEY)).isEmpty();
+    assertThat(outcome).isCompletedExceptionally();
+    assertThat(outcome.exceptionNow()).hasMessageStartingWith("UNKNOWN");
+  }
+
+  private void recoverFromSurvivor() {
+    source.killNode(2, 60_000);
+    source.restartWithDisk(0, new Disk(scenario.keyCount));
+    source.runFor(100);
+    setSurvivorCutCount(0);
+    source.runFor(2000);
+    source.getReplica(0).forceRecovery();
+  }
+
+  private void killDestinationVoter(int nodeIndex, int downMillis) {
+    if (downMillis > 0) {
+      destination
+          .getNode(nodeIndex)
+          .delayRestartUntil(destination.getContext().getNowNanos() + downMillis * SECOND / 1000);
+      destination.getNode(nodeIndex).killProcess();
+    }
+  }
+
+  private void setSurvivorCutCount(int cutCount) {
+    source.changeLinksFrom(1, link -> link.cutCount = cutCount);
+    source.changeLinksTo(1, link -> link.cutCount = cutCount);
+  }
+
+  private void runUntilPhase(MovePhase phase) {
+    source.runUntil(() -> getSourcePhase() == phase);
+  }
+
+  private MovePhase getSourcePhase() {
+    return source.getReplica(0).getSlotAccess().getMovePhase();
+  }
+
+  private List<Node> listHolders(int keyIndex) {
+    return destination.getVoters().stream()
+        .filter(node -> node.getDisk().hasRow(keyIndex))
+        .toList();
+  }
+}
