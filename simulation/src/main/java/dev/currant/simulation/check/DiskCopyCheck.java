@@ -1,20 +1,31 @@
 package dev.currant.simulation.check;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Versions;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.storage.Disk;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks durability directly on the disks. A version that a client was told about must be on W
  * voters' disks in the shard that owns its key, less one for each node that lost its disk and has
- * not caught up yet.
+ * not caught up yet. A destination's final copy that was lost with its disk counts as lost until
+ * the release, since the source's W disks are checked until then.
  */
 public final class DiskCopyCheck {
   private final Shard shard;
   private final long[] exposedVersions;
+  private final Map<Node, Disk> disksByNode = new HashMap<>();
+  private final Set<Node> nodesWithLostCopy = new HashSet<>();
+  private @Nullable SlotMove unreleasedMove;
+  private boolean isReleaseUnchecked;
   private int previousLostDiskCount;
 
   public DiskCopyCheck(Shard shard) {
@@ -32,11 +43,15 @@ public final class DiskCopyCheck {
     }
   }
 
-  /** Checks every key again if a node has caught up since the last call. */
+  /**
+   * Checks every key again if a node has caught up or a source has released since the last call.
+   */
   public void checkAfterCatchUp() {
     int lostDiskCount =
         shard.getCluster().getShards().stream().mapToInt(Shard::countLostDisks).sum();
-    if (lostDiskCount < previousLostDiskCount) {
+    recordLostCopies();
+    if (lostDiskCount < previousLostDiskCount || isReleaseUnchecked) {
+      isReleaseUnchecked = false;
       checkAllKeys();
     }
     previousLostDiskCount = lostDiskCount;
@@ -53,7 +68,28 @@ public final class DiskCopyCheck {
     return exposedVersions[keyIndex];
   }
 
+  private void recordLostCopies() {
+    SlotMove move = shard.getCluster().findUnreleasedMove();
+    if (unreleasedMove != null && !unreleasedMove.equals(move)) {
+      nodesWithLostCopy.clear();
+      disksByNode.clear();
+      isReleaseUnchecked = true;
+    }
+    unreleasedMove = move;
+    if (move != null) {
+      for (Node node : shard.getCluster().getShard(move.destinationShard()).getVoters()) {
+        Disk previous = disksByNode.put(node, node.getDisk());
+        if (previous != null
+            && !previous.equals(node.getDisk())
+            && previous.getManifest().getCompleteAttempt(move) > 0) {
+          nodesWithLostCopy.add(node);
+        }
+      }
+    }
+  }
+
   private void checkCopyCount(int keyIndex, long version, String exposure) {
+    recordLostCopies();
     List<Shard> holders = shard.getCluster().listHolders(keyIndex);
     Shard owner = shard.getCluster().getOwner(keyIndex);
     for (Shard holder : holders) {
@@ -82,7 +118,7 @@ public final class DiskCopyCheck {
     for (Node node : holder.getVoters()) {
       holderMask |=
           holdsVersion(node.getDisk(), keyIndex, version, sourceBound) ? 1 << node.getIndex() : 0;
-      lostMask |= node.hasLostDisk() ? 1 << node.getIndex() : 0;
+      lostMask |= node.hasLostDisk() || nodesWithLostCopy.contains(node) ? 1 << node.getIndex() : 0;
     }
     if (Integer.bitCount(holderMask | lostMask) < shard.getScenario().writeQuorum) {
       throw new Violation(

@@ -91,6 +91,11 @@ public final class Cluster {
     return hasReachedPhase(MovePhase.RELEASED) ? List.of(getShard(1 - owner.getIndex())) : shards;
   }
 
+  /** Returns the active move until its source begins the release. */
+  public @Nullable SlotMove findUnreleasedMove() {
+    return hasReachedPhase(MovePhase.RELEASED) ? null : activeMove;
+  }
+
   public boolean isMoving(int keyIndex) {
     return activeMove != null
         && activeMove.slots().get(getShard(0).getKeySpace().getSlot(keyIndex));

@@ -192,7 +192,7 @@ public final class Disk {
     committedRows.deleteRows(slots);
   }
 
-  SlotManifest getManifest() {
+  public SlotManifest getManifest() {
     return manifest;
   }
 
