@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.move.MoveTransport;
+import dev.currant.core.move.SlotCopies;
+import dev.currant.core.move.SlotManifest;
+import dev.currant.core.move.SlotMove;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.protocol.Slots;
@@ -18,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,13 +160,44 @@ class DiskSpaceTest {
     assertThat(receiver.getFigure("move_missing_disk_bytes")).isZero();
   }
 
+  @Test
+  void repeatedCopyReplacesAnUnfinishedOneIfBothDoNotFit() throws IOException {
+    AtomicLong usableBytes = new AtomicLong(100 * MEBIBYTE);
+    receiver.diskSpace = usableBytes::get;
+    shard.startNode(0).saveKeys(0, 8000, 1000);
+    startNodes();
+    PeerNetwork network = new PeerNetwork(1, shard.addresses, TestShard.FINGERPRINT, shard);
+    MoveTransport transport = receiver.storage.createMoveTransport(network, _ -> network);
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.SLOT_COUNT);
+    SlotMove move = new SlotMove(1, 1, 0, slots);
+    SlotCopies copies = receiver.storage.getSlotCopies();
+    copies.beginCopy(move, 0);
+    Runnable copy =
+        () -> awaitFetch(listener -> transport.fetchSnapshot(move, 0, slots, 0, listener));
+    copy.run();
+
+    usableBytes.set(12 * MEBIBYTE);
+    assertThatThrownBy(copy::run).hasMessageContaining("free space");
+    assertThat(receiver.computeDigest()).startsWith("0:");
+
+    usableBytes.set(20 * MEBIBYTE);
+    copy.run();
+    copies.importRows(SlotManifest.describeSource(move, 0, 1), slots, () -> {});
+    usableBytes.set(12 * MEBIBYTE);
+    assertThatThrownBy(copy::run).hasMessageContaining("free space");
+    assertThat(receiver.computeDigest()).as("the final copy").isEqualTo(donor.computeDigest());
+  }
+
   private static void copySlots(MoveTransport transport, int slotCount) {
     BitSet slots = new BitSet();
     slots.set(0, slotCount);
+    awaitFetch(listener -> transport.fetchPeerCopy(slots, 0, listener));
+  }
+
+  private static void awaitFetch(Consumer<MoveTransport.Listener> fetchStarter) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    transport.fetchPeerCopy(
-        slots,
-        0,
+    fetchStarter.accept(
         new MoveTransport.Listener() {
           @Override
           public void recordImport(BitSet importedSlots, long visibleThrough) {}

@@ -17,6 +17,7 @@ import dev.currant.storage.peer.PeerNetwork;
 import dev.currant.storage.peer.ReplicaAccess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -271,7 +272,16 @@ final class TestNode implements AutoCloseable, ReplicaAccess {
 
   @Override
   public SlotAccess getSlotAccess() {
-    throw new UnsupportedOperationException("a test node moves no slots");
+    return (SlotAccess)
+        Proxy.newProxyInstance(
+            SlotAccess.class.getClassLoader(),
+            new Class<?>[] {SlotAccess.class},
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "canDonate" -> true;
+                  case "getLossSequence" -> 0;
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
   }
 
   @Override

@@ -78,8 +78,13 @@ final class SourceCopy {
             && !view.known.isAfter(view.committed);
   }
 
+  /**
+   * A snapshot may delete an unfinished copy, so it waits for a flush that makes the copy final.
+   */
   long getNextFetchNanos() {
-    return fetchStartNanos + FOLLOW_INTERVAL_NANOS;
+    return flushing && finalAttempt > 0 && !missingSlots.isEmpty()
+        ? Times.DISTANT_FUTURE
+        : fetchStartNanos + FOLLOW_INTERVAL_NANOS;
   }
 
   CatchUpSource.Fetch startFetch(int donorIndex, MoveTransport.Listener listener, long nowNanos) {

@@ -26,7 +26,7 @@ record CopyMark(int epoch, boolean settled, int attempt, int lossSequence) {
     if (epoch != ownership.epoch()) {
       return false;
     }
-    return settled || lossSequence == ownership.lossSequence()
+    return (settled || lossSequence == ownership.lossSequence())
         ? attempt >= ownership.attempt()
         : lossSequence > ownership.lossSequence() && attempt > INCOMPLETE;
   }

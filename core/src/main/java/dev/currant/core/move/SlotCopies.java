@@ -158,6 +158,23 @@ public final class SlotCopies {
                 move.slots(), mark -> mark.isSupersededBy(incomplete) ? incomplete : mark)));
   }
 
+  /**
+   * Deletes the rows of those {@code slots} whose copy of {@code move} is neither final nor open.
+   */
+  public void deleteUnfinishedRows(SlotMove move, int lossSequence, BitSet slots)
+      throws IOException {
+    CopyMark unfinished = new CopyMark(move.epoch(), false, CopyMark.INCOMPLETE, lossSequence);
+    synchronized (diskLock) {
+      synchronized (this) {
+        BitSet deletedSlots = manifest.marks.selectSlots(unfinished::equals);
+        deletedSlots.and(slots);
+        undeletedSlots.or(deletedSlots);
+        unwritten = true;
+      }
+      flushManifest();
+    }
+  }
+
   /** As {@link #completeCopies}, in the background. Runs {@code onEnd} after a failure too. */
   public void completeCopiesAsync(SlotManifest donor, BitSet slots, Runnable onEnd) {
     diskExecutor.execute(

@@ -72,11 +72,7 @@ final class Donor {
           HotKeyTransfer.sendKeys(rowStore, new RowSender(connection, replica, FrameType.HOT_KEYS));
       case MOVE_MESSAGE -> moveDonor.receiveMessage(payload);
       case CHANGES_REQUEST -> moveDonor.sendChanges(payload, connection);
-      case SIZE_REQUEST ->
-          connection.sendNumbers(
-              FrameType.SIZE,
-              rowStore.getDatabase().getSizeBytes(),
-              rowStore.getDatabase().estimateSizeBytes(BitSet.valueOf(payload)));
+      case SIZE_REQUEST -> sendSizes(payload, connection);
       case BATCH -> receiveBatch(payload);
       default -> throw new ProtocolException(request.type() + " is not a request");
     }
@@ -101,6 +97,18 @@ final class Donor {
     } else {
       sendSnapshot(transferId, payload, connection);
     }
+  }
+
+  private void sendSizes(ByteBuffer request, FrameConnection connection) throws IOException {
+    int moveEpoch = request.getInt();
+    int lossSequence = request.getInt();
+    if (moveEpoch != SnapshotOrigin.OWN_SHARD) {
+      moveDonor.requireDonor(moveEpoch, lossSequence);
+    }
+    connection.sendNumbers(
+        FrameType.SIZE,
+        rowStore.getDatabase().getSizeBytes(),
+        rowStore.getDatabase().estimateSizeBytes(BitSet.valueOf(request)));
   }
 
   private void receiveBatch(ByteBuffer payload) throws ProtocolException {

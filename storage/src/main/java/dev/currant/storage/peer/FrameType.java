@@ -63,7 +63,7 @@ enum FrameType {
   HOT_KEYS,
   /** A message about a slot move. It has no answer. */
   MOVE_MESSAGE,
-  /** A set of slots. {@link #SIZE} answers it. */
+  /** A move's epoch and loss sequence, or 0, and a set of slots. {@link #SIZE} answers it. */
   SIZE_REQUEST,
   /** Donor: the approximate size of all its rows, and of those in the request's slots. */
   SIZE,

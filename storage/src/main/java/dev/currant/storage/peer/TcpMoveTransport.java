@@ -51,6 +51,9 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
   private volatile @Nullable ChangeFollower follower;
   private volatile long missingDiskBytes;
 
+  /** Guarded by {@link #fetchLock}. */
+  private boolean isEarlierCopyDeleted;
+
   TcpMoveTransport(
       PeerNetwork network,
       IntFunction<PeerNetwork> shardNetworks,
@@ -87,7 +90,7 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
           SnapshotOrigin origin = new SnapshotOrigin(rowStore.getSlotCopies(), move, lossSequence);
           new SnapshotImport(sourceTarget, connections, donorIndex, origin, _ -> {})
               .importSlots(
-                  requestPlan(connections, donorIndex, slots),
+                  requestPlan(connections, donorIndex, slots, origin, move),
                   slots,
                   (imported, clocks) ->
                       listener.recordImport(
@@ -105,7 +108,8 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
         connections -> {
           SnapshotOrigin origin = new SnapshotOrigin(rowStore.getSlotCopies(), _ -> {});
           new SnapshotImport(peerTarget, connections, donorIndex, origin, _ -> {})
-              .importSlots(requestPlan(connections, donorIndex, slots), slots, (_, _) -> {});
+              .importSlots(
+                  requestPlan(connections, donorIndex, slots, origin, null), slots, (_, _) -> {});
           rowStore.startWarmingCache(slots);
         });
   }
@@ -175,31 +179,52 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
     }
   }
 
-  private SnapshotPlan requestPlan(OpenConnections connections, int donorIndex, BitSet slots)
+  /** {@code move} is null if the donor is a peer. */
+  private SnapshotPlan requestPlan(
+      OpenConnections connections,
+      int donorIndex,
+      BitSet slots,
+      SnapshotOrigin origin,
+      @Nullable SlotMove move)
       throws IOException {
     try (FrameConnection connection = connections.connectToPeer(donorIndex)) {
       byte[] encodedSlots = slots.toByteArray();
       connection.sendFrame(
           FrameType.SIZE_REQUEST,
-          FrameConnection.allocateFrame(encodedSlots.length).put(encodedSlots));
+          FrameConnection.allocateFrame(2 * Integer.BYTES + encodedSlots.length)
+              .putInt(origin.getMoveEpoch())
+              .putInt(origin.getLossSequence())
+              .put(encodedSlots));
       ByteBuffer sizes = connection.receiveFrame().requireType(FrameType.SIZE);
       long sizeBytes = sizes.getLong();
-      // A restarted member copies again, and compaction then frees the first copy.
-      requireDiskSpace(sizes.getLong() - rowStore.getDatabase().estimateSizeBytes(slots));
+      long copyBytes = sizes.getLong();
+      if (move == null) {
+        copyBytes -= rowStore.getDatabase().estimateSizeBytes(slots);
+      } else if (!isEarlierCopyDeleted && computeMissingBytes(copyBytes) > 0) {
+        // A restarted member copies again. The donor has just confirmed that it has the rows.
+        connections.requireOpen();
+        rowStore.getSlotCopies().deleteUnfinishedRows(move, origin.getLossSequence(), slots);
+        isEarlierCopyDeleted = true;
+      }
+      requireDiskSpace(copyBytes);
+      isEarlierCopyDeleted = false;
       return new SnapshotPlan(0, slots.nextSetBit(0), slots.length() - 1, sizeBytes);
     }
   }
 
   /** All members copy at once, so partial copies would take the space of the shard's own writes. */
   private void requireDiskSpace(long copyBytes) throws IOException {
-    long usableBytes = rowStore.getDatabase().getDiskSpace().getUsableBytes();
-    missingDiskBytes =
-        Math.max(0, copyBytes + SnapshotImport.computeReserveBytes(usableBytes) - usableBytes);
+    missingDiskBytes = computeMissingBytes(copyBytes);
     if (missingDiskBytes > 0) {
       throw new IOException(
           "the moved rows, about %d MB, do not fit into the free space of data_directory"
               .formatted(copyBytes / 1_000_000));
     }
+  }
+
+  private long computeMissingBytes(long copyBytes) throws IOException {
+    long usableBytes = rowStore.getDatabase().getDiskSpace().getUsableBytes();
+    return Math.max(0, copyBytes + SnapshotImport.computeReserveBytes(usableBytes) - usableBytes);
   }
 
   private void warmCache(OpenConnections connections, int donorIndex, BitSet slots)
