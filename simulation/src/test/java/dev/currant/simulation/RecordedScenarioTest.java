@@ -19,12 +19,14 @@ class RecordedScenarioTest {
     "7004845, 7004845, 1",
     "7009399, 7009399, 1",
     "7010132, 7010132, 1",
+    "8023834, 8023834, 1",
     "8026380, 8026380, 1",
     "8030714, 8030714, 1",
     "8033065, 8033065, 2",
     "8034868, 8034868, 1",
     "8044288, 8044288, 1",
     "8049939, 8049939, 1",
+    "8047875, 8047875, 1",
     "9400981, 9400981, 1"
   })
   void scenarioKeepsEveryPromise(long recordedSeed, long firstRunSeed, int runCount) {
@@ -34,15 +36,5 @@ class RecordedScenarioTest {
           .as("run seed %d", scenario.seed)
           .isEmpty();
     }
-  }
-
-  /** Bug 185. A change of the protocol can make one of these pass without fixing its cause. */
-  @ParameterizedTest
-  @CsvSource({"8047875, DISK_COPIES: .*"})
-  void expectedFailureStillShows(long seed, String violationPattern) {
-    assertThat(
-            Simulation.runScenario(RecordedScenarios.loadScenario(seed, seed), null).violations())
-        .isNotEmpty()
-        .allMatch(violation -> violation.matches(violationPattern));
   }
 }
