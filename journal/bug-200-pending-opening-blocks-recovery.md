@@ -8,6 +8,6 @@
 
 **Fix.** A fetch from a peer begins the copy of a pending opening too.
 
-**Tests.** `PendingOpeningTest`, and the seed's scenario in `RecordedScenarioTest`.
+**Tests.** `PendingOpeningTest`. `RecordedScenarioTest` has the scenario, which now also passes without the fix.
 
 **Cost.** None expected.
