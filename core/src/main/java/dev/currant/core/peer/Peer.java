@@ -113,6 +113,7 @@ public final class Peer {
     header.serving = local.getState() == ReplicaState.SERVING;
     header.purgeState = local.purgeBound.getState();
     header.votesForPurgeBound = local.votesForPurgeBound();
+    header.lacksKeptEntries = local.getVisibleThrough() < header.purgeState.loss().keptClock();
     header.encodeTo(buffer);
   }
 

@@ -72,8 +72,10 @@ public final class LossAgreement {
       return peerState;
     }
     // A read replica could relay the rejection by an excluded voter. An attempt that is not yet on
-    // its proposer's disk would stay open if the proposer vanished.
+    // its proposer's disk would stay open if the proposer vanished. A read replica that merged
+    // acceptances would put the record into effect without comparing its disk with it.
     if (peer.isReadReplica()
+        || (local.config.isReadReplica() && proposal.isOpen())
         || (proposal.undecidedVoterMask() | proposal.record().unaskedVoterMask())
             == allVotersMask) {
       return peerState.replaceProposal(LossProposal.NONE);

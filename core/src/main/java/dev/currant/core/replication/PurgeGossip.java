@@ -6,8 +6,10 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.purge.PurgeBound;
 import dev.currant.core.spi.LossRecord;
 import dev.currant.core.spi.PurgeState;
+import dev.currant.core.time.Times;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.protocol.Versions;
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class PurgeGossip {
   private static final Logger LOGGER = LoggerFactory.getLogger(PurgeGossip.class);
+  private static final long MAX_REPORT_AGE_NANOS = 500 * Times.MILLISECOND;
+  private static final long WARNING_INTERVAL_NANOS = 10 * Times.SECOND;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -27,23 +31,36 @@ public final class PurgeGossip {
   /** One bit per peer whose current incarnation holds the pending bound on its disk. */
   private int voterMask;
 
+  /** By voter index: the record in that voter's last packet, and when that packet arrived. */
+  private final LossRecord[] reportedLosses;
+
+  private final long[] reportNanos;
+  private boolean hasDeferredRecord;
+  private long nextWarningNanos = Times.DISTANT_PAST;
+
   public PurgeGossip(LocalReplica local, PeerSet peers, Replicator replicator) {
     this.local = local;
     this.peers = peers;
     this.replicator = replicator;
     this.purgeBound = local.purgeBound;
     this.lossAgreement = replicator.lossAgreement;
+    this.reportedLosses = new LossRecord[local.config.replicaCount()];
+    this.reportNanos = new long[local.config.replicaCount()];
+    Arrays.fill(reportedLosses, LossRecord.NONE);
+    Arrays.fill(reportNanos, Times.DISTANT_PAST);
   }
 
   /**
-   * Call this before anything else in the packet counts.
+   * Call this after {@link #mayHoldLostEntries}, and before anything else in the packet counts.
    *
    * @return false if the disk is behind a purge and is being discarded, so the replica must stop
    */
   public boolean receiveHeader(Peer peer, PacketHeader header) {
     PurgeState peerState = lossAgreement.reviewProposal(peer, header.purgeState);
     if (!peerState.equals(purgeBound.getState())) {
-      if (!isBehind(peerState) && !isExcludedBy(peerState.loss())) {
+      boolean isSurvivor =
+          header.lacksKeptEntries && !local.config.isReadReplica() && !peer.isReadReplica();
+      if (!isBehind(peerState) && (isSurvivor || !isExcludedBy(peerState.loss()))) {
         adoptState(peerState);
       } else if (!peer.isReadReplica()) {
         // Only a voter's word counts, since a read replica could not give the rows back.
@@ -59,13 +76,57 @@ public final class PurgeGossip {
     return true;
   }
 
-  /** Such a voter's packets count for nothing until it has compared its disk with the record. */
+  /** Returns whether either end may. Packets count for nothing until it has applied the record. */
   public boolean mayHoldLostEntries(Peer peer, PacketHeader header) {
     LossRecord loss = purgeBound.getState().loss();
-    return lossAgreement.isLinkFenced(peer, header.purgeState.proposal())
+    return deferExclusion(peer, header)
+        || lossAgreement.isLinkFenced(peer, header.purgeState.proposal())
         || (loss.excludesVoter(peer.index)
             && !header.omitsPurgeState
             && loss.isUnknownTo(header.purgeState.loss()));
+  }
+
+  /**
+   * An excluded voter may hold the last copy of the entries that a record kept. It ignores the
+   * record until a voter that has those entries sends it, or it has heard that none has them.
+   *
+   * @return whether the packet must be dropped
+   */
+  private boolean deferExclusion(Peer peer, PacketHeader header) {
+    if (local.config.isReadReplica() || peer.isReadReplica() || header.omitsPurgeState) {
+      return false;
+    }
+    LossRecord loss = header.purgeState.loss();
+    boolean isDeferred = header.lacksKeptEntries && isExcludedBy(loss);
+    hasDeferredRecord |= isDeferred;
+    if (!hasDeferredRecord) {
+      return false;
+    }
+    long nowNanos = local.getNowNanos();
+    reportedLosses[peer.index] = loss;
+    reportNanos[peer.index] = nowNanos;
+    if (!isDeferred || haveAllVotersReported(loss, nowNanos)) {
+      return false;
+    }
+    if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOGGER.warn(
+          "A forced recovery excluded this voter, but replica {} lacks the rows that it kept; waiting for the other voters. If one is gone, replace it with --force",
+          peer.index);
+    }
+    return true;
+  }
+
+  /** Another excluded voter may be deferring the same record. */
+  private boolean haveAllVotersReported(LossRecord loss, long nowNanos) {
+    long oldestNanos = nowNanos - MAX_REPORT_AGE_NANOS - 2 * local.config.heartbeatNanos();
+    for (Peer peer : peers) {
+      if (reportNanos[peer.index] < oldestNanos
+          || !(loss.excludesVoter(peer.index) || loss.equals(reportedLosses[peer.index]))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void voidVote(int voterIndex) {

@@ -80,22 +80,21 @@ public record PurgeState(
     return Math.max(loss.sequence(), proposal.withdrawnSequence()) + 1;
   }
 
-  /** Adds a record that excludes no voter, and so needs no agreement. */
-  public PurgeState addReadReplicaLoss(long keptClock, long cutoffClock) {
-    return replaceLoss(
-        new LossRecord(getNextLossSequence(), /* unaskedVoterMask= */ 0, keptClock, cutoffClock));
-  }
-
   /**
-   * Adds the record of a shard whose voters are all empty. They have lost the earlier records too,
-   * so its sequence counts the seconds up to {@code cutoffClock}.
+   * Adds a record that excludes no voter, and so needs no agreement. The voters may have lost
+   * earlier records that a read replica knows, so its sequence counts the seconds up to {@code
+   * cutoffClock}.
    */
-  public PurgeState addTotalLoss(long cutoffClock) {
+  public PurgeState addReadReplicaLoss(long keptClock, long cutoffClock) {
     long elapsedSeconds = (cutoffClock - Versions.FIRST_LIVE_VERSION) / Times.SECOND;
     int sequence =
         Math.max(getNextLossSequence(), Math.clamp(elapsedSeconds, 0, MAX_TOTAL_LOSS_SEQUENCE));
-    return replaceLoss(
-        new LossRecord(sequence, /* unaskedVoterMask= */ 0, /* keptClock= */ 0, cutoffClock));
+    return replaceLoss(new LossRecord(sequence, /* unaskedVoterMask= */ 0, keptClock, cutoffClock));
+  }
+
+  /** Adds the record of a shard whose voters are all empty. */
+  public PurgeState addTotalLoss(long cutoffClock) {
+    return addReadReplicaLoss(/* keptClock= */ 0, cutoffClock);
   }
 
   public PurgeState replaceProposal(LossProposal newProposal) {

@@ -15,6 +15,7 @@ public final class PacketHeader {
   private static final int VOTES_FOR_PURGE_BOUND = 2;
   private static final int HAS_PURGE_STATE = 4;
   private static final int OMITS_PURGE_STATE = 8;
+  private static final int LACKS_KEPT_ENTRIES = 16;
 
   public long shardFingerprint;
   public int senderIndex;
@@ -48,6 +49,9 @@ public final class PacketHeader {
   /** Whether the sender votes, and its disk holds the bound of {@link #purgeState}. */
   public boolean votesForPurgeBound;
 
+  /** Whether the sender's {@code visibleThrough} is below the {@code keptClock} of its record. */
+  public boolean lacksKeptEntries;
+
   public PacketHeader(int replicaCount) {
     this.incarnations = new long[replicaCount];
   }
@@ -64,6 +68,7 @@ public final class PacketHeader {
             || purgeState.loss().sequence() != 0
             || purgeState.proposal().number() != 0;
     int flags = (serving ? SERVING : 0) | (votesForPurgeBound ? VOTES_FOR_PURGE_BOUND : 0);
+    flags |= lacksKeptEntries ? LACKS_KEPT_ENTRIES : 0;
     if (hasPurgeState && buffer.remaining() <= purgeState.getEncodedBytes()) {
       flags |= OMITS_PURGE_STATE;
       hasPurgeState = false;
@@ -102,6 +107,7 @@ public final class PacketHeader {
     serving = (flags & SERVING) != 0;
     omitsPurgeState = (flags & OMITS_PURGE_STATE) != 0;
     votesForPurgeBound = (flags & VOTES_FOR_PURGE_BOUND) != 0;
+    lacksKeptEntries = (flags & LACKS_KEPT_ENTRIES) != 0;
     purgeState = (flags & HAS_PURGE_STATE) == 0 ? PurgeState.NONE : PurgeState.decodeFrom(buffer);
   }
 }

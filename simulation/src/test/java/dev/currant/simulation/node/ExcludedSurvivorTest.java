@@ -1,0 +1,175 @@
+package dev.currant.simulation.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.storage.Disk;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Forced recoveries ask the voters below W and exclude the others. The last node does not vote. */
+class ExcludedSurvivorTest {
+  private static final int OLD_KEY = 0;
+  private static final int LOST_KEY = 1;
+  private static final byte[] VALUE = {1};
+
+  private Scenario scenario;
+  private ScriptedShard shard;
+  private int readReplicaIndex;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void survivorsKeepTheirDisksIfEmptyVotersLearnTheRecordFromAReadReplica(int voterCount) {
+    startShard(voterCount);
+    excludeVoters(2);
+    listAskedVoters().forEach(this::disconnectNode);
+    listAskedVoters().forEach(this::eraseDisk);
+    listAskedVoters().forEach(this::reconnectNode);
+    shard.runFor(1000);
+
+    listExcludedVoters().forEach(this::reconnectNode);
+
+    assertOnlyOldRowRemains();
+    assertThat(listExcludedVoters().map(index -> shard.getNode(index).getDiscardCount()))
+        .containsOnly(0);
+  }
+
+  @Test
+  void survivorKeepsItsDiskIfTheDonorOfAnEmptyVoterIsLost() {
+    startShard(3);
+    excludeVoters(2);
+    disconnectNode(readReplicaIndex);
+    interruptRebuild();
+    eraseDisk(1);
+    reconnectNode(2);
+    shard.runFor(1000);
+
+    reconnectNode(1);
+    shard.runUntil(() -> shard.getNode(0).isServing());
+    reconnectNode(readReplicaIndex);
+
+    assertOnlyOldRowRemains();
+  }
+
+  @Test
+  void excludedVoterIsRebuiltOnlyOnceItHearsAVoterWithTheKeptEntries() {
+    startShard(3);
+    excludeVoters(2);
+    interruptRebuild();
+
+    reconnectNode(2);
+    shard.runFor(5000);
+    assertThat(shard.getNode(2).getDiscardCount()).isZero();
+    reconnectNode(1);
+
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(4);
+    assertThat(shard.getNode(2).getDiscardCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 2", "5, 4"})
+  void readReplicaThatKnowsMoreRecordsThanTheSurvivorsIsRebuilt(int voterCount, int recoveryCount) {
+    startShard(voterCount);
+    excludeVoters(recoveryCount);
+    disconnectNode(readReplicaIndex);
+    listAskedVoters().forEach(this::disconnectNode);
+    listAskedVoters().forEach(this::eraseDisk);
+    IntStream.range(0, voterCount).forEach(this::reconnectNode);
+    shard.runUntil(() -> shard.getNode(0).isServing());
+
+    reconnectNode(readReplicaIndex);
+
+    assertOnlyOldRowRemains();
+  }
+
+  /** Voters 1 and 2 accept the record concurrently, and the read replica hears both. */
+  @Test
+  void readReplicaThatHearsEveryAcceptanceIsRebuilt() {
+    startShard(5);
+    IntStream.of(1, 2).forEach(this::disconnectNode);
+    shard.writeKey(LOST_KEY, VALUE);
+    shard.runFor(2000);
+    listExcludedVoters().forEach(this::disconnectNode);
+    eraseDisk(0);
+    IntStream.of(1, 2).forEach(this::reconnectNode);
+
+    forceRecovery();
+    listExcludedVoters().forEach(this::reconnectNode);
+
+    assertOnlyOldRowRemains();
+  }
+
+  private void startShard(int voterCount) {
+    scenario = new Scenario(1, voterCount, voterCount / 2 + 1);
+    scenario.setRoundTripsMillis(DoubleStream.generate(() -> 20).limit(10).toArray());
+    readReplicaIndex = scenario.addReadReplica(0);
+    shard = new ScriptedShard(scenario);
+    IntStream.range(0, voterCount).forEach(index -> shard.getNode(index).allowDiscard());
+    shard.writeKey(OLD_KEY, VALUE);
+    shard.runFor(1000);
+  }
+
+  /** Ends with a write that the excluded voters lack. */
+  private void excludeVoters(int recoveryCount) {
+    listExcludedVoters().forEach(this::disconnectNode);
+    for (int count = 0; count < recoveryCount; count++) {
+      shard.getNode(0).rebootMachine();
+      forceRecovery();
+    }
+    shard.writeKey(LOST_KEY, VALUE);
+    shard.runFor(2000);
+  }
+
+  private void forceRecovery() {
+    shard.runFor(2000);
+    shard.getReplica(0).forceRecovery();
+    shard.runUntil(() -> shard.getNode(0).isServing());
+  }
+
+  /** Leaves voter 0 with the record but no rows, and its donor, voter 1, cut off. */
+  private void interruptRebuild() {
+    eraseDisk(0);
+    shard.pauseCatchUp(0, 2000);
+    shard.runFor(1000);
+    disconnectNode(1);
+    shard.killNode(0, 0);
+    markDiskLost(0);
+  }
+
+  private void eraseDisk(int nodeIndex) {
+    shard.restartWithDisk(nodeIndex, new Disk(scenario.keyCount));
+    markDiskLost(nodeIndex);
+  }
+
+  private void markDiskLost(int nodeIndex) {
+    shard.runUntil(() -> shard.getNode(nodeIndex).getProcess() != null);
+    shard.getReplica(nodeIndex).markDiskLost();
+  }
+
+  private void disconnectNode(int nodeIndex) {
+    shard.changeLinksFrom(nodeIndex, link -> link.cutCount++);
+    shard.changeLinksTo(nodeIndex, link -> link.cutCount++);
+  }
+
+  private void reconnectNode(int nodeIndex) {
+    shard.changeLinksFrom(nodeIndex, link -> link.cutCount--);
+    shard.changeLinksTo(nodeIndex, link -> link.cutCount--);
+  }
+
+  private IntStream listAskedVoters() {
+    return IntStream.range(0, scenario.writeQuorum);
+  }
+
+  private IntStream listExcludedVoters() {
+    return IntStream.range(scenario.writeQuorum, scenario.replicaCount);
+  }
+
+  private void assertOnlyOldRowRemains() {
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(scenario.replicaCount + 1);
+    assertThat(shard.listHoldersAfterRecovery(LOST_KEY)).isEmpty();
+  }
+}
