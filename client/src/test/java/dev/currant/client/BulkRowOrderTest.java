@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.FakeNode.Command;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,6 +57,50 @@ final class BulkRowOrderTest {
 
     assertThat(failures).containsExactly(ErrorCode.UNAVAILABLE);
     assertThat(node.commands).isEmpty();
+  }
+
+  @Test
+  void refusedRowIsRepeatedAfterAWriteOfAnotherKeyWithTheSameLeaseHash() throws Exception {
+    writer.writeRow(KEY, KEY);
+    Command attempt = takeOnlyCommand("CMSET");
+    var unused = client.deleteAsync(findCollidingKey(), LONG_DEADLINE);
+    node.handler = BulkRowOrderTest::commitCommand;
+    attempt.replyError("BUSY overloaded");
+    writer.flushRows();
+
+    assertThat(failures).isEmpty();
+    assertThat(writer.getSavedRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusedWriteIsRepeatedAfterAWriteOfAnotherKeyWithTheSameLeaseHash() throws Exception {
+    try (FakeCluster twoRegions = new FakeCluster(2, 1)) {
+      CurrantClient session = twoRegions.connectClient();
+      twoRegions.getNode(1).handler = BulkRowOrderTest::commitCommand;
+      CompletableFuture<WriteResult> first = session.deleteAsync(KEY, LONG_DEADLINE);
+      Command attempt = twoRegions.getNode(0).takeCommand();
+      twoRegions.getNode(0).handler = BulkRowOrderTest::commitCommand;
+      session.deleteAsync(findCollidingKey(), LONG_DEADLINE).get();
+      attempt.replyError("UNAVAILABLE scripted");
+
+      assertThat(first.get().version()).isEqualTo(9);
+    }
+  }
+
+  private static byte[] findCollidingKey() {
+    return IntStream.range(0, 256)
+        .mapToObj(lastByte -> new byte[] {0, KEY[0], KEY[1], (byte) lastByte})
+        .filter(key -> LeaseGrant.hashKey(key) == LeaseGrant.hashKey(KEY))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void commitCommand(Command command) {
+    if (command.arguments.get(0).equals("CMSET")) {
+      command.replyItems(8, COMMITTED);
+    } else {
+      command.replyCommitted(9);
+    }
   }
 
   @Test

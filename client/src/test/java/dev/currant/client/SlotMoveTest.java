@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.FakeNode.Command;
 import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.Versions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -35,6 +37,35 @@ final class SlotMoveTest {
     assertThat(second.getOption("SESSION")).isEqualTo(formatToken(100));
     assertThat(third.socket).isEqualTo(first.socket);
     assertThat(third.getOption("SESSION")).isEqualTo(formatToken(200));
+  }
+
+  @Test
+  void tokenOfANewSessionCoversARowThatWasCachedBeforeTheMove() throws Exception {
+    client.close();
+    CurrantClient caching =
+        cluster.connectClient(cluster.createConfig().setNearCacheBytes(1 << 20));
+    String grant =
+        FakeNode.encodeArray(
+            ":1\r\n",
+            ":" + TimeUnit.MINUTES.toNanos(10) + "\r\n",
+            FakeNode.encodeBulk(Versions.formatVersion(100)),
+            FakeNode.encodeBulk(""),
+            FakeNode.encodeBulk(""),
+            FakeNode.encodeBulk(Versions.formatVersion(0)));
+    node.handler =
+        command -> {
+          if (command.arguments.get(0).equals("LEASE")) {
+            command.replyRaw(grant);
+          } else {
+            command.replyValue("value", 100);
+          }
+        };
+    waitUntil(() -> caching.get(KEY, LONG_DEADLINE).getPath() == ReadPath.LEASE);
+    changeShardCount(2);
+    Session session = caching.createSession();
+
+    assertThat(session.get(KEY, LONG_DEADLINE).getVersion()).isEqualTo(100);
+    assertThat(session.exportToken()).isEqualTo(formatToken(100));
   }
 
   @Test

@@ -12,6 +12,17 @@ public final class KeyHash {
 
   private KeyHash() {}
 
+  /** For callers that treat equal hashes as one key. */
+  public static long hashKey(byte[] key) {
+    return combineHash(hashBytes(GOLDEN_RATIO, key, 0, key.length), key.length);
+  }
+
+  /**
+   * Inputs of different lengths can collide if the last partial word of one starts with a zero
+   * byte. Released clients compute this function for {@link LeaseGrant}, so it must not change.
+   *
+   * @param seed must not be 0, which reduces the words to their XOR
+   */
   public static long hashBytes(long seed, byte[] buffer, int offset, int length) {
     long multiplier = (seed * GOLDEN_RATIO) | 1;
     long state = seed + length;

@@ -168,7 +168,7 @@ public final class Importer {
 
   private boolean tryAddToSegment(Row row) {
     return segmentKeyHashes.size() < MAX_SEGMENT_ROW_COUNT
-        && segmentKeyHashes.add(KeyHash.hashBytes(0, row.key(), 0, row.key().length));
+        && segmentKeyHashes.add(KeyHash.hashKey(row.key()));
   }
 
   private void writeCheckpoint(long confirmedRowCount, long newReservedRowCount)

@@ -2,7 +2,7 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
@@ -110,7 +110,7 @@ final class RemoteCalls {
         shardIndex,
         settings,
         selectKind(operation),
-        operation.write ? LeaseGrant.hashKey(operation.key) : 0,
+        operation.write ? KeyHash.hashKey(operation.key) : 0,
         operation.deadlineNanos,
         reply -> callback.accept(parseOutcome(operation, reply)));
   }

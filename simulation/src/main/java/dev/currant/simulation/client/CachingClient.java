@@ -79,7 +79,8 @@ final class CachingClient {
             ? null
             : cache.findRow(
                 shard.getKeySpace().getKey(keyIndex),
-                tracker.getRequiredClock(session.token().getHighestClock()),
+                tracker,
+                session.token().getHighestClock(),
                 clock.getMonotonicNanos(),
                 getWallMillis(),
                 _ -> new Read(refreshSession, keyIndex, 0, () -> {}).sendAttempt());

@@ -8,7 +8,7 @@ import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.session.ClientSession;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -253,7 +253,7 @@ public final class WindowedBulkWriter implements BulkWriter {
     KeySequencer.Group group = row.group;
     if (group == null) {
       // A backfill loses to other writes in any order, so it follows only other backfills.
-      long keyHash = LeaseGrant.hashKey(row.key);
+      long keyHash = KeyHash.hashKey(row.key);
       group =
           session.sequencer.addWrite(
               row.kind == BulkRow.Kind.BACKFILL ? ~keyHash : keyHash, /* isRow= */ true);

@@ -14,6 +14,9 @@ public final class CachedRow {
   final int sizeBytes;
   final Renewal renewal;
 
+  /** Belongs to the shard that returned the row. No other tracker's token covers it. */
+  final VersionTracker tracker;
+
   /** The key and then the value: a second array would cost a hit another load from memory. */
   private final byte[] bytes;
 
@@ -30,7 +33,14 @@ public final class CachedRow {
   /** Ranks rows for eviction. Concurrent updates may be lost. */
   byte useCount;
 
-  CachedRow(byte[] key, long hash, byte @Nullable [] value, long version, Renewal renewal) {
+  CachedRow(
+      VersionTracker tracker,
+      byte[] key,
+      long hash,
+      byte @Nullable [] value,
+      long version,
+      Renewal renewal) {
+    this.tracker = tracker;
     this.hash = hash;
     this.keyLength = key.length;
     this.hasValue = value != null;

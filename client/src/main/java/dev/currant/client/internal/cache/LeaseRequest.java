@@ -37,6 +37,10 @@ public final class LeaseRequest {
               ? new Renewal(lease)
               : previous.nilRenewal;
     }
+
+    private Renewal selectRenewal(byte @Nullable [] value) {
+      return value == null ? nilRenewal : renewal;
+    }
   }
 
   LeaseRequest(long sentNanos, long sentWallMillis) {
@@ -45,18 +49,22 @@ public final class LeaseRequest {
   }
 
   /** Returns null if no lease applies to a row that was read after this request. */
-  @Nullable CachedRow createRow(byte[] key, long hash, byte @Nullable [] value, long version) {
+  @Nullable CachedRow createRow(
+      VersionTracker tracker, byte[] key, long hash, byte @Nullable [] value, long version) {
     Reply last = reply;
     if (last == null || containsHash(last.grant.excludedHashes(), hash)) {
       return null;
     }
-    CachedRow row =
-        new CachedRow(key, hash, value, version, value == null ? last.nilRenewal : last.renewal);
+    CachedRow row = new CachedRow(tracker, key, hash, value, version, last.selectRenewal(value));
     // The grants that overtook this read have already been applied to the cached rows.
     int grantCount = 0;
     for (Reply later = last.next; later != null; later = later.next) {
       if (++grantCount > MAX_LATER_GRANT_COUNT) {
         return null;
+      }
+      if (!later.selectRenewal(value).equals(row.renewal)) {
+        // A purge has ended the row's renewal, so no lease from here on applies to it.
+        break;
       }
       if (listsKey(later.grant, hash)) {
         row.endRenewal(last.lease);

@@ -20,13 +20,20 @@ public final class NearCache {
    * Returns the row if a lease proves it current, or null. Both times must be read after the call
    * that the row answers began.
    *
-   * @param sessionClock see {@link VersionTracker#getRequiredClock}
+   * @param tracker belongs to the shard that the call is routed to
+   * @param floorClock see {@link VersionTracker#getRequiredClock}
    * @param refresher gets a key that must be read in the background
    */
   public @Nullable CachedRow findRow(
-      byte[] key, long sessionClock, long nowNanos, long wallMillis, Consumer<byte[]> refresher) {
+      byte[] key,
+      VersionTracker tracker,
+      long floorClock,
+      long nowNanos,
+      long wallMillis,
+      Consumer<byte[]> refresher) {
+    long sessionClock = tracker.getRequiredClock(floorClock);
     CachedRow row = rows.peekRow(LeaseGrant.hashKey(key));
-    if (row == null || !row.hasKey(key)) {
+    if (row == null || !row.hasKey(key) || !row.tracker.equals(tracker)) {
       return null;
     }
     row.countUse();

@@ -40,7 +40,7 @@ public final class VersionTracker {
   }
 
   /** Returns the clock that a lease must cover for a hit of a session. Thread-safe. */
-  public long getRequiredClock(long floorClock) {
+  long getRequiredClock(long floorClock) {
     return Math.max(floorClock, agedClock);
   }
 
@@ -95,7 +95,7 @@ public final class VersionTracker {
     }
     CachedRow cachedRow = cache.rows.getRow(hash);
     CachedRow newRow =
-        leaseRequest == null ? null : leaseRequest.createRow(key, hash, value, version);
+        leaseRequest == null ? null : leaseRequest.createRow(this, key, hash, value, version);
     if (newRow != null && (cachedRow == null || cachedRow.getVersion() <= version)) {
       cache.rows.putRow(newRow);
     } else if (cachedRow != null && cachedRow.getVersion() < version) {

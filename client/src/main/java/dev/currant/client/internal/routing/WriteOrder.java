@@ -7,7 +7,7 @@ import dev.currant.client.CurrantException;
 import dev.currant.client.internal.request.WriteRequest;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.KeyHash;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -57,7 +57,7 @@ public final class WriteOrder {
 
   void addWrite(WriteRequest write) {
     Lane lane =
-        lanes.computeIfAbsent(new LaneKey(write.session, LeaseGrant.hashKey(write.key)), Lane::new);
+        lanes.computeIfAbsent(new LaneKey(write.session, KeyHash.hashKey(write.key)), Lane::new);
     write.lane = lane;
     lane.activeCount++;
     write.sequence = ++lastSequence;

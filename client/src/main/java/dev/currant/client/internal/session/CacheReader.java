@@ -49,8 +49,8 @@ public final class CacheReader {
     if (router.loop.isStopping()) {
       return null;
     }
-    long sessionClock = tracker.getRequiredClock(session.getFloorClock(router));
-    CachedRow row = cache.findRow(key, sessionClock, nowNanos, wallMillis, refresher);
+    CachedRow row =
+        cache.findRow(key, tracker, session.getFloorClock(router), nowNanos, wallMillis, refresher);
     return row == null
         ? null
         : new ReadResult(row.copyValue(), row.getVersion(), 1, ReadPath.LEASE);

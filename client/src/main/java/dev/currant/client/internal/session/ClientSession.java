@@ -24,7 +24,7 @@ import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
@@ -225,7 +225,7 @@ public final class ClientSession implements Session {
     }
     Objects.requireNonNull(options, "options");
     int slot = Slots.computeSlot(key);
-    long keyHash = LeaseGrant.hashKey(key);
+    long keyHash = KeyHash.hashKey(key);
     // The caller may complete the future at any time, and then reuse its array.
     byte[] valueCopy = value == null ? null : value.clone();
     // If the sequencer, the routes and WriteOrder saw different orders, writes could wait in a

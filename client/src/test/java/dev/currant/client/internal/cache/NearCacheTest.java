@@ -21,6 +21,7 @@ class NearCacheTest {
   private final VersionTracker tracker = new VersionTracker(emptyToken, cache, 0);
   private final List<byte[]> refreshedKeys = new ArrayList<>();
   private long nowMillis;
+  private long purgeBound;
 
   @Test
   void rowIsRenewedUntilItIsListedAndThenKeepsItsLastLease() {
@@ -87,6 +88,20 @@ class NearCacheTest {
   }
 
   @Test
+  void missingRowThatArrivesAfterAPurgeGetsNoLaterLease() {
+    receiveGrant();
+    LeaseRequest requestBeforeRead = channel.getLatestRequest();
+    nowMillis += LEASE_MILLIS;
+    purgeBound = 16;
+    receiveGrant();
+    nowMillis += 5;
+    receiveGrant(LeaseGrant.hashKey(KEY));
+    tracker.recordVersion(KEY, 8, null, requestBeforeRead);
+
+    assertThat(findRow()).isNull();
+  }
+
+  @Test
   void forgedTokenOfOneSessionReachesNoOther() {
     SessionToken forgedToken = emptyToken.copyToken();
     forgedToken.mergeClock(0, Long.MAX_VALUE);
@@ -132,12 +147,12 @@ class NearCacheTest {
   private void receiveGrant(long... changedHashes) {
     if (channel.startRequestIfDue(nowMillis * MILLISECOND, nowMillis)) {
       channel.receiveGrant(
-          new LeaseGrant(true, LEASE_MILLIS * MILLISECOND, 0, changedHashes, new long[0], 0));
+          new LeaseGrant(
+              true, LEASE_MILLIS * MILLISECOND, 0, changedHashes, new long[0], purgeBound));
     }
   }
 
   private CachedRow findRow() {
-    return cache.findRow(
-        KEY, tracker.getRequiredClock(0), nowMillis * MILLISECOND, nowMillis, refreshedKeys::add);
+    return cache.findRow(KEY, tracker, 0, nowMillis * MILLISECOND, nowMillis, refreshedKeys::add);
   }
 }

@@ -2,6 +2,7 @@ package dev.currant.client.internal.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.protocol.SessionToken;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RowTableTest {
+  private static final VersionTracker TRACKER =
+      new VersionTracker(new SessionToken("test", 3), null, 0);
   private static final int MAX_BYTES = 1 << 18;
 
   private final RowTable table = new RowTable(MAX_BYTES);
@@ -96,7 +99,12 @@ class RowTableTest {
   private CachedRow putRow(long hash, int valueBytes) {
     CachedRow row =
         new CachedRow(
-            new byte[0], hash, new byte[valueBytes], 8, new Renewal(new Lease(0, 0, 0, 0)));
+            TRACKER,
+            new byte[0],
+            hash,
+            new byte[valueBytes],
+            8,
+            new Renewal(new Lease(0, 0, 0, 0)));
     table.putRow(row);
     return row;
   }
