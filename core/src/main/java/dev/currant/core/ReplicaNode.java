@@ -219,6 +219,11 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
+  public long getCommittedPurgeBound() {
+    return local.purgeBound.getCommittedBound();
+  }
+
+  @Override
   public long getPurgeBound() {
     return local.purgeBound.getKnownBound();
   }

@@ -195,6 +195,8 @@ final class MissedMoveTest {
     String cursor = readChanges("c0", "NOW", new HashMap<>());
     startServingNode("c1");
     waitUntil("the purge", () -> !runRequest("c1", "CGET", KEY).get(1).equals(version));
+    String shardCursor = (String) runRequest("c0", "CHANGES", cursor).getFirst();
+    assertThat(getText("c1", "CHANGES", shardCursor)).doesNotContain(version);
     waitUntil(
         "c0 reads the log of c1",
         () -> {

@@ -121,6 +121,9 @@ public interface Replica {
   /** Returns the highest purge bound that the replica knows, committed or not. Thread-safe. */
   long getPurgeBound();
 
+  /** Returns the bound that a read reports for a key without a value. Thread-safe. */
+  long getCommittedPurgeBound();
+
   /**
    * Returns the hybrid clock at which this replica began to vote. It is above every clock that its
    * donors had sent before, and a serving replica has made all entries through it visible.

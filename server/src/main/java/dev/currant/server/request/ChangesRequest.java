@@ -196,8 +196,17 @@ public final class ChangesRequest extends ShardPageRequest {
   /** Runs on a worker thread. */
   private Optional<ChangeReader.Page> readPage(LocalReplicaView replica, long flushedClock)
       throws IOException {
+    // A later bound may lie above a row that the page missed.
+    long bound = replica.instance().replica().getCommittedPurgeBound();
     return Optional.ofNullable(
-        replica.instance().storage().getChangeReader().readPage(cursor, flushedClock, rowLimit));
+            replica.instance().storage().getChangeReader().readPage(cursor, flushedClock, rowLimit))
+        .map(
+            page ->
+                new ChangeReader.Page(
+                    page.rows().stream()
+                        .map(row -> MovedChanges.applyPurgeBound(row, bound))
+                        .toList(),
+                    page.position()));
   }
 
   private void completeLogPage(Optional<ChangeReader.Page> result, int epoch) {

@@ -103,6 +103,10 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
         Math.max(
             replica.slots().getInheritedPurgeBound(row.getSlot()),
             replica.instance().replica().getPurgeBound());
+    return applyPurgeBound(row, bound);
+  }
+
+  static Entry applyPurgeBound(Entry row, long bound) {
     return row.getValue() == null && row.getVersion() < bound
         ? new Entry(row.getKey(), null, bound)
         : row;
