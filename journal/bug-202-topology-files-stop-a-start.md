@@ -6,9 +6,9 @@
 
 **Cause.** `Membership.recoverConfig` treated every failed read or write as fatal.
 
-**Fix.** A damaged copy is skipped and rewritten if `members.json` exists. Without that file it may be the only record of a reshard, so the start still fails and names it.
+**Fix.** A damaged copy is skipped and rewritten if `members.json` or the other copy is intact. Otherwise it may be the only record of a reshard, so the start still fails and names it.
 A failed write is repeated every second, while the changes remain in the file from which they were read. A foreign directory is still refused.
 
-**Tests.** `UnstoredTopologyTest.damagedCopyOfTheTopologyFailsAStartOnlyWithoutTheOriginal` and `nodeStartsWithANewerTopologyThatItStoresLater`.
+**Tests.** `UnstoredTopologyTest.damagedCopyOfTheTopologyFailsAStartOnlyWithoutAnIntactOne` and `nodeStartsWithANewerTopologyThatItStoresLater`.
 
 **Cost.** None expected.

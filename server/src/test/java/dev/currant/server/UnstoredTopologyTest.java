@@ -8,6 +8,7 @@ import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
 import dev.currant.server.membership.Membership;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
@@ -23,7 +24,7 @@ final class UnstoredTopologyTest {
   @TempDir private Path directory;
 
   @Test
-  void damagedCopyOfTheTopologyFailsAStartOnlyWithoutTheOriginal() throws IOException {
+  void damagedCopyOfTheTopologyFailsAStartOnlyWithoutAnIntactOne() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 1, Map.of())) {
       NodeConfig initial = cluster.createConfig("a0");
       Topology changed = new Membership(initial).mergeTopology(cluster.replaceNode("b0", "b0.v2"));
@@ -34,8 +35,30 @@ final class UnstoredTopologyTest {
 
       Files.writeString(copy, "{ x");
       DurableFiles.deleteDirectory(directory.resolve("a0"));
+      assertThat(Membership.recoverConfig(initial).getTopology()).isEqualTo(changed);
+
+      Files.writeString(copy, "{ x");
+      DurableFiles.deleteDirectory(directory.resolve("a0"));
+      DurableFiles.deleteDirectory(directory.resolve(".started"));
       assertThatThrownBy(() -> Membership.recoverConfig(initial))
           .hasMessageContaining(copy.toString());
+    }
+  }
+
+  /** The file begins in the format of 9bc03b84, which has no checksum. */
+  @Test
+  void storedTopologyWithAChangedDigitFailsTheStart() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 1, Map.of())) {
+      NodeConfig initial = cluster.createConfig("a0");
+      Topology changed = new Membership(initial).mergeTopology(cluster.replaceNode("b0", "b0.v2"));
+      Path file = directory.resolve("a0/members.json");
+      TopologyFile.writeTopology(changed, file);
+      assertThat(Membership.recoverConfig(initial).getTopology()).isEqualTo(changed);
+
+      Files.writeString(file, Files.readString(file).replace("b0.v2", "b0.v3"));
+
+      assertThatThrownBy(() -> Membership.recoverConfig(initial))
+          .hasMessageContainingAll(file.toString(), "checksum");
     }
   }
 

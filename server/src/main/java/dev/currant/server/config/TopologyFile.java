@@ -12,6 +12,7 @@ import dev.currant.server.config.Topology.Node;
 import dev.currant.server.config.Topology.Shard;
 import dev.currant.server.config.Topology.SlotRange;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -61,6 +63,22 @@ public final class TopologyFile {
   }
 
   public static String formatTopology(Topology topology) {
+    return encodeTopology(topology).toPrettyString() + "\n";
+  }
+
+  /** Adds a checksum, for the copies that a node stores and later passes on to the others. */
+  public static String formatWithChecksum(Topology topology) {
+    ObjectNode root = encodeTopology(topology);
+    return root.put("checksum", computeChecksum(root)).toPrettyString() + "\n";
+  }
+
+  private static String computeChecksum(JsonNode json) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(json.toString().getBytes(StandardCharsets.UTF_8));
+    return Long.toHexString(checksum.getValue());
+  }
+
+  private static ObjectNode encodeTopology(Topology topology) {
     ObjectNode root = MAPPER.createObjectNode();
     root.put("cluster_id", topology.clusterId());
     root.put("topology_version", topology.topologyVersion());
@@ -79,7 +97,7 @@ public final class TopologyFile {
     if (!topology.resharding().equals(ReshardState.INITIAL)) {
       ReshardStateJson.putState(root.putObject("resharding"), topology.resharding());
     }
-    return root.toPrettyString() + "\n";
+    return root;
   }
 
   static void putSlots(ObjectNode json, List<SlotRange> ranges) {
@@ -111,6 +129,10 @@ public final class TopologyFile {
   }
 
   private static Topology parseTopology(JsonNode json) {
+    JsonNode checksum = removeField(json, "checksum");
+    if (checksum != null && !parseString(checksum, "checksum").equals(computeChecksum(json))) {
+      throw new ConfigException("the content does not match its checksum, so the file is damaged");
+    }
     JsonNode readReplicas = removeField(json, "read_replicas");
     JsonNode resharding = removeField(json, "resharding");
     requireFields(

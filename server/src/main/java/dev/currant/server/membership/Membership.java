@@ -190,7 +190,8 @@ public final class Membership {
         && topology.resharding().equals(ReshardState.INITIAL)) {
       return;
     }
-    if (topology.equals(readStoredTopology(config))) {
+    if (StartRecord.hasContent(
+        getTopologyFile(config), TopologyFile.formatWithChecksum(topology).getBytes(UTF_8))) {
       new StartRecord(config).writeTopology(topology);
     } else {
       storeTopology(topology, config);
@@ -202,7 +203,7 @@ public final class Membership {
         config.getStorageOptions().dataDirectory(), config.getNodeIdentity());
     DurableFiles.createDirectory(config.getStorageOptions().dataDirectory());
     DurableFiles.writeFileAtomically(
-        getTopologyFile(config), TopologyFile.formatTopology(topology).getBytes(UTF_8));
+        getTopologyFile(config), TopologyFile.formatWithChecksum(topology).getBytes(UTF_8));
     new StartRecord(config).writeTopology(topology);
   }
 

@@ -58,7 +58,7 @@ final class StartRecord {
   }
 
   void writeTopology(Topology topology) {
-    byte[] encoded = TopologyFile.formatTopology(topology).getBytes(UTF_8);
+    byte[] encoded = TopologyFile.formatWithChecksum(topology).getBytes(UTF_8);
     files.forEach(file -> writeFile(getTopologyFile(file), encoded));
   }
 
@@ -70,18 +70,24 @@ final class StartRecord {
    */
   Topology addRecordedChanges(Topology topology, boolean isRedundant) {
     Topology merged = topology;
+    boolean hasIntactCopy = isRedundant;
+    ConfigException damage = null;
     for (Path file : files) {
       if (Files.exists(getTopologyFile(file))) {
         try {
           Topology recorded = TopologyFile.readTopology(getTopologyFile(file));
           merged = recorded.hasSameOrigin(merged) ? merged.mergeChanges(recorded) : merged;
+          hasIntactCopy |= recorded.hasSameOrigin(merged);
         } catch (ConfigException exception) {
-          if (!isRedundant) {
-            throw exception;
-          }
-          LOG.warn("ignoring a damaged copy of the topology: {}", exception.getMessage());
+          damage = exception;
         }
       }
+    }
+    if (damage != null) {
+      if (!hasIntactCopy) {
+        throw damage;
+      }
+      LOG.warn("ignoring a damaged copy of the topology: {}", damage.getMessage());
     }
     return merged;
   }
@@ -102,7 +108,7 @@ final class StartRecord {
     }
   }
 
-  private static boolean hasContent(Path file, byte[] content) throws IOException {
+  static boolean hasContent(Path file, byte[] content) throws IOException {
     return Files.exists(file) && Arrays.equals(Files.readAllBytes(file), content);
   }
 }
