@@ -7,7 +7,7 @@
 **Cause.** After 8 ms of slew, the node that falls behind discards its clock offsets. The stamps of the last round trip then have no proof by clock or offset, and a concurrent higher version voids that by stream.
 
 **Fix.** A fourth proof, which needs no clock. Each status carries the highest stamp that its sender had answered as a coordinator when the echoed packet arrived. If that is lower at every peer, for a packet sent after the stamp, no higher version was answered before the write.
-The hold makes it so, since it delays an acknowledgement by more than a one-way delay. In six scripted slews with 1,000 writes each, 62 writes failed before, and none after.
+The hold makes it so, since it delays an acknowledgement by more than a one-way delay. In six scripted slews with 1,000 writes each, 62 writes failed before, and none after. On real processes, none of 6,673 failed in six slews.
 
 **What remains.** The proof fails while a voter is down, or if writes are acknowledged within a one-way delay, as under `ack_hold=off`. Two ways to pass those writes were rejected by reasoning, since each allows a false `OK`:
 

@@ -29,6 +29,12 @@ final class KnownIssuesEndToEndTest {
     runScript("shard_scan_misses_moved_keys.py", directory.resolve("cluster"), 0);
   }
 
+  /** The fixed part of bug 219. */
+  @Test
+  void leadingWallClockRefusesNoWriteAtThreeRegions(@TempDir Path directory) throws Exception {
+    runScript("leading_wall_clock_refuses_writes.py", directory.resolve("cluster"), 0);
+  }
+
   private static void runScript(String commandLine, Path directory, int expectedExitCode)
       throws Exception {
     ExternalProgram.requireProgram("python3");

@@ -4,6 +4,7 @@ import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.WallClockLead;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.BatchReference;
@@ -32,6 +33,7 @@ final class PacketReceiver {
 
   private final ReplicaParts parts;
   private final LocalReplica local;
+  private final WallClockLead wallClockLead;
   private final Runnable stopAction;
   private final PacketHeader header;
   private long nextWarningNanos = Times.DISTANT_PAST;
@@ -39,6 +41,7 @@ final class PacketReceiver {
   PacketReceiver(ReplicaParts parts, Runnable stopAction) {
     this.parts = parts;
     this.local = parts.local;
+    this.wallClockLead = new WallClockLead(local, parts.peers);
     this.stopAction = stopAction;
     this.header = new PacketHeader(local.config.replicaCount());
   }
@@ -188,7 +191,10 @@ final class PacketReceiver {
 
   private void applySection(Peer peer, PacketSection section, long nowNanos) {
     switch (section) {
-      case PeerStatus status -> peer.recordStatus(header, status, nowNanos);
+      case PeerStatus status -> {
+        peer.recordStatus(header, status, nowNanos);
+        wallClockLead.updateLead(nowNanos);
+      }
       case HoldReport report -> local.recentInstalls.receiveReport(report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);
       case StreamAck ack -> receiveAck(peer, ack);

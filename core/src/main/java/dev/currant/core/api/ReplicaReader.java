@@ -68,4 +68,7 @@ public interface ReplicaReader {
   LeaseGrant grantLease(LeaseCursor cursor, RequestOptions options);
 
   ClientClockTracker createClientClockTracker();
+
+  /** Returns how far a majority of the voters show the local wall clock to be ahead, or 0. */
+  long getWallLeadNanos();
 }

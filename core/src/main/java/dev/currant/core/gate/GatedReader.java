@@ -154,6 +154,11 @@ final class GatedReader implements ReplicaReader {
   }
 
   @Override
+  public long getWallLeadNanos() {
+    return local.clock.getWallLeadNanos();
+  }
+
+  @Override
   public ClientClockTracker createClientClockTracker() {
     ConnectionClock clock = new ConnectionClock();
     return (clientClockNanos, options) ->

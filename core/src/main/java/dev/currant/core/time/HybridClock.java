@@ -37,6 +37,7 @@ public final class HybridClock {
   private long targetOffsetNanos = NO_TARGET;
   private long gainedNanos;
   private volatile long wallOffsetNanos;
+  private volatile long wallLeadNanos;
 
   public HybridClock(Clock source, long durableClock) {
     this.source = source;
@@ -79,6 +80,15 @@ public final class HybridClock {
   /** Returns wall time minus monotonic time. Thread-safe. */
   public long getWallOffsetNanos() {
     return wallOffsetNanos;
+  }
+
+  /** See {@code ReplicaReader.getWallLeadNanos}. Thread-safe. */
+  public long getWallLeadNanos() {
+    return wallLeadNanos;
+  }
+
+  public void setWallLeadNanos(long leadNanos) {
+    wallLeadNanos = leadNanos;
   }
 
   public long getCausalOffsetNanos() {

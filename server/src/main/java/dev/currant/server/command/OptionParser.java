@@ -187,7 +187,9 @@ final class OptionParser {
   }
 
   private void chargeInitialAge(ClientSession session) {
-    long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+    LocalReplicaView replica = dispatcher.getServingView();
+    long leadNanos = replica == null ? 0 : replica.reader().getWallLeadNanos();
+    long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - leadNanos;
     long ageNanos =
         session.clockBaseline.measureInitialAgeNanos(
             settings.arrivalNanos, clientClockNanos, wallNanos);

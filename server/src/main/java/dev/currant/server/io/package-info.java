@@ -51,6 +51,7 @@
  * {@code BULK}.
  *
  * <p>For 5 s from a connection's first {@code CLOCK}, a write without {@code BEFORE} is also
- * charged its age by the node's wall clock, if that is under 20 minutes.
+ * charged its age by the node's wall clock, if that is under 20 minutes. That clock's lead over a
+ * majority of the shard's voters is deducted.
  */
 package dev.currant.server.io;

@@ -30,6 +30,38 @@ class VersionClockTest {
     assertClocksNearTrueTime(shard);
   }
 
+  /** Bug 219. */
+  @Test
+  void onlyAWallClockThatAMajorityContradictsHasALead() {
+    scenario.wallSkewNanos[1] = -10 * SECOND;
+    scenario.wallSkewNanos[FAR_NODE] = 30 * SECOND;
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+
+    assertThat(getWallLeadNanos(shard, 0)).isZero();
+    assertThat(getWallLeadNanos(shard, 1)).isZero();
+    assertThat(getWallLeadNanos(shard, FAR_NODE))
+        .isBetween(30 * SECOND - 40 * MILLISECOND, 30 * SECOND);
+  }
+
+  /** A false lead would admit the writes that expired during the suspend. */
+  @Test
+  void suspendWithARunningWallClockIsNoLead() {
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+    shard.suspendNode(FAR_NODE, 3000, false);
+    shard.runFor(3000);
+
+    for (int elapsedMillis = 0; elapsedMillis < 200; elapsedMillis++) {
+      shard.runFor(1);
+      assertThat(getWallLeadNanos(shard, FAR_NODE)).isZero();
+    }
+  }
+
+  private static long getWallLeadNanos(ScriptedShard shard, int nodeIndex) {
+    return shard.getReplica(nodeIndex).createReader(Runnable::run).getWallLeadNanos();
+  }
+
   @Test
   void slewOfOneClockMovesNoVersion() {
     scenario.wallSkewNanos[FAR_NODE] = -SECOND;
