@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** Reads that are never stale, repeated while the cluster is overloaded or failing over. */
@@ -61,11 +62,23 @@ final class ClusterReader {
   private List<KeyState> readBatches(List<Row> rows, RequestOptions options)
       throws IOException, InterruptedException {
     List<KeyState> states = new ArrayList<>();
-    for (int start = 0; start < rows.size(); start += MAX_BATCH_KEY_COUNT) {
-      List<Row> batch = rows.subList(start, Math.min(rows.size(), start + MAX_BATCH_KEY_COUNT));
-      states.addAll(retryCall(() -> readBatch(batch, options)));
+    AtomicInteger keyLimit = new AtomicInteger(MAX_BATCH_KEY_COUNT);
+    while (states.size() < rows.size()) {
+      List<Row> unreadRows = rows.subList(states.size(), rows.size());
+      states.addAll(retryCall(() -> readFirstRows(unreadRows, keyLimit, options)));
     }
     return states;
+  }
+
+  /** Lowers {@code keyLimit} after a timeout, since large values may need longer on a slow link. */
+  private List<KeyState> readFirstRows(
+      List<Row> rows, AtomicInteger keyLimit, RequestOptions options) {
+    try {
+      return readBatch(rows.subList(0, Math.min(rows.size(), keyLimit.get())), options);
+    } catch (CurrantException.DeadlineException exception) {
+      keyLimit.set(Math.ceilDiv(keyLimit.get(), 4));
+      throw exception;
+    }
   }
 
   private List<KeyState> readBatch(List<Row> rows, RequestOptions options) {

@@ -56,6 +56,9 @@ final class MockNode implements AutoCloseable {
 
   final List<CompletableFuture<?>> lateWrites = Collections.synchronizedList(new ArrayList<>());
 
+  /** A read of more keys gets {@code DEADLINE}. */
+  volatile int maxTimelyKeyCount = Integer.MAX_VALUE;
+
   final AtomicLong maxReadKeyCount = new AtomicLong();
 
   private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
@@ -148,6 +151,9 @@ final class MockNode implements AutoCloseable {
   private String executeCommand(List<String> command, String token) {
     if (command.getFirst().equals("CMGET")) {
       maxReadKeyCount.accumulateAndGet(Long.parseLong(command.get(1)), Math::max);
+      if (Integer.parseInt(command.get(1)) > maxTimelyKeyCount) {
+        return "-DEADLINE scripted\r\n";
+      }
     }
     return switch (command.getFirst()) {
       case "CMSET" ->

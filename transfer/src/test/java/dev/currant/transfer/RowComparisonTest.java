@@ -45,6 +45,7 @@ class RowComparisonTest {
     try (MockNode node = new MockNode(false);
         CurrantClient client = CurrantClient.connect(node.getAddress())) {
       node.setValue("key2099", "1");
+      node.maxTimelyKeyCount = 100;
 
       RowComparison comparison =
           RowComparison.compareRows(
