@@ -8,7 +8,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from records import History, Interval, is_purge_bound
+from records import OK, History, Interval, is_purge_bound
 from safety_checks import is_late_backfill
 from write_index import REFUSED_OUTCOMES, WriteIndex, get_lower_bound, get_upper_bound
 
@@ -39,15 +39,29 @@ def check_purged_keys(history: History, index: WriteIndex) -> Iterator[str]:
                     break
 
 
-def check_backfill_refusals(history: History, phases: list[Interval]) -> Iterator[str]:
-    """Running backfills defer the first purge, so none is refused before they were suspended."""
+def check_backfill_refusals(
+    history: History, phases: list[Interval], retention_ns: int
+) -> Iterator[str]:
+    """Backfills are refused from the first purge on, which follows their pause by the retention.
+
+    The cluster has one shard until its first purge, and later shards inherit that purge.
+    """
     suspension_ns = min(
         (phase.start_ns for phase in phases if phase.name == "purge_after_backfills"),
         default=math.inf,
     )
+    purge_ns = min(
+        (read.request.receive_ns for read in filter(is_purge_bound, history.reads)),
+        default=math.inf,
+    )
+    earliest_refusal_ns = max(purge_ns, suspension_ns + retention_ns - CLOCK_TOLERANCE_NS)
     for request in {*history.requests, *(write.request for write in history.writes)}:
-        if is_late_backfill(request) and request.receive_ns < suspension_ns:
-            yield f"backfill was refused although backfills were still running: {request}"
+        if is_late_backfill(request) and request.receive_ns < earliest_refusal_ns:
+            yield f"backfill was refused before a purge was due and visible: {request}"
+    for write in history.writes:
+        request = write.request
+        if request.is_backfill and request.outcome == OK and request.send_ns > purge_ns:
+            yield f"backfill was saved after a purge: {write}"
 
 
 def check_retention(history: History, index: WriteIndex, retention_ns: int) -> Iterator[str]:

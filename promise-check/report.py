@@ -75,6 +75,7 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
     operations: list[Read | Write] = [*history.reads, *index.writes]
     session_operations = [operation for operation in operations if not is_control(operation)]
     control_counts = count_control_violations(recording, index, operations, ack_hold)
+    retention_ns = scenario.get_retention_s() * 10**9
     checks = {
         "recovery and convergence": iter(recording.cluster_errors),
         "exceptions in node logs": iter(recording.logged_exceptions),
@@ -92,12 +93,12 @@ def build_report(recording: Recording, scenario: Scenario) -> tuple[list[str], b
         "scans": safety_checks.check_scans(history, index),
         "exports and backups": safety_checks.check_exports(history, index),
         "backfills": client_checks.check_backfills(index),
-        "refused backfills": purge_checks.check_backfill_refusals(history, timeline.phases),
+        "refused backfills": purge_checks.check_backfill_refusals(
+            history, timeline.phases, retention_ns
+        ),
         "changes feed": client_checks.check_feed(history, index),
         "purged keys": purge_checks.check_purged_keys(history, index),
-        "retention and cursors": purge_checks.check_retention(
-            history, index, scenario.get_retention_s() * 10**9
-        ),
+        "retention and cursors": purge_checks.check_retention(history, index, retention_ns),
         "writes of leased keys": client_checks.check_leased_writes(history),
         "reply shapes and codes": safety_checks.check_replies(
             history, timeline.redirections, scenario.is_purging

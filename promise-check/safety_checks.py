@@ -32,11 +32,8 @@ WRITE_OUTCOMES = (OK, "UNKNOWN", "UNAVAILABLE", "BUSY", "LOST", "NOT_SENT")
 def check_durability(history: History, index: WriteIndex, final_reads: list[Read]) -> Iterator[str]:
     """Promise 1: each replica ends with every acknowledged write and every version ever read."""
     highest_versions: dict[str, int] = defaultdict(int)
-    final_ns = min((read.request.send_ns for read in final_reads), default=0)
     for read in history.reads:
-        # The purge bound can rise between the final reads of two replicas.
-        if read.request.send_ns < final_ns or not is_purge_bound(read):
-            highest_versions[read.key] = max(highest_versions[read.key], read.version or 0)
+        highest_versions[read.key] = max(highest_versions[read.key], read.version or 0)
     for read in final_reads:
         if index.is_stale(read) or (read.version or 0) < highest_versions[read.key]:
             yield f"lost write; highest version read is {highest_versions[read.key]}: {read}"

@@ -89,7 +89,7 @@ from mirror_load import MirrorLoad
 from purge_faults import PurgeFaults
 from read_replica_faults import ReadReplicaFaults
 from recorder import Command, Node, Recorder, Route
-from records import OK, History, Interval, Read, Timeline
+from records import OK, History, Interval, Read, Timeline, is_purge_bound
 from replacement import ConfiguredCluster
 from reshard_faults import ReshardFaults
 from roaming_load import RoamingLoad
@@ -232,7 +232,7 @@ async def record_scenario(
         recording.history.add_history(await load_items(cluster))
         await run_faults_under_load(scenario, cluster, seed, recording, transfers)
         await wait_until("all replicas have equal digests", lambda: are_digests_equal(cluster))
-        recording.final_reads = await read_all_replicas(cluster, recording.history)
+        recording.final_reads = await read_final_state(cluster, recording.history)
     except ClusterError as error:
         recording.cluster_errors.append(str(error))
     finally:
@@ -438,6 +438,19 @@ async def are_digests_equal(cluster: Cluster) -> bool:
     }
     shards = {node.shard for node in cluster.nodes}
     return len(digests) == len(shards) and all(isinstance(d, bytes | str) for _, d in digests)
+
+
+async def read_final_state(cluster: Cluster, history: History) -> list[Read]:
+    """Reads all replicas until two passes in a row show the same purge bounds at each node."""
+    previous_bounds: set[tuple[str, int | None]] = set()
+    for _ in range(MAX_FINAL_PASS_COUNT):
+        reads = await read_all_replicas(cluster, history)
+        bounds = {(read.request.node_id, read.version) for read in filter(is_purge_bound, reads)}
+        if bounds == previous_bounds:
+            return reads
+        previous_bounds = bounds
+        await asyncio.sleep(TOMBSTONE_RETENTION_S)
+    raise ClusterError(f"a purge bound still rises after {MAX_FINAL_PASS_COUNT} final passes")
 
 
 async def read_all_replicas(cluster: Cluster, history: History) -> list[Read]:

@@ -30,6 +30,13 @@ def count_durability_violations(*final_reads: Read) -> int:
     return len(list(safety_checks.check_durability(history, WriteIndex(history), [*final_reads])))
 
 
+def count_backfill_violations(backfill: Write, purge_times_s: list[int]) -> int:
+    reads = [build_read(None, BOUND, time_s * SECOND_NS) for time_s in purge_times_s]
+    phases = [Interval("purge_after_backfills", 10 * SECOND_NS, 20 * SECOND_NS)]
+    history = History(writes=[backfill], reads=reads)
+    return len(list(purge_checks.check_backfill_refusals(history, phases, 3 * SECOND_NS)))
+
+
 class PurgeCheckTest(unittest.TestCase):
     def test_deleted_or_unwritten_key_may_have_the_bound(self) -> None:
         self.assertEqual(0, count_purge_violations())
@@ -56,17 +63,24 @@ class PurgeCheckTest(unittest.TestCase):
         violations = safety_checks.check_abandoned_writes(history, WriteIndex(history), [])
         self.assertEqual(1, len(list(violations)))
 
-    def test_running_backfill_is_not_refused(self) -> None:
-        phases = [Interval("purge_after_backfills", 10, 20)]
+    def test_backfill_is_refused_only_after_a_pause_and_a_purge(self) -> None:
+        cases = ((5, [1], 1), (11, [1], 1), (15, [], 1), (15, [16], 1), (15, [14], 0))
         message = safety_checks.LATE_BACKFILL_MESSAGE
-        for send_ns, expected_count in ((5, 1), (25, 0)):
-            request = Request("CSET", send_ns, send_ns + 1, "ERR", message, is_backfill=True)
-            violations = purge_checks.check_backfill_refusals(History(requests=[request]), phases)
-            self.assertEqual(expected_count, len(list(violations)))
+        for send_s, purge_times_s, expected_count in cases:
+            refused = build_write(
+                "old", None, send_s * SECOND_NS, outcome="ERR", message=message, is_backfill=True
+            )
+            self.assertEqual(expected_count, count_backfill_violations(refused, purge_times_s))
 
-    def test_final_bound_may_only_rise(self) -> None:
+    def test_no_backfill_is_saved_after_a_purge(self) -> None:
+        for send_s, expected_count in ((5, 0), (15, 1)):
+            saved = build_write("old", 8, send_s * SECOND_NS, is_backfill=True)
+            self.assertEqual(expected_count, count_backfill_violations(saved, [14]))
+
+    def test_final_bounds_are_equal_and_the_highest(self) -> None:
         same_bound, higher_bound = build_read(None, BOUND, 60), build_read(None, BOUND + 8, 70)
-        self.assertEqual(0, count_durability_violations(same_bound, higher_bound))
+        self.assertEqual(0, count_durability_violations(higher_bound, higher_bound))
+        self.assertEqual(1, count_durability_violations(same_bound, higher_bound))
         for value_id, version in (("old", 8), (None, 0), (None, BOUND - 8)):
             self.assertEqual(1, count_durability_violations(build_read(value_id, version, 60)))
 
