@@ -7,6 +7,7 @@
 **Fix.** Six of its twelve bytes are now an HMAC of the header, the counter and the packet. Two packets with one counter share a nonce with a probability of 2^-48. The session id shrinks to 96 bits, so that a datagram stays within 1,400 bytes.
 
 **Remainder.** An open TLS connection repeats its nonces too, which TLS derives from the record number. So docs/security.md keeps its rule.
+It has no expected failure: the JDK offers no way to copy an open connection, and a copy made by reflection would test only the JDK.
 
 **Test.** `SecureLinkTest.repeatedCounterDoesNotRepeatTheKeyStream`.
 

@@ -12,6 +12,7 @@ The link is made before the run's first wait. At first it came with the first ch
 
 Resuming from the other directory was rejected: if that is read-only, its checkpoint could never be removed, and every later import of the file would skip rows.
 A run that cannot write the default directory leaves no link. To later runs with a third directory it is as invisible as a run on another machine.
+`CheckpointFileTest.knownIssueRunWithoutALinkStartsOverInAnotherDirectory` is the expected failure.
 
 **Test.** `CheckpointFileTest.advisesToMoveTheCheckpointIntoAnotherDirectory` and `refusesToStartOverInAnotherDirectory`.
 

@@ -22,7 +22,10 @@ Three margins paid for the rest. A coordinator's firm time counted one heartbeat
 which has no votes to time, no longer shortens its leases for its own fast clock.
 
 ## What remains
-A slew also hides behind a delay that grows just as fast, until the peer's report shows it: after a round trip and up to 100 ms. No run has shown that.
+A slew also hides behind a delay that grows just as fast, until the peer's report shows it: after a round trip and up to 100 ms.
+**Open.** In the simulation, b slews by 83,333 ppm, the delay between b and c grows as fast in both directions, and a-c is cut. Of 300 reads at confidence 1 that directly followed an acknowledgement, 143 were stale.
+Either fault alone gives none. It was not tried on real processes, and no fix was tried. By reasoning, one must charge the slew since the last echo, which adds at least a twelfth of a round trip to every hold.
+`HiddenClockFaultTest.knownIssueSlewBehindAGrowingDelayGivesStaleReads` is the expected failure.
 
 ## Test
 `ClockSlewTest.slewThatNoPacketShowsGivesNoStaleRead`. The tester's script has 0 stale reads of 62,479, and 0 of 63,094 on a 200 ms link.

@@ -112,6 +112,15 @@ class CheckpointFileTest {
     assertThat(openCheckpointIn("first").isResumable()).isTrue();
   }
 
+  /** An expected failure: see journal/bug-17-checkpoint-advice-restarts-import.md. */
+  @Test
+  void knownIssueRunWithoutALinkStartsOverInAnotherDirectory() throws IOException {
+    Files.createFile(directory.resolve("default"));
+    openCheckpointIn("first").writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+
+    assertThat(openCheckpointIn("second").isResumable()).isFalse();
+  }
+
   private CheckpointFile openCheckpointIn(String directoryName) throws IOException {
     Path input = Files.writeString(directory.resolve("input"), "a,10");
     CheckpointFile checkpoint =

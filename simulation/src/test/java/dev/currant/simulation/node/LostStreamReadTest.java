@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.PeerTransport;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,18 @@ class LostStreamReadTest {
     long version = shard.writeKey(0, new byte[1]);
 
     assertThat(shard.awaitSuccess(startReadAfterHealing()).row.version).isEqualTo(version);
+  }
+
+  /** An expected failure: see journal/bug-74-importing-read-replica.md. */
+  @Test
+  void knownIssueValueLargerThanAQuorumReplyWaitsForTheCatchUp() {
+    loseStreamsAfterOneVote();
+    shard.writeKey(0, new byte[PeerTransport.MAX_PACKET_BYTES]);
+
+    CompletableFuture<ReadResult> read = startReadAfterHealing();
+    shard.runUntil(read::isDone);
+
+    assertThat(read.exceptionNow()).hasMessageStartingWith("DEADLINE");
   }
 
   @Test
