@@ -2,9 +2,7 @@ package dev.currant.cli;
 
 import dev.currant.simulation.SeedRunner;
 import dev.currant.simulation.SeedSummary;
-import dev.currant.simulation.Simulation;
 import dev.currant.simulation.SimulationResult;
-import dev.currant.simulation.scenario.ScenarioGenerator;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -77,9 +75,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   private boolean traceSeed(long seed) {
     PrintWriter output = specification.commandLine().getOut();
-    SimulationResult result =
-        Simulation.runScenario(
-            ScenarioGenerator.generateScenario(seed), line -> output.print(line + "\n"));
+    SimulationResult result = SeedRunner.runSeed(seed, line -> output.print(line + "\n"));
     boolean hasPassed = result.violations().isEmpty();
     output.println(hasPassed ? "seed " + seed + " passed" : SeedRunner.formatFailure(result));
     return hasPassed;

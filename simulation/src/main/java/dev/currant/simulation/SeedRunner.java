@@ -1,5 +1,6 @@
 package dev.currant.simulation;
 
+import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScenarioGenerator;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds on several threads. Each run stays on one thread. */
 public final class SeedRunner {
@@ -42,6 +44,18 @@ public final class SeedRunner {
         .formatted(seed, String.join("\n  ", result.violations()), seed);
   }
 
+  /** Runs the seed's scenarios, and returns the first failed result, or else the first. */
+  public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceConsumer) {
+    List<SimulationResult> results = new ArrayList<>();
+    for (Scenario scenario : ScenarioGenerator.generateScenarios(seed)) {
+      results.add(Simulation.runScenario(scenario, traceConsumer));
+      if (!results.getLast().violations().isEmpty()) {
+        return results.getLast();
+      }
+    }
+    return results.getFirst();
+  }
+
   public SeedSummary runSeeds(int threadCount) {
     try (var executor = Executors.newFixedThreadPool(threadCount)) {
       List<CompletableFuture<Void>> workers = new ArrayList<>();
@@ -56,8 +70,7 @@ public final class SeedRunner {
   private void runNextSeeds() {
     long seedIndex;
     while ((seedIndex = startedSeedCount.getAndIncrement()) < seedCount) {
-      SimulationResult result =
-          Simulation.runScenario(ScenarioGenerator.generateScenario(firstSeed + seedIndex), null);
+      SimulationResult result = runSeed(firstSeed + seedIndex, null);
       synchronized (this) {
         summary.addResult(result);
         resultListener.accept(result);

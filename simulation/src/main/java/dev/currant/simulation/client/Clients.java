@@ -28,9 +28,6 @@ public final class Clients {
   private static final long REROUTE_DELAY_NANOS = Durations.MILLISECOND;
   private static final long MAX_REROUTE_NANOS = 5 * Durations.SECOND;
 
-  /** By then a resumed node has a fresh packet, or its old watermarks have expired. */
-  private static final long MAX_UNNOTICED_STOP_NANOS = 2 * Durations.SECOND;
-
   private final Shard shard;
   private final SimulationContext context;
   private final DiskCopyCheck diskCopyCheck;
@@ -169,9 +166,8 @@ public final class Clients {
 
   /** The open part of journal/bug-10-stopped-clock-without-clock-option.md. */
   private boolean hasJustResumed(Call call) {
-    long stopEndNanos =
-        shard.getCluster().getShard(call.shardIndex).getStopEndNanos(call.nodeIndex);
-    return stopEndNanos > 0 && context.getNowNanos() < stopEndNanos + MAX_UNNOTICED_STOP_NANOS;
+    Node node = shard.getCluster().getShard(call.shardIndex).getNode(call.nodeIndex);
+    return node.precedesStopDetection(call.sentNanos);
   }
 
   /**

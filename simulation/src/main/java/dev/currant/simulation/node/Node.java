@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One machine: its clocks, its disk, and a supervisor that restarts its process. */
 public final class Node {
   private static final long MAX_START_NANOS = 20 * Durations.MILLISECOND;
+  private static final long MAX_UNNOTICED_STOP_NANOS = 2 * Durations.SECOND;
 
   private final Shard shard;
   private final SimulationContext context;
@@ -23,6 +24,7 @@ public final class Node {
   private int discardCount;
   private @Nullable NodeProcess process;
   private long downUntilNanos;
+  private long stopDetectionNanos;
 
   Node(Shard shard, int index) {
     this.shard = shard;
@@ -36,6 +38,25 @@ public final class Node {
   /** Keeps the supervisor from starting a process before {@code timeNanos}. */
   void delayRestartUntil(long timeNanos) {
     downUntilNanos = Math.max(downUntilNanos, timeNanos);
+  }
+
+  /** Call it after a poll that followed a peer's packet from {@code packetSendNanos}. */
+  void recordStopDetection(long packetSendNanos) {
+    if (stopDetectionNanos < clock.getStopEndNanos()
+        && packetSendNanos >= clock.getStopEndNanos()) {
+      stopDetectionNanos = context.getNowNanos();
+    }
+  }
+
+  /**
+   * Returns whether a request precedes the first packet from after the clock's last stop, while
+   * earlier watermarks may still be in use.
+   */
+  public boolean precedesStopDetection(long requestSendNanos) {
+    long stopEndNanos = clock.getStopEndNanos();
+    return stopEndNanos > 0
+        && context.getNowNanos() < stopEndNanos + MAX_UNNOTICED_STOP_NANOS
+        && (stopDetectionNanos < stopEndNanos || requestSendNanos < stopDetectionNanos);
   }
 
   /** Ends the process, if there is one. The supervisor starts another. */

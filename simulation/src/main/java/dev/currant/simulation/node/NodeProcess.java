@@ -17,7 +17,6 @@ import dev.currant.simulation.storage.SimulatedStorage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** One incarnation of a node: the real replica, wired to the simulated environment. */
 public final class NodeProcess {
@@ -36,10 +35,10 @@ public final class NodeProcess {
   private final ReplicaNode replica;
   private final PollStalls pollStalls;
   private final List<RequestHandler> requestHandlers = new ArrayList<>();
-  private final List<Consumer<byte[]>> peerSockets = new ArrayList<>();
   private ReplicaState loggedState = ReplicaState.RECOVERING;
   private long timerNanos = Long.MAX_VALUE;
   private long faultPauseEndNanos;
+  private long newestPacketSendNanos;
 
   NodeProcess(Shard shard, Node node) {
     Scenario scenario = shard.getScenario();
@@ -59,9 +58,6 @@ public final class NodeProcess {
             node.getDiskConditions(),
             node.getDisk(),
             shard.getCluster().getCommittedDeletes());
-    for (Node peer : shard.getNodes()) {
-      peerSockets.add(packet -> deliverPacket(peer, packet));
-    }
     ReplicaEnvironment environment =
         new ReplicaEnvironment(
             new PreemptibleClock(),
@@ -100,9 +96,16 @@ public final class NodeProcess {
   private void sendPacket(int peerIndex, byte[] packet, int length) {
     scheduler.passPreemptionPoint();
 
+    Node peer = shard.getNode(peerIndex);
+    long sendNanos = context.getNowNanos();
     shard
         .getNetwork()
-        .sendDatagram(node.getIndex(), peerIndex, packet, length, peerSockets.get(peerIndex));
+        .sendDatagram(
+            node.getIndex(),
+            peerIndex,
+            packet,
+            length,
+            copy -> deliverPacket(peer, copy, sendNanos));
   }
 
   /** The rows can be lost or late, and can reach a later incarnation of the peer. */
@@ -126,16 +129,21 @@ public final class NodeProcess {
     context.events().scheduleAfter(delayNanos, delivery);
   }
 
-  private static void deliverPacket(Node receiver, byte[] packet) {
+  private static void deliverPacket(Node receiver, byte[] packet, long sendNanos) {
     NodeProcess process = receiver.getProcess();
     if (process != null) {
-      process.replicaThread.offerInput(() -> process.replica.receivePacket(packet, packet.length));
+      process.replicaThread.offerInput(
+          () -> {
+            process.replica.receivePacket(packet, packet.length);
+            process.newestPacketSendNanos = Math.max(process.newestPacketSendNanos, sendNanos);
+          });
     }
   }
 
   private void pollReplica() {
     pollStalls.beginPoll();
     long dueNanos = node.getClock().convertToTrueNanos(replica.poll(this::finishPollStep));
+    node.recordStopDetection(newestPacketSendNanos);
 
     if (dueNanos < timerNanos) {
       timerNanos = dueNanos;

@@ -97,11 +97,6 @@ public final class Shard {
         .collect(Collectors.toSet());
   }
 
-  /** Returns the true time at which a node's clock last resumed or will resume, or 0. */
-  public long getStopEndNanos(int nodeIndex) {
-    return getNode(nodeIndex).getClock().getStopEndNanos();
-  }
-
   public Node getNode(int nodeIndex) {
     return nodes.get(nodeIndex);
   }

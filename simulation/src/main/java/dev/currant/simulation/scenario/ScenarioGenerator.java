@@ -63,7 +63,20 @@ public final class ScenarioGenerator {
     scenario = new Scenario(seed, replicaCount, writeQuorum);
   }
 
+  /** Returns the seed's scenario and, if that reconnects rarely, a copy at the usual rate. */
+  public static List<Scenario> generateScenarios(long seed) {
+    Scenario scenario = generateScenario(seed);
+    Scenario copy = generateScenario(seed, /* allowsRareReconnections= */ false);
+    return copy.reconnectProbability > scenario.reconnectProbability
+        ? List.of(scenario, copy)
+        : List.of(scenario);
+  }
+
   public static Scenario generateScenario(long seed) {
+    return generateScenario(seed, /* allowsRareReconnections= */ true);
+  }
+
+  private static Scenario generateScenario(long seed, boolean allowsRareReconnections) {
     ScenarioGenerator generator = new ScenarioGenerator(seed);
     generator.drawReplicaSettings();
     generator.drawClocks();
@@ -88,7 +101,7 @@ public final class ScenarioGenerator {
         && generator.choices.drawBoolean(CLOCK_PATTERN_PROBABILITY)) {
       new TargetedPatterns(generator.choices, generator.scenario).addClockPattern();
     }
-    if (generator.hasCatalog && generator.choices.drawBoolean(0.5)) {
+    if (generator.hasCatalog && generator.choices.drawBoolean(0.5) && allowsRareReconnections) {
       // At these read rates, the usual probability replaces a connection every few round trips, and
       // few reads are estimated.
       generator.scenario.reconnectProbability /= 100;
