@@ -20,7 +20,8 @@ public final class ClientRedirector {
   /** Lettuce ignores redirects for 5 s after it has reloaded its slot map. */
   private static final long MAX_DURATION_NANOS = 6_000_000_000L;
 
-  private static final long IDLE_TIMEOUT_NANOS = 1_000_000_000;
+  /** A blocking client is silent during each read, which may last for its deadline of 1 s. */
+  private static final long IDLE_TIMEOUT_NANOS = 2_000_000_000;
 
   /** The redirects that one connection may still get. Owned by its I/O thread. */
   static final class Quota {

@@ -25,10 +25,17 @@ class ClientRedirectorTest {
   }
 
   @Test
+  void waitsForClientWhoseRedirectedReadLastsForItsDeadline() {
+    redirector.startRedirects(new Address("host", 7409), 0);
+    assertThat(redirector.findRedirect(quota, 7, true, 0)).isNotNull();
+    assertThat(redirector.getRemainingNanos(1_100_000_000)).isPositive();
+  }
+
+  @Test
   void neverRedirectsConnectionThatNamedAnotherShardsKey() {
     assertThat(redirector.findRedirect(quota, 9_000, false, 0)).isNull();
     redirector.startRedirects(new Address("host", 7409), 0);
     assertThat(redirector.findRedirect(quota, 7, true, 900_000_000)).isNull();
-    assertThat(redirector.getRemainingNanos(1_000_000_000)).isZero();
+    assertThat(redirector.getRemainingNanos(2_000_000_000)).isZero();
   }
 }
