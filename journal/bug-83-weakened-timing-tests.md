@@ -13,6 +13,10 @@ A model's review of the test history found them.
 
 **Open: bulk writes do not fill a fast bottleneck.** The other case requires 90% of its capacity without reads. Single bulk writes of 4 KiB reach 106% of the rate of ordinary writes at 16 packets per millisecond, and 50% at 32, or 52% over 90 s.
 That is about their floor of 16 MB/s. The former case of 150 MB/s lies above `BulkPacer`'s cap of 80. No request fails, and this round does no speed work. `BulkRateTest.doesNotYetFillAFasterBottleneck` is the expected failure.
+Bulk writes get a third of the link's rate, and a queue cuts that rate back to about the capacity. With two thirds while there are no reads, they reached 98, 104 and 102% at 16, 32 and 64 packets per millisecond.
+That change was left out, since its effect on ordinary writes beside an import was not measured.
 
 **Open: `ReadReplicaTest`'s median under heavy loss.** With 70% loss at the read replicas, the median write must take under 90 ms. Seed 1 passed by chance: a model tester measured that 3 of 8 seeds miss it, and seed 1 took 90.3 ms after a later change.
 The limit now applies to those 8 seeds pooled, which is less strict. That the worst seed takes 90 to 92 ms is asserted as an expected failure.
+The loss at the read replicas is not the main cause: seed 1 takes 88.8 ms without it. Under this load, the far read replica asks for 51 ms instead of 44, and the coordinator adds 35 for the relay and 3 for a batch.
+Limiting a read replica's queueing allowance to 15 ms instead of 20 changed nothing, and was undone. A shorter hold would make reads wait.

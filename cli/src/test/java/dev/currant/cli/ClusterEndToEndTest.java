@@ -132,12 +132,12 @@ class ClusterEndToEndTest {
   }
 
   private void writeValue(String region, String key, String value) throws IOException {
-    assertThat(cluster.requestUntilAnswered(region, "SET " + key + " " + value)).isEqualTo("+OK");
+    assertThat(cluster.requireReply(region, "SET " + key + " " + value)).isEqualTo("+OK");
   }
 
   private void assertValueInAllRegions(String key, String expectedValue) throws IOException {
     for (String region : REGIONS) {
-      assertThat(cluster.requestUntilAnswered(region, "GET " + key))
+      assertThat(cluster.requireReply(region, "GET " + key))
           .as("region " + region)
           .isEqualTo(expectedValue);
     }

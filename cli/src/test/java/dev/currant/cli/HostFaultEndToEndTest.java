@@ -133,7 +133,7 @@ class HostFaultEndToEndTest {
     DurableFiles.deleteDirectory(dataDirectory);
     startNode(Map.of());
     waitUntilServing();
-    cluster.requestUntilAnswered("a", "SET " + directoryName + " " + VALUE);
+    cluster.requireReply("a", "SET " + directoryName + " " + VALUE);
     node.destroy();
     node.waitFor();
     Path file =
@@ -147,12 +147,9 @@ class HostFaultEndToEndTest {
             Files.exists(
                 dataDirectory.resolve(directoryName + "-1.damaged").resolve(file.getFileName())));
     waitUntilServing();
-    assertThat(cluster.requestUntilAnswered("a", "GET " + directoryName)).isEqualTo(VALUE);
+    assertThat(cluster.requireReply("a", "GET " + directoryName)).isEqualTo(VALUE);
     waitUntil(
-        () ->
-            cluster
-                .requestUntilAnswered("a", "DIGEST")
-                .equals(cluster.requestUntilAnswered("b", "DIGEST")));
+        () -> cluster.requireReply("a", "DIGEST").equals(cluster.requireReply("b", "DIGEST")));
   }
 
   @Test

@@ -103,13 +103,13 @@ class MigrationEndToEndTest {
   void forwardedBackfillReplacesOnlyEarlierBackfills() throws IOException {
     // Each shard stores one of the keys.
     for (String key : List.of("{a}forwarded", "{b}forwarded")) {
-      cluster.requestUntilAnswered("a", "CSET " + key + " first BACKFILL");
+      cluster.requireReply("a", "CSET " + key + " first BACKFILL");
       long firstVersion = client.get(key, OPTIONS).getVersion();
-      cluster.requestUntilAnswered("a", "CSET " + key + " second BACKFILL");
+      cluster.requireReply("a", "CSET " + key + " second BACKFILL");
       assertThat(client.get(key, OPTIONS).getVersion()).isGreaterThan(firstVersion);
       long deleteVersion = client.delete(key, OPTIONS).version();
       String cursor = client.fetchChangeCursor(OPTIONS);
-      cluster.requestUntilAnswered("a", "CSET " + key + " third BACKFILL");
+      cluster.requireReply("a", "CSET " + key + " third BACKFILL");
       assertThat(client.get(key, OPTIONS).getValue()).isNull();
       assertThat(readChangedKeys(cursor))
           .singleElement()
@@ -137,7 +137,7 @@ class MigrationEndToEndTest {
       assertThat(client.get(key, OPTIONS).getValueAsString()).isEqualTo("live");
       assertThat(errors).singleElement().asString().contains("above MAXVERSION");
 
-      cluster.requestUntilAnswered("a", command.formatted(key, version));
+      cluster.requireReply("a", command.formatted(key, version));
       assertThat(client.get(key, OPTIONS).getValueAsString()).isEqualTo("conditional");
     }
   }

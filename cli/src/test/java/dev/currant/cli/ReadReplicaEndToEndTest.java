@@ -25,7 +25,7 @@ class ReadReplicaEndToEndTest {
   void startCluster(@TempDir Path directory) throws IOException {
     cluster = TestCluster.createWithReadReplicaPorts(directory);
     startWithReadReplicas(0);
-    assertThat(cluster.requestUntilAnswered("a", "SET price 10")).isEqualTo("+OK");
+    assertThat(cluster.requireReply("a", "SET price 10")).isEqualTo("+OK");
     List<LocalNode> voters = cluster.attachCluster().getNodes();
     startWithReadReplicas(1);
     assertThat(cluster.attachCluster().getNodes()).isEqualTo(voters);
@@ -75,7 +75,7 @@ class ReadReplicaEndToEndTest {
         () ->
             cluster
                 .sendRequest("a", "c0-r1", "DIGEST")
-                .equals(cluster.requestUntilAnswered("a", "DIGEST")));
+                .equals(cluster.requireReply("a", "DIGEST")));
   }
 
   private void startWithReadReplicas(int count) {

@@ -16,7 +16,6 @@ import dev.currant.cluster.process.JvmProcess;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
-import dev.currant.server.io.AbandonmentDetector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +56,6 @@ class ReshardEndToEndTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> tasks = new ArrayList<>();
   private volatile boolean stopped;
-  private int resendCount;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
@@ -176,8 +174,7 @@ class ReshardEndToEndTest {
       // This process has never known the previous owner of the key.
       nodes.killNode("b0");
       startCluster();
-      assertThat(cluster.requestUntilAnswered("b", "SET " + MOVING_KEY + " value"))
-          .isEqualTo("+OK");
+      assertThat(cluster.requireReply("b", "SET " + MOVING_KEY + " value")).isEqualTo("+OK");
 
       assertThat(traffic.checkHistory().findBrokenVerdicts()).isEmpty();
     }
@@ -284,29 +281,14 @@ class ReshardEndToEndTest {
     acknowledgedVersions.put(deletedKey, client.delete(deletedKey, OPTIONS).version());
   }
 
-  /** A stall of the host refuses the writes that waited through it. Those are sent once more. */
   private void writePipeline(Jedis jedis) {
-    long startNanos = System.nanoTime();
-    List<Object> errors = sendWrites(jedis);
-    if (!errors.isEmpty()
-        && System.nanoTime() - startNanos >= AbandonmentDetector.MIN_REFUSED_WAIT_NANOS) {
-      assertThat(errors)
-          .allMatch(error -> error.toString().endsWith(AbandonmentDetector.DELAYED_WRITE_MESSAGE));
-      assertThat(++resendCount).as("stalls in one test").isLessThanOrEqualTo(2);
-      errors = sendWrites(jedis);
-    }
-    assertThat(errors).isEmpty();
-    assertThat(jedis.get(MOVING_KEY)).isEqualTo(writeCount.toString());
-  }
-
-  /** Returns the replies other than {@code OK}. */
-  private List<Object> sendWrites(Jedis jedis) {
     try (Pipeline pipeline = jedis.pipelined()) {
       for (int index = 0; index < 10; index++) {
         pipeline.set(MOVING_KEY, Integer.toString(writeCount.incrementAndGet()));
       }
-      return pipeline.syncAndReturnAll().stream().filter(reply -> !"OK".equals(reply)).toList();
+      assertThat(pipeline.syncAndReturnAll()).containsOnly("OK");
     }
+    assertThat(jedis.get(MOVING_KEY)).isEqualTo(writeCount.toString());
   }
 
   /** Continues a scan, which must return every initial row once, and returns its key count. */

@@ -63,8 +63,8 @@ class StockClientsEndToEndTest {
     // The first requests compile each node's code, which may take longer than a deadline.
     for (String region : List.of("a", "b")) {
       for (String key : createKeys("warm-up").subList(0, 4)) {
-        cluster.requestUntilAnswered(region, "SET " + key + " 1");
-        cluster.requestUntilAnswered(region, "GET " + key);
+        cluster.requireReply(region, "SET " + key + " 1");
+        cluster.requireReply(region, "GET " + key);
       }
     }
   }
@@ -169,7 +169,7 @@ class StockClientsEndToEndTest {
   @Test
   void redisCliFindsTheLargestValue() throws IOException, InterruptedException {
     requireProgram("redis-cli");
-    cluster.requestUntilAnswered("a", "SET largest " + "v".repeat(50_000));
+    cluster.requireReply("a", "SET largest " + "v".repeat(50_000));
     assertThat(runProgram(createBuilder("redis-cli", "-p", port, "--bigkeys")))
         .containsPattern("Biggest string found \\W+largest\\W+ has 50000 bytes");
   }

@@ -21,8 +21,6 @@ import java.util.stream.Stream;
 /** A one-shard cluster of real processes, driven through the command line. */
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(1);
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
 
   /** All ranges end below 16,000: on some hosts, outgoing connections take the ports above it. */
   private static final int FIRST_BASE_PORT = 10_000;
@@ -116,25 +114,11 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns the first reply that is not an error. Retries only what a starved machine causes: a
-   * missed deadline, and the refusal after a pause or a slow flush. Fails on any other error.
-   */
-  String requestUntilAnswered(String region, String request) throws IOException {
-    String[] reply = {""};
-    Polling.waitUntil(
-        () -> {
-          long startNanos = System.nanoTime();
-          reply[0] = sendRequest(region, region + "0", request);
-          boolean missedDeadline = System.nanoTime() - startNanos >= DEFAULT_DEADLINE.toNanos();
-          return !reply[0].matches(
-              missedDeadline
-                  ? "-(DEADLINE|UNKNOWN|UNAVAILABLE) .*"
-                  : "-(UNAVAILABLE|BUSY) .*(paused|flush|disk|deadline).*");
-        },
-        RETRY_TIMEOUT);
-    assertThat(reply[0]).as("reply in region %s", region).doesNotStartWith("-");
-    return reply[0];
+  /** Sends a request once to the region's first node, and fails on an error reply. */
+  String requireReply(String region, String request) throws IOException {
+    String reply = sendRequest(region, region + "0", request);
+    assertThat(reply).as("reply in region %s", region).doesNotStartWith("-");
+    return reply;
   }
 
   /** Returns the command lines that mention the cluster's directory. */

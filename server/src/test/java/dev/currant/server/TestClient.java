@@ -2,7 +2,6 @@ package dev.currant.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.currant.server.io.AbandonmentDetector;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,11 +19,9 @@ import java.util.Map;
  */
 public final class TestClient implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 30_000;
-  private static final int MAX_RESEND_COUNT = 2;
 
   private final Socket socket;
   private final InputStream input;
-  private int resendCount;
 
   public TestClient(int port) throws IOException {
     this(new Socket(InetAddress.getLoopbackAddress(), port));
@@ -53,19 +50,7 @@ public final class TestClient implements AutoCloseable {
     sendText(encodeCommand(arguments));
   }
 
-  /**
-   * Resends a write once if a stall of the host refused it, as documented, and it really waited
-   * that long.
-   */
   public Object runCommand(String... arguments) throws IOException {
-    long startNanos = System.nanoTime();
-    sendCommand(arguments);
-    Object reply = readReply();
-    if (!("-UNAVAILABLE " + AbandonmentDetector.DELAYED_WRITE_MESSAGE).equals(reply)
-        || System.nanoTime() - startNanos < AbandonmentDetector.MIN_REFUSED_WAIT_NANOS
-        || ++resendCount > MAX_RESEND_COUNT) {
-      return reply;
-    }
     sendCommand(arguments);
     return readReply();
   }

@@ -20,9 +20,6 @@ public final class AbandonmentDetector {
   /** A client that stays connected may have timed out after this wait. */
   private static final long MAX_PAUSED_WAIT_NANOS = 100_000_000;
 
-  /** The kernel measures that wait in ticks of up to 10 ms. */
-  public static final long MIN_REFUSED_WAIT_NANOS = MAX_PAUSED_WAIT_NANOS - 10_000_000;
-
   public static final String DELAYED_WRITE_MESSAGE =
       "the node was paused, and the write waited meanwhile";
 
