@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -220,14 +221,27 @@ final class CommandsTest {
               "DEADLINE",
               "30000"));
     }
-    client.sendText(
-        commands
-            .append(encodeCommand("CSET", key, "bulk", "BULK", "DEADLINE", "30000"))
-            .append(encodeCommand("CSET", cluster.findKey("ordinary", 0), "other key"))
-            .append(encodeCommand("CSET", key, "same key")));
+    // The last large write becomes complete only while the replica is paused, so it is still
+    // queued.
+    int splitIndex = commands.length() - 1;
+    commands
+        .append(encodeCommand("CSET", key, "bulk", "BULK", "DEADLINE", "30000"))
+        .append(encodeCommand("CSET", cluster.findKey("ordinary", 0), "other key"))
+        .append(encodeCommand("CSET", key, "same key"))
+        .append(encodeCommand("TAG", "1", "ECHO", "executed"));
+    client.sendText(commands.substring(0, splitIndex));
+    List<Object> replies = client.readReplies(9);
+    CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
+    cluster.getNode("a0").getSupervisor().getReplicaThread().execute(pauseEnd::join);
+    try {
+      client.sendText(commands.substring(splitIndex));
+      assertThat(client.readReply()).isEqualTo(List.of("1", "executed"));
+    } finally {
+      pauseEnd.complete(null);
+    }
+    replies.addAll(client.readReplies(4));
 
-    List<String> versions =
-        client.readReplies(13).stream().map(reply -> (String) castList(reply).get(0)).toList();
+    List<String> versions = replies.stream().map(reply -> (String) castList(reply).get(0)).toList();
     assertThat(versions.subList(0, 11)).isSorted();
     assertThat(versions.get(11)).isLessThan(versions.get(10));
     assertThat(client.getList("CGET", key)).startsWith("same key", versions.get(12));
