@@ -42,7 +42,7 @@ The write still wins in these cases:
 - Its client gives up without closing, and the write waits for under 100 ms. The limit is 300 ms if it is tagged or the client keeps sending, since the kernel times only the last segment.
 - With TLS, the timeout and the close both fall in a pause of under 55 ms, which the thread cannot tell from idleness.
 - The network delays both the write and the close.
-- The node has already passed it to a replica, which then has until its deadline.
+- It [waits in a queue](bug-241-queued-write-outlives-its-client.md), and is stamped before the news of the close gets there.
 
 The general case has no fix. Take two runs: in one, `SET k 1` is delayed in the network while its client writes 2 elsewhere; in the other, it is sent after that write was acknowledged.
 Every node receives the same bytes at the same times. The second run requires that 1 wins, so it wins in the first. Only the client knows the difference, and `BEFORE` is how it says so.

@@ -36,5 +36,8 @@ public final class ErrorDetails {
    */
   public static final String EXPIRED_IN_SOCKET = "the deadline passed before the request was read";
 
+  public static final String ABANDONED_WRITE =
+      "the client closed the connection while the write waited";
+
   private ErrorDetails() {}
 }

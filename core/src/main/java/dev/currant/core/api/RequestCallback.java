@@ -7,4 +7,9 @@ public interface RequestCallback<T> {
   void onSuccess(T result);
 
   void onFailure(ErrorCode code, String message);
+
+  /** Returns whether the sender has given a write up, which then gets no version. Thread-safe. */
+  default boolean isAbandoned() {
+    return false;
+  }
 }

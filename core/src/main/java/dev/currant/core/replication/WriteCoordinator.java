@@ -330,6 +330,10 @@ public final class WriteCoordinator {
   }
 
   private void stampWrite(WriteRequest write, long floor, long nowNanos) {
+    if (write.isAbandoned()) {
+      write.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.ABANDONED_WRITE);
+      return;
+    }
     commitWait.refuseMovedWrites();
     long stamp = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
     Payload payload = write.createPayload(stamp);

@@ -128,6 +128,10 @@ final class WriteRequest {
     return callback == null;
   }
 
+  boolean isAbandoned() {
+    return callback != null && callback.isAbandoned();
+  }
+
   void refuseIfQueued() {
     if (queued) {
       content = null;

@@ -216,6 +216,10 @@ public final class CommandExecutor {
   private @Nullable PendingReply runKeylessCommand(ClientSession session, CommandType type) {
     switch (type) {
       case TAG -> throw new CommandException("TAG cannot be nested");
+      case CANCELWRITE -> {
+        session.keyOrder.cancelWrite(arguments.parseInteger(1, "WRITEID", 1, Long.MAX_VALUE));
+        writer.writeStatus("OK");
+      }
       case PING -> nodeCommands.executePing();
       case HEALTH -> {
         session.connection.recordHealthProbe();

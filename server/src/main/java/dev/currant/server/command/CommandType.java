@@ -30,6 +30,7 @@ enum CommandType {
   /** Reports its first key only, like {@link #CMGET}. */
   CMSET(-4, Access.WRITE, 2, 2, 1),
   CMDEL(-3, Access.WRITE, 2, 2, 1),
+  CANCELWRITE(2, Role.READ_WRITE),
   TAG(-3),
   PING(-1),
   HEALTH(-1),

@@ -27,6 +27,7 @@ final class OptionParser {
     ORIGINCLOCK,
     AFTER,
     BEFORE,
+    WRITEID,
     MAXVERSION,
     MAXVALUE,
     LOCAL,
@@ -142,6 +143,8 @@ final class OptionParser {
       case BEFORE ->
           settings.options.beforeClock =
               Math.min(settings.options.beforeClock, parseNanos(index + 1, option));
+      case WRITEID ->
+          settings.writeId = arguments.parseInteger(index + 1, "WRITEID", 1, Long.MAX_VALUE);
       case MAXVERSION -> {
         settings.options.maxReplacedVersion = parseNanos(index + 1, option);
         // The connection's later writes of the key wait for a bulk write's outcome.

@@ -5,6 +5,7 @@ import dev.currant.protocol.WriteFence;
 import dev.currant.server.resp.Reply;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,11 @@ public final class ForwardedRequest {
 
   /** For an ordered write: the hash of its key. */
   public long keyHash;
+
+  /** For a write that its client can give up: whether it has. Thread-safe. */
+  public @Nullable BooleanSupplier abandonmentCheck;
+
+  boolean cancellationSent;
 
   /** Whether an ordered write is followed by another of its key, and so cannot be sent again. */
   boolean hasSuccessor;
@@ -78,6 +84,10 @@ public final class ForwardedRequest {
     this.page = kind == Kind.PAGE;
     this.deadlineNanos = deadlineNanos;
     this.callback = callback;
+  }
+
+  boolean isAbandoned() {
+    return abandonmentCheck != null && abandonmentCheck.getAsBoolean();
   }
 
   /** Returns the {@code UNAVAILABLE} error that calls for another replica, or null. */

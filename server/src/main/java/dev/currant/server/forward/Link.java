@@ -34,6 +34,7 @@ final class Link {
   }
 
   private static final long PROBE_ID = 0;
+  private static final long IGNORED_REPLY_ID = Long.MAX_VALUE;
   private static final int MAX_UNSENT_BYTES = 16 << 20;
   private static final int ADDED_ARGUMENT_COUNT = 7;
   private static final int FENCE_ARGUMENT_COUNT = 4;
@@ -121,8 +122,13 @@ final class Link {
     int addedCount = ADDED_ARGUMENT_COUNT + (request.write ? FENCE_ARGUMENT_COUNT : 0);
     boolean needsQuorum = request.monotonic && !isRegionVoter();
     addedCount += (request.monotonic ? 1 : 0) + (needsQuorum ? 1 : 0);
+    addedCount += request.abandonmentCheck == null ? 0 : 2;
     beginCommand(request.argumentCount + addedCount, request.id);
     writer.writeRaw(request.encodedArguments);
+    if (request.abandonmentCheck != null) {
+      writer.writeBulk("WRITEID");
+      writer.writeBulkNumber(request.id);
+    }
     if (request.monotonic) {
       writer.writeBulk("MONOTONIC");
     }
@@ -147,6 +153,12 @@ final class Link {
       writer.writeBulk("BEFORE");
       writer.writeBulkNumber(request.beforeClock);
     }
+  }
+
+  void sendCancellation(ForwardedRequest write) {
+    beginCommand(4, IGNORED_REPLY_ID);
+    writer.writeBulk("CANCELWRITE");
+    writer.writeBulkNumber(write.id);
   }
 
   private void sendProbe() {

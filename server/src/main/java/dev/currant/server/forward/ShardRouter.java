@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardRouter implements Link.Listener {
   private static final long TICK_MILLIS = 1;
 
+  /** The interval between searches for abandoned writes grows with the requests to search. */
+  private static final long SEARCH_INTERVAL_NANOS_PER_REQUEST = 1000;
+
   /** Below the age from which {@link WriteFence} shortens the time of an attempt. */
   private static final long MAX_PROBE_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -59,6 +62,7 @@ final class ShardRouter implements Link.Listener {
   private boolean hasReadReplicas;
   private long lastRequestId;
   private boolean tickScheduled;
+  private long lastSearchNanos = System.nanoTime();
   private long lastProbeReplyNanos = System.nanoTime();
 
   ShardRouter(
@@ -212,9 +216,25 @@ final class ShardRouter implements Link.Listener {
     if (updateHealth(nowNanos)) {
       routeAllRequests(nowNanos);
     }
+    cancelAbandonedWrites(nowNanos);
     tickScheduled = !tickScheduled || !requests.isEmpty();
     if (tickScheduled) {
       var _ = eventLoop.schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void cancelAbandonedWrites(long nowNanos) {
+    if (nowNanos - lastSearchNanos < requests.size() * SEARCH_INTERVAL_NANOS_PER_REQUEST) {
+      return;
+    }
+    lastSearchNanos = nowNanos;
+    for (ForwardedRequest request : requests.values()) {
+      if (!request.cancellationSent && request.isAbandoned()) {
+        request.cancellationSent = true;
+        links.stream()
+            .filter(link -> (request.awaitedLinks & link.bit) != 0)
+            .forEach(link -> link.sendCancellation(request));
+      }
     }
   }
 
@@ -302,6 +322,11 @@ final class ShardRouter implements Link.Listener {
   }
 
   private void sendRequest(ForwardedRequest request, Link link, long nowNanos) {
+    if (request.isAbandoned()) {
+      completeRequest(
+          request, Reply.createError(ErrorCode.UNAVAILABLE, ErrorDetails.ABANDONED_WRITE));
+      return;
+    }
     if (link.isBacklogged()) {
       failRequest(request, ErrorCode.BUSY, "the connection to " + link.nodeId + " is backlogged");
       return;

@@ -38,7 +38,7 @@ public final class AbandonmentDetector {
   private boolean awaitsFirstReply;
   private boolean encrypted;
   private boolean inputEnded;
-  private boolean abandoned;
+  private volatile boolean abandoned;
 
   AbandonmentDetector(Channel channel) {
     this.channel = channel;
@@ -79,6 +79,11 @@ public final class AbandonmentDetector {
       lastCheckNanos = nowNanos;
       checkSocket();
     }
+    return wasAbandoned();
+  }
+
+  /** As {@link #isAbandoned}, from the events that the I/O thread has handled. Thread-safe. */
+  public boolean wasAbandoned() {
     return abandoned || !channel.isActive();
   }
 

@@ -127,6 +127,11 @@ public final class BatchWriteRequest extends KeyRequest {
     }
 
     @Override
+    public boolean isAbandoned() {
+      return wasAbandoned();
+    }
+
+    @Override
     public void onSuccess(Long batchVersion) {
       dispatcher.executeTask(
           () -> {

@@ -7,6 +7,7 @@ import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
@@ -329,12 +330,9 @@ public final class Dispatcher {
       operation.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
       return true;
     }
-    if (operation.write
-        && operation.request.settings.options.beforeClock == WriteFence.NO_BEFORE_CLOCK
-        && operation.request.abandonmentDetector.isAbandoned(nowNanos)) {
+    if (operation.write && operation.request.isAbandoned(nowNanos)) {
       operation.completeOperation(
-          Outcome.createFailure(
-              ErrorCode.UNAVAILABLE, "the client closed the connection while the write waited"));
+          Outcome.createFailure(ErrorCode.UNAVAILABLE, ErrorDetails.ABANDONED_WRITE));
       return true;
     }
     if (operation.deadlineNanos - nowNanos <= 0) {
@@ -492,6 +490,11 @@ public final class Dispatcher {
     LocalWrite(Operation operation, LocalReplicaView replica) {
       this.operation = operation;
       this.replica = replica;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return operation.request.wasAbandoned();
     }
 
     @Override

@@ -19,6 +19,9 @@ public final class KeyOrder {
   private Map<ByteBuffer, KeyLane> lanes = new HashMap<>();
   private boolean hasForeignSlot;
 
+  /** The connection's unfinished requests that have a {@code WRITEID}. */
+  final Map<Long, KeyRequest> requestsByWriteId = new HashMap<>();
+
   public KeyOrder(Dispatcher dispatcher, AbandonmentDetector abandonmentDetector) {
     this.abandonmentDetector = abandonmentDetector;
     this.dispatcher = dispatcher;
@@ -36,6 +39,14 @@ public final class KeyOrder {
 
   public void observeSlot(int slot) {
     hasForeignSlot = hasForeignSlot || !dispatcher.ownsSlot(slot);
+  }
+
+  /** Keeps that write from getting a version, unless it has one. */
+  public void cancelWrite(long writeId) {
+    KeyRequest request = requestsByWriteId.get(writeId);
+    if (request != null) {
+      request.cancelled = true;
+    }
   }
 
   void addOperation(Operation operation) {

@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.WriteFence;
 import dev.currant.server.io.AbandonmentDetector;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.ReplyQueue;
@@ -8,6 +9,7 @@ import dev.currant.server.metrics.RequestSample;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A command that waits for operations on keys. Owned by the connection's I/O thread. */
@@ -15,12 +17,14 @@ abstract class KeyRequest extends PendingReply {
   private static final int OVERHEAD_BYTES = 256;
 
   final RequestSettings settings;
-  final AbandonmentDetector abandonmentDetector;
+  private final AbandonmentDetector abandonmentDetector;
   final List<Operation> operations = new ArrayList<>(1);
 
   private final Dispatcher dispatcher;
   private final @Nullable KeyOrder connectionOrder;
+  private final Map<Long, KeyRequest> requestsByWriteId;
   private int unfinishedCount;
+  volatile boolean cancelled;
 
   KeyRequest(ReplyQueue queue, Dispatcher dispatcher, KeyOrder order, RequestSettings settings) {
     super(queue);
@@ -28,6 +32,27 @@ abstract class KeyRequest extends PendingReply {
     this.settings = settings.copySettings();
     this.abandonmentDetector = order.abandonmentDetector;
     this.connectionOrder = settings.tagged ? null : order;
+    this.requestsByWriteId = order.requestsByWriteId;
+  }
+
+  /** Returns whether {@link #wasAbandoned} can become true. */
+  final boolean canBeAbandoned() {
+    return !hasBeforeClock() || settings.writeId != RequestSettings.NO_WRITE_ID;
+  }
+
+  /** Returns whether the client may have written the keys again elsewhere. Thread-safe. */
+  final boolean wasAbandoned() {
+    return cancelled || (!hasBeforeClock() && abandonmentDetector.wasAbandoned());
+  }
+
+  /** As {@link #wasAbandoned}, but also asks the kernel. */
+  final boolean isAbandoned(long nowNanos) {
+    return cancelled || (!hasBeforeClock() && abandonmentDetector.isAbandoned(nowNanos));
+  }
+
+  /** With {@code BEFORE}, the client itself orders its later writes after this one. */
+  private boolean hasBeforeClock() {
+    return settings.options.beforeClock != WriteFence.NO_BEFORE_CLOCK;
   }
 
   /** Returns true if all operations are writes whose versions the reply does not show. */
@@ -53,6 +78,7 @@ abstract class KeyRequest extends PendingReply {
 
   final void finishOperation() {
     if (--unfinishedCount == 0) {
+      requestsByWriteId.remove(settings.writeId, this);
       RequestSample sample = getSample();
       if (sample != null) {
         recordSample(sample);
@@ -104,6 +130,9 @@ abstract class KeyRequest extends PendingReply {
   @Override
   protected final void startRequest() {
     unfinishedCount = operations.size();
+    if (settings.writeId != RequestSettings.NO_WRITE_ID) {
+      requestsByWriteId.put(settings.writeId, this);
+    }
     startOperations();
   }
 

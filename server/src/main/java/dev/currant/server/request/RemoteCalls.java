@@ -110,7 +110,7 @@ final class RemoteCalls {
         shardIndex,
         settings,
         selectKind(operation),
-        operation.write ? KeyHash.hashKey(operation.key) : 0,
+        operation.write ? operation : null,
         operation.deadlineNanos,
         reply -> callback.accept(parseOutcome(operation, reply)));
   }
@@ -223,14 +223,14 @@ final class RemoteCalls {
       Kind kind,
       long deadlineNanos,
       Consumer<Reply> callback) {
-    sendCommand(shardIndex, settings, kind, /* keyHash= */ 0, deadlineNanos, callback);
+    sendCommand(shardIndex, settings, kind, /* write= */ null, deadlineNanos, callback);
   }
 
   private void sendCommand(
       int shardIndex,
       RequestSettings settings,
       Kind kind,
-      long keyHash,
+      @Nullable Operation write,
       long deadlineNanos,
       Consumer<Reply> callback) {
     int epoch = slotMaps.get().getHighestEpoch(shardIndex);
@@ -256,7 +256,11 @@ final class RemoteCalls {
             deadlineNanos,
             reply -> ioExecutor.execute(() -> deliverReply(reply, callback)));
     request.monotonic = settings.monotonic && (kind == Kind.READ || kind == Kind.PAGE);
-    request.keyHash = keyHash;
+    if (write != null) {
+      request.keyHash = KeyHash.hashKey(write.key);
+      request.abandonmentCheck =
+          write.request.canBeAbandoned() ? write.request::wasAbandoned : null;
+    }
     unansweredCount++;
     forwarder.forwardRequest(shardIndex, request);
     writer.clearBytes();

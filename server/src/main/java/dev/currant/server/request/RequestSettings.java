@@ -13,6 +13,7 @@ import dev.currant.server.resp.Confidence;
  */
 public final class RequestSettings {
   public static final long NO_ORIGIN_CLOCK = 0;
+  static final long NO_WRITE_ID = 0;
 
   private static final int DEFAULT_BILLIONTHS = 999_000_000;
   private static final double DEFAULT_CONFIDENCE = Confidence.convertToDouble(DEFAULT_BILLIONTHS);
@@ -55,6 +56,9 @@ public final class RequestSettings {
   /** Identifies that clock, or is {@link #NO_ORIGIN_CLOCK}. */
   public long originClockId;
 
+  /** Names a forwarded write for {@code CANCELWRITE}, or is {@link #NO_WRITE_ID}. */
+  public long writeId;
+
   public long arrivalNanos;
 
   /** The I/O thread's stall count before the command can have been sent. */
@@ -79,6 +83,7 @@ public final class RequestSettings {
     explicitToken = false;
     explicitDeadline = false;
     originClockId = NO_ORIGIN_CLOCK;
+    writeId = NO_WRITE_ID;
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
     options.awaitsOwnWrites = false;
@@ -103,6 +108,7 @@ public final class RequestSettings {
     explicitToken = source.explicitToken;
     explicitDeadline = source.explicitDeadline;
     originClockId = source.originClockId;
+    writeId = source.writeId;
     originClockNanos = source.originClockNanos;
     options.confidence = source.options.confidence;
     options.quorum = source.options.quorum;
@@ -138,6 +144,7 @@ public final class RequestSettings {
     copy.explicitDeadline = explicitDeadline;
     copy.originClockId = originClockId;
     copy.originClockNanos = originClockNanos;
+    copy.writeId = writeId;
     copy.arrivalNanos = arrivalNanos;
     copy.stallCount = stallCount;
     return copy;
