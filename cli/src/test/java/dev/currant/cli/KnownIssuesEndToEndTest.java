@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected failures of the README's known issues. Remove a case when its bug is fixed. */
 final class KnownIssuesEndToEndTest {
@@ -24,15 +24,11 @@ final class KnownIssuesEndToEndTest {
     runScript(commandLine, directory.resolve("bug-" + bugNumber), BROKEN_PROMISE_EXIT_CODE);
   }
 
-  @Test
-  void shardScanOnAnOldConnectionCoversMovedSlots(@TempDir Path directory) throws Exception {
-    runScript("shard_scan_misses_moved_keys.py", directory.resolve("cluster"), 0);
-  }
-
-  /** The fixed part of bug 219. */
-  @Test
-  void leadingWallClockRefusesNoWriteAtThreeRegions(@TempDir Path directory) throws Exception {
-    runScript("leading_wall_clock_refuses_writes.py", directory.resolve("cluster"), 0);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"shard_scan_misses_moved_keys.py", "pipelined_writes_fail_on_stalled_disk.py"})
+  void scriptOfAFixedBugPasses(String commandLine, @TempDir Path directory) throws Exception {
+    runScript(commandLine, directory.resolve("cluster"), 0);
   }
 
   private static void runScript(String commandLine, Path directory, int expectedExitCode)

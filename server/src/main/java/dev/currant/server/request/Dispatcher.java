@@ -59,6 +59,9 @@ public final class Dispatcher {
   private boolean serving;
   private long lastSequence;
 
+  /** Meanwhile no writes of one key overlap, since those could not go to another replica. */
+  private boolean replicaRefusesWrites;
+
   public Dispatcher(
       NodeConfig config,
       IoThread thread,
@@ -242,7 +245,8 @@ public final class Dispatcher {
 
   /** Returns true if a write that starts now is stamped after {@code operation}. */
   boolean isCoordinating(Operation operation) {
-    return !operation.request.settings.options.bulk
+    return !replicaRefusesWrites
+        && !operation.request.settings.options.bulk
         && operation.coordinator != null
         && operation.coordinator.equals(getServingView());
   }
@@ -502,6 +506,8 @@ public final class Dispatcher {
       executeTask(
           () -> {
             handoffQueue.recordOutcome(operation, /* mayHaveVersion= */ true);
+            replicaRefusesWrites =
+                replicaRefusesWrites && replica.instance().replica().isDiskSlow();
             mergeSessionClock(operation.request.settings.token, replica);
             operation.completeOperation(Outcome.createWrite(version));
           });
@@ -513,6 +519,8 @@ public final class Dispatcher {
       executeTask(
           () -> {
             handoffQueue.recordOutcome(operation, code == ErrorCode.UNKNOWN);
+            replicaRefusesWrites |=
+                code == ErrorCode.UNAVAILABLE && replica.instance().replica().isDiskSlow();
             handleLocalFailure(operation, code, message);
           });
     }
