@@ -65,12 +65,20 @@ class SplitBatchSessionTest {
             .beginAttempt(new SlotMove(1, 0, 1, movedSlots), 1)
             .proposeOutcome(0, HANDOFF_CLOCK)
             .releaseSlots();
-    SlotCopies copies = new SlotCopies(SlotManifest.EMPTY, (_, _) -> {}, Runnable::run);
+    SlotCopies copies = new SlotCopies(SlotManifest.EMPTY, new NoOpStore(), Runnable::run);
     copies.installControlRow(Entry.createControl(released.encodeValue(), HANDOFF_CLOCK + 8));
     return new ReplicaParts(
         TestReplicas.createConfig(),
         TestReplicas.createEnvironment(null),
         TestReplicas.EMPTY_STATE,
         new MoveEnvironment(0, allSlots, copies, null));
+  }
+
+  private static final class NoOpStore implements SlotCopies.Store {
+    @Override
+    public void writeManifest(SlotManifest manifest, BitSet deletedSlots) {}
+
+    @Override
+    public void installRow(Entry row) {}
   }
 }

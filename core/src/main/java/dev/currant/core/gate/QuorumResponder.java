@@ -39,6 +39,10 @@ public final class QuorumResponder {
     if (!local.isVoting()) {
       return;
     }
+    int slot = Slots.computeSlot(key);
+    if (local.slots.copies.defersRows(slot)) {
+      return;
+    }
     // Pending entries are read first: one that becomes visible meanwhile is then in the row.
     InFlightEntry highest = table.findHighestPending(key, Times.DISTANT_FUTURE, Long.MAX_VALUE);
     EntryRecord pending =
@@ -54,7 +58,7 @@ public final class QuorumResponder {
             record = record.dropPayload();
           }
           // A peer that has missed a move of the slot must first learn of it from the streams.
-          boolean knowsOwner = request.slotEpoch() >= local.slots.getEpoch(Slots.computeSlot(key));
+          boolean knowsOwner = request.slotEpoch() >= local.slots.getEpoch(slot);
           // The id means nothing to a later incarnation of the peer.
           if (peers.getPeer(peer.index).equals(peer) && knowsOwner) {
             record.encodeTo(

@@ -1,21 +1,24 @@
 package dev.currant.core.move;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Payload;
 import dev.currant.protocol.Slots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a disk's {@link SlotManifest} consistent with its rows. A slot's epoch advances at once, on
- * the thread that installs rows, and the earlier rows are deleted before any new one arrives. A
- * copy counts as complete only once that is durable. Thread-safe.
+ * the thread that installs rows, and the earlier rows are deleted before any new one is installed.
+ * A copy counts as complete only once that is durable. Thread-safe.
  */
 public final class SlotCopies {
   /** The disk. It reports its own failures to the node. */
@@ -25,6 +28,9 @@ public final class SlotCopies {
      * deletedSlots} and stores {@code manifest}.
      */
     void writeManifest(SlotManifest manifest, BitSet deletedSlots) throws IOException;
+
+    /** Makes a committed row visible. Called on any thread; never waits for the disk. */
+    void installRow(Entry row);
   }
 
   /** Adds rows to the disk, durably. */
@@ -42,6 +48,7 @@ public final class SlotCopies {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotCopies.class);
+  private static final long MAX_DEFERRED_BYTES = 16 << 20;
 
   private final Store store;
   private final Executor diskExecutor;
@@ -53,6 +60,12 @@ public final class SlotCopies {
   private final List<ImportListener> importListeners = new CopyOnWriteArrayList<>();
   private volatile SlotManifest manifest;
   private volatile boolean unwritten;
+
+  /** The owned slots among {@link #undeletedSlots}. Each set is immutable. */
+  private volatile BitSet deferredSlots = new BitSet();
+
+  private final List<Entry> deferredRows = new ArrayList<>();
+  private final AtomicLong deferredBytes = new AtomicLong();
 
   /** {@code diskExecutor} runs the tasks that wait for {@code store}. */
   public SlotCopies(SlotManifest storedManifest, Store store, Executor diskExecutor) {
@@ -67,10 +80,11 @@ public final class SlotCopies {
 
   /**
    * Installs a committed control row, and returns whether it raised its register. Waits for the
-   * disk only on a member whose copy is incomplete when the slots open.
+   * disk only if a forced recovery gave up the rows of a slot, which is then readable at once.
+   * Every later row needs {@link #deferRows} or {@link #awaitDeletion}.
    */
   public boolean installControlRow(Entry row) {
-    BitSet ownedUndeletedSlots = new BitSet();
+    BitSet readableUndeletedSlots = new BitSet();
     synchronized (this) {
       SlotManifest next = manifest.addControlRow(row);
       if (next == null) {
@@ -78,11 +92,14 @@ public final class SlotCopies {
       }
       adoptManifest(next);
       if (next.state != null) {
-        ownedUndeletedSlots = next.state.selectOwnedSlots();
+        BitSet ownedUndeletedSlots = next.state.selectOwnedSlots();
         ownedUndeletedSlots.and(undeletedSlots);
+        deferredSlots = ownedUndeletedSlots;
+        readableUndeletedSlots.or(ownedUndeletedSlots);
+        readableUndeletedSlots.andNot(next.selectIncompleteSlots(next.state.ownership()));
       }
     }
-    if (!ownedUndeletedSlots.isEmpty()) {
+    if (!readableUndeletedSlots.isEmpty()) {
       try {
         flushManifest();
       } catch (IOException exception) {
@@ -90,6 +107,44 @@ public final class SlotCopies {
       }
     }
     return true;
+  }
+
+  /** Returns whether the store may lack committed rows of {@code slot} that are deferred. */
+  public boolean defersRows(int slot) {
+    return deferredSlots.get(slot);
+  }
+
+  public boolean defersRows(Payload payload) {
+    return payload.hasRowIn(deferredSlots);
+  }
+
+  /**
+   * Keeps those committed {@code rows} that a pending deletion would erase, and installs them after
+   * it. Returns the others, which the caller must install.
+   */
+  public synchronized List<Entry> deferRows(List<Entry> rows) {
+    List<Entry> otherRows = new ArrayList<>();
+    for (Entry row : rows) {
+      if (defersRows(row)) {
+        deferredRows.add(row);
+        deferredBytes.addAndGet(row.getSizeBytes());
+      } else {
+        otherRows.add(row);
+      }
+    }
+    return otherRows;
+  }
+
+  /** Returns true while too many rows are deferred to accept more. */
+  public boolean isBacklogged() {
+    return deferredBytes.get() > MAX_DEFERRED_BYTES;
+  }
+
+  /** Returns once rows can be installed without {@link #deferRows}. */
+  public void awaitDeletion() throws IOException {
+    if (!deferredSlots.isEmpty()) {
+      flushManifest();
+    }
   }
 
   /**
@@ -204,6 +259,7 @@ public final class SlotCopies {
     manifest = next;
     if (!clearedSlots.isEmpty()) {
       undeletedSlots.or(clearedSlots);
+      removeDeferredRows(clearedSlots);
       completeCopiesAsync(SlotManifest.EMPTY, new BitSet(), () -> {});
     }
   }
@@ -220,9 +276,27 @@ public final class SlotCopies {
       synchronized (this) {
         undeletedSlots.andNot(slots);
         undeletedSlots.or(manifest.selectClearedSlots(current));
+        installDeferredRows();
         unwritten = !manifest.equals(current);
         manifest = change.apply(manifest);
       }
     }
+  }
+
+  /** Precedes the reset of {@link #unwritten}, after which a checkpoint relies on these rows. */
+  private void installDeferredRows() {
+    BitSet deletedSlots = (BitSet) deferredSlots.clone();
+    deletedSlots.andNot(undeletedSlots);
+    removeDeferredRows(deletedSlots).forEach(store::installRow);
+    BitSet remainingSlots = (BitSet) deferredSlots.clone();
+    remainingSlots.and(undeletedSlots);
+    deferredSlots = remainingSlots;
+  }
+
+  private List<Entry> removeDeferredRows(BitSet slots) {
+    List<Entry> rows = deferredRows.stream().filter(row -> row.hasRowIn(slots)).toList();
+    deferredRows.removeIf(row -> row.hasRowIn(slots));
+    deferredBytes.addAndGet(-rows.stream().mapToLong(Entry::getSizeBytes).sum());
+    return rows;
   }
 }

@@ -87,6 +87,7 @@ public final class GroupCommit {
   /** Returns whether the disk is so far behind that no more entries should be accepted. */
   public boolean isBacklogged() {
     return queuedBytes + withheldBytes > MAX_QUEUED_BYTES
+        || local.slots.copies.isBacklogged()
         || local.environment.rowStore().isBacklogged();
   }
 

@@ -34,10 +34,21 @@ final class RowInstaller {
       }
     } else {
       local.recentInstalls.recordInstallation(payload, local.getNowNanos());
-      local.environment.rowStore().installRows(payload, historyUpdater);
+      installOrDeferRows(payload);
       local.leases.recordInstallation(payload);
       local.installHistory.recordInstallation(payload.getVersion());
       local.purgeBound.observeVersion(payload.getVersion());
+    }
+  }
+
+  private void installOrDeferRows(Payload payload) {
+    RowStore rowStore = local.environment.rowStore();
+    if (local.slots.copies.defersRows(payload)) {
+      for (Entry row : local.slots.copies.deferRows(payload.getEntries())) {
+        rowStore.installRow(row, historyUpdater);
+      }
+    } else {
+      rowStore.installRows(payload, historyUpdater);
     }
   }
 

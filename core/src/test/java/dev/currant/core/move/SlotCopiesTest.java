@@ -9,7 +9,10 @@ import dev.currant.protocol.Versions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The disk of a shard whose only slot moves away and back. */
@@ -20,12 +23,13 @@ class SlotCopiesTest {
   private final BitSet slots = new BitSet();
   private final ArrayDeque<Runnable> diskTasks = new ArrayDeque<>();
   private final SlotCopies copies =
-      new SlotCopies(SlotManifest.EMPTY, this::writeManifest, diskTasks::add);
+      new SlotCopies(SlotManifest.EMPTY, new RecordingStore(), diskTasks::add);
   private final SlotMove returnMove = new SlotMove(2, 1, 0, slots);
   private final MoveState released;
   private final MoveState reopened;
   private SlotManifest storedManifest = SlotManifest.EMPTY;
   private int deletionCount;
+  private final List<Entry> installedRows = new ArrayList<>();
 
   SlotCopiesTest() {
     slots.set(Slots.computeSlot(KEY));
@@ -34,8 +38,18 @@ class SlotCopiesTest {
   }
 
   @Test
-  void memberThatMissedBothMovesDeletesItsRowsBeforeAnyNewOne() {
+  void memberThatMissedBothMovesDeletesItsRowsBeforeAnyNewOne() throws IOException {
+    Entry newRow = new Entry(KEY, KEY, RETURN_CLOCK + 8);
     installState(reopened);
+    assertThat(deletionCount).as("deletions on the installing thread").isZero();
+    assertThat(copies.deferRows(List.of(newRow))).isEmpty();
+    assertThat(installedRows).isEmpty();
+
+    copies.flushManifest();
+
+    assertThat(installedRows).containsExactly(newRow);
+    assertThat(copies.deferRows(List.of(newRow))).containsExactly(newRow);
+    diskTasks.forEach(Runnable::run);
     assertThat(deletionCount).isEqualTo(1);
     assertThat(storedManifest.hasSlotsInTransit()).isTrue();
     assertThat(storedManifest.isObsolete(new Entry(KEY, KEY, RETURN_CLOCK))).isTrue();
@@ -46,6 +60,7 @@ class SlotCopiesTest {
   void incompleteCopyIsDeletedAtTheOpening() throws IOException {
     copyRows(CopyMark.INCOMPLETE);
     installState(reopened);
+    copies.awaitDeletion();
     assertThat(deletionCount).isEqualTo(2);
     assertThatIOException()
         .isThrownBy(
@@ -78,6 +93,7 @@ class SlotCopiesTest {
     assertThat(deletionCount).isEqualTo(1);
 
     installState(readable.openSlots(RETURN_CLOCK).beginAttempt(new SlotMove(3, 0, 1, slots), 1));
+    copies.awaitDeletion();
 
     assertThat(deletionCount).isEqualTo(2);
   }
@@ -101,6 +117,20 @@ class SlotCopiesTest {
     assertThat(deletionCount).isEqualTo(2);
   }
 
+  @Test
+  void releaseDropsTheDeferredRowsAndEndsTheirBacklog() {
+    installState(reopened);
+    Entry row = new Entry(KEY, new byte[1 << 20], RETURN_CLOCK + 8);
+    assertThat(copies.deferRows(Collections.nCopies(17, row))).isEmpty();
+    assertThat(copies.isBacklogged()).isTrue();
+
+    installState(commitMove(new SlotMove(3, 0, 1, slots), RETURN_CLOCK + 1_000).releaseSlots());
+    diskTasks.forEach(Runnable::run);
+
+    assertThat(installedRows).isEmpty();
+    assertThat(copies.isBacklogged()).isFalse();
+  }
+
   private MoveState commitMove(SlotMove move, long handoffClock) {
     return MoveState.createInitial(slots)
         .beginAttempt(move, 1)
@@ -122,8 +152,17 @@ class SlotCopiesTest {
         .isTrue();
   }
 
-  private void writeManifest(SlotManifest manifest, BitSet deletedSlots) {
-    storedManifest = SlotManifest.decodeFrom(ByteBuffer.wrap(manifest.encodeManifest()));
-    deletionCount += deletedSlots.isEmpty() ? 0 : 1;
+  private final class RecordingStore implements SlotCopies.Store {
+    @Override
+    public void installRow(Entry row) {
+      installedRows.add(row);
+    }
+
+    @Override
+    public void writeManifest(SlotManifest manifest, BitSet deletedSlots) {
+      storedManifest = SlotManifest.decodeFrom(ByteBuffer.wrap(manifest.encodeManifest()));
+      deletionCount += deletedSlots.isEmpty() ? 0 : 1;
+      installedRows.removeIf(row -> row.hasRowIn(deletedSlots));
+    }
   }
 }

@@ -5,17 +5,21 @@ import dev.currant.core.move.SlotManifest;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.ReplicaLog;
+import dev.currant.protocol.Slots;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One process's open data directory: the write-ahead log and the row store above a disk. */
-public final class SimulatedStorage implements ReplicaLog {
+public final class SimulatedStorage implements ReplicaLog, SlotCopies.Store {
   private final SimulationContext context;
   private final ProcessScheduler scheduler;
   private final StorageProfile profile;
@@ -46,16 +50,39 @@ public final class SimulatedStorage implements ReplicaLog {
     this.disk = disk;
     this.committedDeletes = committedDeletes;
     this.ioThread = scheduler.createThread(0, () -> {});
-    this.slotCopies = new SlotCopies(disk.getManifest(), this::writeManifest, this::executeOnDisk);
+    this.slotCopies = new SlotCopies(disk.getManifest(), this, this::executeOnDisk);
     this.rowStore =
         new SimulatedRowStore(context, scheduler, ioThread, profile, conditions, disk, slotCopies);
     disk.getControlRows().forEach(slotCopies::installControlRow);
+    var _ = slotCopies.deferRows(listReplayableRows());
+    try {
+      slotCopies.awaitDeletion();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
-  private void writeManifest(SlotManifest manifest, BitSet deletedSlots) {
+  /** {@link Disk} keeps the log's rows with the store's, but a deletion of slots spares the log. */
+  private List<Entry> listReplayableRows() {
+    BitSet slots = new BitSet();
+    IntStream.range(0, Slots.SLOT_COUNT).filter(slotCopies::defersRows).forEach(slots::set);
+    return disk.copyCommittedRows().listRows(slots).stream()
+        .filter(row -> !slotCopies.getManifest().isObsolete(row))
+        .toList();
+  }
+
+  @Override
+  public void installRow(Entry row) {
+    rowStore.importRow(row);
+  }
+
+  @Override
+  public void writeManifest(SlotManifest manifest, BitSet deletedSlots) {
     RowTable rows = rowStore.getVisibleRows();
     rows.deleteRows(deletedSlots);
+    List<Entry> replayableRows = listReplayableRows();
     disk.deleteRows(deletedSlots);
+    replayableRows.forEach(disk::persistRow);
 
     persistVisibleRows(1);
     disk.writeManifest(manifest);

@@ -43,7 +43,7 @@ final class ScriptedShard {
     runUntilServing();
   }
 
-  private static <T> RequestCallback<T> createCallback(CompletableFuture<T> outcome) {
+  static <T> RequestCallback<T> createCallback(CompletableFuture<T> outcome) {
     return new RequestCallback<>() {
       @Override
       public void onSuccess(T result) {

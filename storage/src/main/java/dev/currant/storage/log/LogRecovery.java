@@ -262,6 +262,7 @@ public final class LogRecovery {
   private void installEntries(List<Entry> entries) throws IOException {
     SlotCopies copies = rowStore.getSlotCopies();
     entries.stream().filter(Entry::isControl).forEach(copies::installControlRow);
+    copies.awaitDeletion();
     for (Entry entry : entries) {
       if (!entry.isControl() && !copies.getManifest().isObsolete(entry)) {
         rowStore.installRow(entry, (previousVersion, history, version) -> 0);

@@ -2,6 +2,7 @@ package dev.currant.storage.rows;
 
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.move.SlotManifest;
+import dev.currant.core.spi.Entry;
 import dev.currant.storage.cache.RowCache;
 import dev.currant.storage.io.StorageThreads;
 import java.io.IOException;
@@ -61,6 +62,11 @@ final class ManifestStore implements SlotCopies.Store {
       cache.endImport(deletedSlots);
       threads.startThread("slot-compaction", () -> compactRanges(ranges));
     }
+  }
+
+  @Override
+  public void installRow(Entry row) {
+    cache.installRow(row, (previousVersion, history, version) -> 0, unwrittenRows::addRow);
   }
 
   private List<PositionRange> listRangesWithRows(BitSet slots) throws IOException {
