@@ -15,7 +15,7 @@
 
 **Purges.** An empty voter can also relay a purge to an old disk. On real processes, the old rows stayed in `outdated/`, and the shard refused reads, also after `FORCERECOVERY`. The runbook covers that case, so it is unchanged.
 
-**Limit,** from reading. If all donors are lost after a rightful discard and before the rebuild ends, the rows remain only in `*.damaged`.
+This fix left [bug 265](bug-265-donors-lost-during-rebuild.md).
 
 **Tests.** The first three of `ExcludedSurvivorTest`.
 

@@ -53,16 +53,27 @@ public final class PurgeGossip {
   /**
    * Call this after {@link #mayHoldLostEntries}, and before anything else in the packet counts.
    *
-   * @return false if the disk is behind a purge and is being discarded, so the replica must stop
+   * @return false if the disk is outdated, so the replica must stop
    */
   public boolean receiveHeader(Peer peer, PacketHeader header) {
     PurgeState peerState = lossAgreement.reviewProposal(peer, header.purgeState);
+    // Such a record would keep a shard that was emptied on purpose from starting.
+    if (peer.isReadReplica()
+        && local.getVisibleThrough() == 0
+        && peerState.loss().unaskedVoterMask() != 0) {
+      peerState = peerState.replaceLoss(LossRecord.NONE);
+    }
     if (!peerState.equals(purgeBound.getState())) {
       boolean isSurvivor =
           header.lacksKeptEntries && !local.config.isReadReplica() && !peer.isReadReplica();
       if (!isBehind(peerState) && (isSurvivor || !isExcludedBy(peerState.loss()))) {
         adoptState(peerState);
       } else if (!peer.isReadReplica()) {
+        if (mayBeQueuedPacket(peer)) {
+          LOGGER.info(
+              "A peer reports that the disk is outdated; restarting the replica to verify that");
+          return false;
+        }
         // Only a voter's word counts, since a read replica could not give the rows back.
         LOGGER.info(
             "The disk is older than the shard's last purge or forced recovery, and is rebuilt from the peers");
@@ -127,6 +138,11 @@ public final class PurgeGossip {
       }
     }
     return true;
+  }
+
+  /** A packet can outlive its sender during a pause. No such packet names the next incarnation. */
+  private boolean mayBeQueuedPacket(Peer sender) {
+    return local.isVoting() && !sender.isReachable(local.getNowNanos());
   }
 
   public void voidVote(int voterIndex) {

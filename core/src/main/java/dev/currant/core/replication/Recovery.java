@@ -9,6 +9,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.WallClockQuorum;
+import dev.currant.core.spi.LossRecord;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.StreamIdentity;
 import dev.currant.core.wire.Watermark;
@@ -156,7 +157,7 @@ public final class Recovery {
           "FORCERECOVERY is cancelled: a peer has since started with a disk that may be old or empty");
       forcedRecovery = null;
     }
-    if (holdsEveryCommittedEntry() && holdsMovedRows()) {
+    if (holdsEveryCommittedEntry() && holdsMovedRows() && !awaitsDiscardedDisk()) {
       recordPossibleLoss();
       return true;
     }
@@ -232,6 +233,9 @@ public final class Recovery {
     }
     if (!local.config.isReadReplica() && !holdsMovedRows() && holdsEveryCommittedEntry()) {
       return "the rows of slots that moved to this shard";
+    }
+    if (!local.config.isReadReplica() && awaitsDiscardedDisk() && holdsEveryCommittedEntry()) {
+      return "no voter has rows; restore the *.damaged directories of a voter that was being rebuilt, or send FORCERECOVERY to start the shard empty";
     }
     if (caughtUpClock != NOT_CAUGHT_UP && local.getNowNanos() < earliestVotingNanos) {
       return "waiting until max_hold_ms has passed since the start";
@@ -309,6 +313,15 @@ public final class Recovery {
   /** A disk that may be old or empty may have been among the W that held the rows of a move. */
   private boolean holdsMovedRows() {
     return forcedRecovery != null || local.isDiskComplete() || local.slots.hasAllCopies();
+  }
+
+  /** An excluded voter may have set the last copy aside before its donors were lost. */
+  private boolean awaitsDiscardedDisk() {
+    LossRecord loss = local.purgeBound.getState().loss();
+    return forcedRecovery == null
+        && local.getVisibleThrough() == 0
+        && loss.unaskedVoterMask() != 0
+        && loss.keptClock() > 0;
   }
 
   private void recordUnprovenStreams(long nowNanos) {

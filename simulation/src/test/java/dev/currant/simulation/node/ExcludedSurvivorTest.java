@@ -70,6 +70,57 @@ class ExcludedSurvivorTest {
     assertThat(shard.getNode(2).getDiscardCount()).isOne();
   }
 
+  @Test
+  void pausedSurvivorKeepsItsDiskIfTheSenderOfAQueuedRecordIsGone() {
+    startShard(3);
+    excludeVoters(2);
+    shard.pauseReplicaThread(2, 2000);
+    reconnectNode(2);
+    shard.runFor(100);
+    listAskedVoters().forEach(index -> shard.killNode(index, 4000));
+    shard.runFor(3000);
+
+    listAskedVoters().forEach(this::eraseDisk);
+
+    assertOnlyOldRowRemains();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardWaitsForTheOperatorIfAllDonorsAreLostDuringARebuild(boolean restoresDisk) {
+    startShard(3);
+    excludeVoters(2);
+    Disk discardedDisk = new Disk(shard.getNode(2).getDisk());
+    reconnectNode(2);
+    shard.runUntil(() -> shard.getNode(2).getDiscardCount() == 1);
+
+    listAskedVoters().forEach(this::eraseDisk);
+    shard.runFor(10_000);
+    assertThat(IntStream.range(0, 3)).noneMatch(index -> shard.getNode(index).isServing());
+
+    if (restoresDisk) {
+      shard.restartWithDisk(2, discardedDisk);
+      assertOnlyOldRowRemains();
+    } else {
+      forceRecovery();
+      assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).isEmpty();
+    }
+  }
+
+  @Test
+  void recordOfAReadReplicaDoesNotBlockAnEmptiedShard() {
+    startShard(3);
+    excludeVoters(1);
+
+    IntStream.range(0, 3).forEach(this::disconnectNode);
+    IntStream.range(0, 3).forEach(this::eraseDisk);
+    IntStream.range(0, 3).forEach(this::reconnectNode);
+    shard.runFor(1000);
+    reconnectNode(2);
+
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 1", "3, 2", "5, 4"})
   void readReplicaThatKnowsMoreRecordsThanTheSurvivorsIsRebuilt(int voterCount, int recoveryCount) {
