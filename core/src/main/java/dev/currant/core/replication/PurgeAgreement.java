@@ -11,6 +11,7 @@ import dev.currant.core.time.SlidingMinimum;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PurgeStep;
+import dev.currant.protocol.Limits;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
 import java.util.Objects;
@@ -28,6 +29,9 @@ public final class PurgeAgreement {
   private static final long MAX_ROUND_INTERVAL_NANOS = 300 * Times.SECOND;
   private static final long MAX_STEP_TIMEOUT_NANOS = 10 * Times.SECOND;
 
+  /** A read replica that discards its disk is silent until it has reopened its storage. */
+  private static final long READ_REPLICA_REOPEN_TIMEOUT_NANOS = 5 * Times.SECOND;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final EntryTable table;
@@ -41,6 +45,10 @@ public final class PurgeAgreement {
   private @Nullable PurgeStep confirmation;
   private long requestEndNanos;
   private long purgedBound;
+
+  // By member id: a read replica's last incarnation, and when this voter learned of it.
+  private final long[] readReplicaIncarnations = new long[Limits.MAX_MEMBER_COUNT];
+  private final long[] readReplicaStartNanos = new long[Limits.MAX_MEMBER_COUNT];
 
   /** A step of the shard's clock makes no tombstone older, so the retention leaves it out. */
   private SlidingMinimum shardOffsets;
@@ -66,6 +74,7 @@ public final class PurgeAgreement {
     this.policy = local.config.purgePolicy();
     this.retentionNanosByVoter = new long[local.config.replicaCount()];
     Arrays.fill(retentionNanosByVoter, policy.retentionNanos());
+    Arrays.fill(readReplicaStartNanos, Times.DISTANT_PAST);
     this.shardOffsets = new SlidingMinimum(policy.retentionNanos());
     this.lowestShardOffsetNanos = local.clock.getShardOffsetNanos();
     this.isProposer = local.config.replicaIndex() == PROPOSER_INDEX;
@@ -82,6 +91,7 @@ public final class PurgeAgreement {
         local.getState() == ReplicaState.SERVING
             ? shardOffsets.addSample(shardOffsetNanos, nowNanos)
             : shardOffsetNanos;
+    recordReadReplicaStarts(nowNanos);
     gossip.countVotes();
     purgeTombstonesIfDue();
     if (request != null && (nowNanos >= requestEndNanos || isBlocked())) {
@@ -137,6 +147,15 @@ public final class PurgeAgreement {
         : Math.max(0, computeCandidate() - Versions.getStamp(version));
   }
 
+  private void recordReadReplicaStarts(long nowNanos) {
+    for (Peer peer : peers.getReadReplicas()) {
+      if (peer.readReplicaIncarnation > readReplicaIncarnations[peer.index]) {
+        readReplicaStartNanos[peer.index] = nowNanos;
+      }
+      readReplicaIncarnations[peer.index] = peer.readReplicaIncarnation;
+    }
+  }
+
   private boolean isBlocked() {
     return !policy.enabled() || local.slots.blocksPurge();
   }
@@ -165,7 +184,9 @@ public final class PurgeAgreement {
     }
     // Otherwise each purge could restart a rebuild that takes longer than their interval.
     for (Peer peer : peers.getReadReplicas()) {
-      if (peer.isReachable(nowNanos) && !peer.isServing()) {
+      boolean isStarting =
+          nowNanos - readReplicaStartNanos[peer.index] < READ_REPLICA_REOPEN_TIMEOUT_NANOS;
+      if ((isStarting || peer.isReachable(nowNanos)) && !peer.isServing()) {
         return "read_replica";
       }
     }

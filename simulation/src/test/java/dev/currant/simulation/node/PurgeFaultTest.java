@@ -53,6 +53,23 @@ class PurgeFaultTest {
     assertThat(shard.getNode(READ_REPLICA).getDiscardCount()).isEqualTo(expectedDiscardCount);
   }
 
+  /** A real node needs over a second to reopen its storage after a discard. */
+  @Test
+  void noPurgeStartsWhileAReadReplicaReopensAfterADiscard() {
+    startShard(3, 100, 4);
+    Node readReplica = shard.getNode(READ_REPLICA);
+    shard.killNode(READ_REPLICA, 3000);
+    purgeKey(KEY);
+    shard.runUntil(() -> readReplica.getDiscardCount() == 1);
+
+    shard.killNode(READ_REPLICA, 1500);
+    long version = shard.writeKey(OTHER_KEY, null);
+    shard.runUntilServing();
+
+    assertThat(readReplica.getDiscardCount()).isOne();
+    awaitPurge(version);
+  }
+
   /** A changes cursor from before the reader clock expires if no log reaches back to it. */
   @Test
   void readerClockIsARetentionOldAfterEveryVoterWasRebuilt() {
