@@ -3,6 +3,7 @@ package dev.currant.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.currant.core.move.SlotMove;
 import dev.currant.server.config.NodeConfig;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class UnstoredTopologyTest {
@@ -77,6 +79,36 @@ final class UnstoredTopologyTest {
 
       TestCluster.waitUntil(
           "the topology is stored", () -> Files.exists(directory.resolve("a0/members.json")));
+    }
+  }
+
+  /** Opening a named pipe for writing blocks until it has a reader. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void hungDiskDefersOwnMembersButNotOtherShards() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 2, Map.of())) {
+      Membership membership = new Membership(cluster.createConfig("a0"));
+      cluster.replaceNode("b1", "b1.v2");
+      Topology changed = cluster.replaceNode("b0", "b0.v3");
+      Path pipe =
+          Files.createDirectories(directory.resolve("a0"))
+              .resolve("members.json" + DurableFiles.TEMPORARY_SUFFIX);
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatIOException().isThrownBy(() -> membership.mergeTopology(changed));
+      }
+      assertThat(membership.getConfig().getTopology().nodes())
+          .extracting(Topology.Node::id)
+          .contains("b0", "b1.v2");
+
+      Files.newInputStream(pipe).close();
+      Files.delete(pipe);
+      TestCluster.waitUntil(
+          "the topology is stored",
+          () -> catchThrowable(() -> membership.mergeTopology(changed)) == null);
+      assertThat(membership.getConfig().getTopology()).isEqualTo(changed);
+      assertThat(directory.resolve("a0/members.json")).isRegularFile();
     }
   }
 

@@ -12,11 +12,16 @@ import dev.currant.storage.DirectoryRefusedException;
 import dev.currant.storage.NodeStorage;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +34,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final int WRITE_TIMEOUT_SECONDS = 5;
+
+  private record TopologyWrite(FutureTask<Topology> task, long deadlineNanos) {}
 
   private final List<Consumer<NodeConfig>> listeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<IOException> retirement = new CompletableFuture<>();
@@ -42,6 +50,9 @@ public final class Membership {
 
   /** Guarded by this. */
   private boolean isInitialTopologyStored;
+
+  /** The write whose result is not yet in {@code storedTopology}. Guarded by this. */
+  private @Nullable TopologyWrite pendingWrite;
 
   public Membership(NodeConfig config) {
     this.config = config;
@@ -99,7 +110,8 @@ public final class Membership {
   }
 
   /**
-   * Adopts the changes in {@code other}, and returns the result. Waits for the disk.
+   * Adopts the changes in {@code other}, and returns the result. Waits for the disk, with a
+   * timeout.
    *
    * @throws IOException if they were not stored; the slot map and the other shards are adopted even
    *     then
@@ -114,14 +126,52 @@ public final class Membership {
     }
     latestTopology = merged;
     try {
-      storeTopology(merged, config);
-      storedTopology = merged;
+      awaitPendingWrite();
+      if (!merged.equals(storedTopology)) {
+        startWrite(merged);
+        awaitPendingWrite();
+      }
     } finally {
       retireIfReplaced(merged);
       adoptTopology(
           storedTopology.mergeChanges(merged, node -> node.shard() != config.getNode().shard()));
     }
     return merged;
+  }
+
+  private void startWrite(Topology topology) {
+    FutureTask<Topology> task =
+        new FutureTask<>(
+            () -> {
+              storeTopology(topology, config);
+              return topology;
+            });
+    Thread.ofPlatform().name("currant-topology-writer").daemon().start(task);
+    pendingWrite =
+        new TopologyWrite(
+            task, System.nanoTime() + TimeUnit.SECONDS.toNanos(WRITE_TIMEOUT_SECONDS));
+  }
+
+  /** A write that has timed out stays pending, so that no two writes of the file overlap. */
+  private void awaitPendingWrite() throws IOException {
+    if (pendingWrite == null) {
+      return;
+    }
+    try {
+      storedTopology =
+          pendingWrite.task.get(
+              pendingWrite.deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      pendingWrite = null;
+    } catch (ExecutionException exception) {
+      pendingWrite = null;
+      throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception);
+    } catch (TimeoutException exception) {
+      throw new IOException(
+          "the disk has not stored the topology within " + WRITE_TIMEOUT_SECONDS + " s", exception);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while the topology was being stored");
+    }
   }
 
   /** Repeats a failed write of {@link #mergeTopology} or {@link #recoverConfig}. */
