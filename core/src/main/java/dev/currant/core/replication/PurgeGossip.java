@@ -69,7 +69,7 @@ public final class PurgeGossip {
       if (!isBehind(peerState) && (isSurvivor || !isExcludedBy(peerState.loss()))) {
         adoptState(peerState);
       } else if (!peer.isReadReplica()) {
-        if (mayBeQueuedPacket(peer)) {
+        if (mayBeQueuedPacket()) {
           LOGGER.info(
               "A peer reports that the disk is outdated; restarting the replica to verify that");
           return false;
@@ -141,8 +141,9 @@ public final class PurgeGossip {
   }
 
   /** A packet can outlive its sender during a pause. No such packet names the next incarnation. */
-  private boolean mayBeQueuedPacket(Peer sender) {
-    return local.isVoting() && !sender.isReachable(local.getNowNanos());
+  private boolean mayBeQueuedPacket() {
+    return local.isVoting()
+        && peers.getQuorumEchoNanos() < local.getNowNanos() - MAX_REPORT_AGE_NANOS;
   }
 
   public void voidVote(int voterIndex) {
