@@ -14,4 +14,6 @@
 
 **Tests.** `ReleasedSlotsTest.openingDuringAHungImportDoesNotWaitAndKeepsLaterRows`, `DeferredRowsTest` and `SlotCopiesTest`.
 
+In the rerun, `DBSIZE` and `@shard` scans still failed at that node, with explicit errors.
+
 **Cost** (reasoned). Until the deletion ends, quorum reads of those slots need the other voters.
