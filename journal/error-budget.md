@@ -42,7 +42,8 @@ of them at most, with the ones found stale.
 | Per p | Counters by power of ten, as before, are unsound: reads at 0.9989 would expire stale reads at 0.999. There is one counter per exact p, 16 at most. After an eviction, every new counter starts as spent. |
 | Mixed p | All confidences draw on one count, so for every p, the stale reads that asked for p or more fit p's budget. |
 | Mixed p, against the checker's sum of 1-p | No estimator can guarantee this: other nodes may answer 99,999 reads at p = 1 around one stale read. The share is capped by the node's own mean 1-p, which keeps it for a steady mix that all nodes see. The checker is unchanged. |
-| Restart | The count is lost, so the share starts as spent. Persisting it would need a flush before each estimate, and would not cover a replaced disk. A new shard is exempt: its node has an empty disk while W-1 others are unproven. A wipe during a power loss of the whole shard looks the same, and can spend one node's share twice. |
+| Restart | The count is lost, so the share starts as spent. Persisting it would need a flush before each estimate, and would not cover a replaced disk. A new cluster is exempt: its node and W-1 others have empty disks. |
+| Reshard | Other nodes may have spent the window's budget, so the share of an added node starts as spent, and so does every share after a shrink. |
 | Several I/O threads | One atomic count. A share per thread would be 2 of 16 at p = 0.999 on two shards and eight threads, and a single connection could use no more. |
 | Idle reader | A timer verifies its estimates after 10 ms, so that it blocks no other thread. |
 

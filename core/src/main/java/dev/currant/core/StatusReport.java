@@ -30,6 +30,8 @@ final class StatusReport {
     status.put(
         "reads_audited_stale",
         Long.toString(parts.estimator.getErrorBudget().getTotalStaleCount()));
+    status.put(
+        "audit_counted_reads", Long.toString(parts.estimator.getErrorBudget().getAnswerCount()));
     status.put("audit_overdrawn", parts.estimator.getErrorBudget().isExhausted() ? "1" : "0");
     status.put("writes_acknowledged", Long.toString(parts.replicator.getAcknowledgedCount()));
     status.put("disk_stalled", parts.commit.isDiskStalled(nowNanos) ? "1" : "0");

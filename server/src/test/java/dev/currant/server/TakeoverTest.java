@@ -2,12 +2,17 @@ package dev.currant.server;
 
 import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +44,24 @@ final class TakeoverTest {
         client.close();
       }
     }
+  }
+
+  @Test
+  void voterAnswersByQuorumAfterAFailedForwardingHandshake() throws Exception {
+    waitUntil(
+        "the fence closes",
+        () -> {
+          try (SSLSocket socket =
+              (SSLSocket)
+                  SSLSocketFactory.getDefault()
+                      .createSocket(InetAddress.getLoopbackAddress(), cluster.getPort("a0"))) {
+            SSLParameters parameters = socket.getSSLParameters();
+            parameters.setApplicationProtocols(new String[] {"currant-forward/a0"});
+            socket.setSSLParameters(parameters);
+            assertThatThrownBy(socket::startHandshake).isInstanceOf(IOException.class);
+          }
+          return readKey().contains("quorum");
+        });
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,26 @@ final class TokenlessCommandTest {
             return "first".equals(reader.readReplies(3).getLast());
           });
     }
+  }
+
+  @Test
+  void newKeyIsCountedOnlyAfterTheHold() throws Exception {
+    List<Duration> elapsedTimes = new ArrayList<>();
+    try (TestClient writer = cluster.connectTo("a0");
+        TestClient reader = cluster.connectTo("b0")) {
+      TestCluster.waitUntil(
+          "DBSIZE is answered within its deadline",
+          () -> {
+            long startNanos = System.nanoTime();
+            writer.getList("CSET", cluster.findKey("counted", 0), "v", "DEADLINE", "20000");
+            if (!(reader.runCommand("DBSIZE") instanceof Long)) {
+              return false;
+            }
+            elapsedTimes.add(Duration.ofNanos(System.nanoTime() - startNanos));
+            return true;
+          });
+    }
+    assertThat(elapsedTimes.getFirst()).isGreaterThan(HOLD);
   }
 
   @ParameterizedTest

@@ -4,11 +4,15 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.Slots;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ScheduledMove;
 import dev.currant.simulation.scenario.TrafficPhase;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +35,26 @@ class ErrorBudgetRestartTest {
         .isZero();
   }
 
-  private static long countEstimates(List<Fault> faults) {
+  @Test
+  void wipeDuringAPowerLossOfTheShardIsNoFirstBoot() {
+    assertThat(
+            countEstimates(
+                List.of(
+                    new Fault(FaultKind.REBOOT, 2 * SECOND, MILLISECOND, 0),
+                    new Fault(FaultKind.REBOOT, 2 * SECOND, MILLISECOND, 1),
+                    new Fault(FaultKind.EMPTY_DISK, 2 * SECOND, MILLISECOND, FAR_NODE))))
+        .isZero();
+  }
+
+  @Test
+  void addedShardAssumesThatItsShareIsSpent() {
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.SLOT_COUNT);
+    assertThat(countEstimates(List.of(), new ScheduledMove(SECOND, new SlotMove(1, 0, 1, slots))))
+        .isZero();
+  }
+
+  private static long countEstimates(List<Fault> faults, ScheduledMove... moves) {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);
     scenario.shardCount = 2;
@@ -45,6 +68,7 @@ class ErrorBudgetRestartTest {
         new TrafficPhase(
             4 * SECOND, 8 * SECOND, 3 * FAR_READ_COUNT / 4.0, 100, 0, scenario.keyCount, 0, 0, 0));
     scenario.faults.addAll(faults);
+    scenario.moves.addAll(List.of(moves));
     SimulationResult result = Simulation.runScenario(scenario, null);
     assertThat(result.violations()).isEmpty();
     return result.getDynamicReadCount(ReadPath.ESTIMATE);

@@ -3,6 +3,7 @@ package dev.currant.core.api;
 import dev.currant.core.spi.Row;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
+import org.jspecify.annotations.Nullable;
 
 /** The options of one read or write. Mutable for reuse; the replica copies what it keeps. */
 public final class RequestOptions {
@@ -28,6 +29,9 @@ public final class RequestOptions {
 
   /** Whether an answer is one read of a client, and so moves earlier ones out of their window. */
   public boolean renewsErrorBudget = true;
+
+  /** If not null, it takes the answers that would otherwise renew the error budget at once. */
+  public @Nullable DeferredAnswers deferredAnswers;
 
   /** Whether the write yields to reads and to other writes. Writes only. */
   public boolean bulk;
@@ -70,6 +74,7 @@ public final class RequestOptions {
     copy.confidence = confidence;
     copy.quorum = quorum;
     copy.renewsErrorBudget = renewsErrorBudget;
+    copy.deferredAnswers = deferredAnswers;
     copy.awaitsOwnWrites = awaitsOwnWrites;
     copy.tokenless = tokenless;
     copy.bulk = bulk;

@@ -39,7 +39,11 @@ public final class ErrorBudget {
     this.answeringNodeCount = config.answeringNodeCount();
   }
 
+  /** Removed nodes may have spent their shares, so a larger share starts as spent. */
   public void setAnsweringNodeCount(int nodeCount) {
+    if (nodeCount < answeringNodeCount) {
+      countersByConfidence.markHistoryUnknown();
+    }
     answeringNodeCount = nodeCount;
   }
 
@@ -100,6 +104,11 @@ public final class ErrorBudget {
     for (StaleCounterTable.Mapping mapping : countersByConfidence.getMappings()) {
       mapping.counter.expireAfterAnswers(RETENTION_READ_COUNT);
     }
+  }
+
+  /** Returns how many answers have advanced the window since the start. */
+  public long getAnswerCount() {
+    return overallCounter.getAnswerCount();
   }
 
   /** Returns how many estimates have failed the audit since the start. */

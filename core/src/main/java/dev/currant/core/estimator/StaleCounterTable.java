@@ -27,11 +27,16 @@ final class StaleCounterTable {
   /** Copied on write. */
   private volatile Mapping[] mappings = {};
 
-  /** Whether a restart or an eviction may have lost stale reads of a confidence without counter. */
+  /** Whether a confidence without a counter may have uncounted stale reads, as after a restart. */
   private volatile boolean historyUnknown = true;
 
   void markHistoryComplete() {
     historyUnknown = false;
+  }
+
+  synchronized void markHistoryUnknown() {
+    historyUnknown = true;
+    mappings = new Mapping[0];
   }
 
   /** The caller must not change the array. */

@@ -109,7 +109,7 @@ public final class Gate {
       table.setUnvotedGateNanos(findEarliestSafeUntil(nowNanos));
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
       clockConfirmation.updateConfirmation(horizonNanos, holdSequence, nowNanos);
-    } else if (peers.isFirstBoot()) {
+    } else if (peers.isFirstBoot() && !local.slots.isAddedShard) {
       estimator.getErrorBudget().markFirstBoot();
     }
     snapshot = createSnapshot(nowNanos);

@@ -1,5 +1,6 @@
 package dev.currant.core.gate;
 
+import dev.currant.core.api.DeferredAnswers;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.move.LocalSlots;
 import dev.currant.core.move.SlotView;
@@ -9,6 +10,7 @@ import dev.currant.core.replication.EntryTable;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.HoldRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the watermarks say about one read, taken before its row is read. Reusable; owned by one
@@ -29,6 +31,7 @@ final class GateCheck {
   int slot;
   double confidence;
   boolean renewsErrorBudget;
+  @Nullable DeferredAnswers deferredAnswers;
 
   /** The unproven time before the read's start, or {@link #BLOCKED}. */
   long gapNanos;
@@ -83,6 +86,7 @@ final class GateCheck {
     this.slot = slot;
     this.confidence = options.confidence;
     this.renewsErrorBudget = options.renewsErrorBudget;
+    this.deferredAnswers = options.deferredAnswers;
     this.unheldBucket = NO_BUCKET;
     this.keyHeld = false;
     this.refusedForRisk = false;

@@ -11,6 +11,7 @@ import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ReadPath;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ final class ReadScorer {
   final EstimateAudit audit;
 
   private final ErrorBudget errorBudget;
-  private final AnswerCounter answerCounter;
+  private final DoubleConsumer answerCounter;
   private final RowStore rowStore;
   private final HeldKeys heldKeys;
   private final ReadEvidence evidence;
@@ -50,7 +51,7 @@ final class ReadScorer {
     this.counters = context.counters;
     this.evidence = estimator.createEvidence(counters::getDynamicReadCount);
     this.errorBudget = estimator.getErrorBudget();
-    this.answerCounter = new AnswerCounter(errorBudget);
+    this.answerCounter = new AnswerCounter(errorBudget)::countAnswer;
     this.audit = new EstimateAudit(context, errorBudget, evidence);
   }
 
@@ -185,7 +186,11 @@ final class ReadScorer {
     result.confidence = confidence;
     counters.countAnswer(path);
     if (path != ReadPath.QUORUM && check.renewsErrorBudget) {
-      answerCounter.countAnswer(check.confidence);
+      if (check.deferredAnswers == null) {
+        answerCounter.accept(check.confidence);
+      } else {
+        check.deferredAnswers.addAnswer(answerCounter, check.confidence);
+      }
     }
   }
 }

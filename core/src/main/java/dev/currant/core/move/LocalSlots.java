@@ -19,6 +19,10 @@ public final class LocalSlots implements SlotAccess {
   public final SlotCopies copies;
   private final MoveState initialState;
   private final Runnable leaseBreaker;
+
+  /** Whether a reshard added this shard to a cluster that was already answering reads. */
+  public final boolean isAddedShard;
+
   public final MoveTransport transport;
   private final PurgeBound purgeBound;
   private volatile SlotView view;
@@ -35,6 +39,7 @@ public final class LocalSlots implements SlotAccess {
     this.shardIndex = environment.shardIndex();
     this.copies = environment.copies();
     this.initialState = MoveState.createInitial(environment.initialSlots());
+    this.isAddedShard = environment.initialSlots().isEmpty();
     this.leaseBreaker = leaseBreaker;
     this.transport = environment.transport();
     this.view =

@@ -144,6 +144,11 @@ public final class LocalReplica {
     return diskComplete;
   }
 
+  /** Returns whether this replica has neither served nor caught up on its present disk. */
+  boolean isDiskEmpty() {
+    return !diskComplete && visibleThrough == 0;
+  }
+
   public void markDiskComplete() {
     diskComplete = true;
   }

@@ -23,7 +23,12 @@ public final class OutgoingStream {
   /** Starts a new stream with {@code head}, which does not count toward the buffer limit. */
   public void openStream(Iterable<StreamRecord> head, long startClock) {
     StreamIdentity identity =
-        new StreamIdentity(++lastStreamId, local.isVoting(), local.isDiskComplete(), startClock);
+        new StreamIdentity(
+            ++lastStreamId,
+            local.isVoting(),
+            local.isDiskComplete(),
+            local.isDiskEmpty(),
+            startClock);
     sender = new StreamSender(identity, pacer);
     appendUnlimited(head);
   }

@@ -278,16 +278,15 @@ public final class PeerSet implements Iterable<Peer> {
         0);
   }
 
-  /** Returns whether the local disk is empty while W-1 others are unproven, as in a new shard. */
+  /** Returns whether the local disk and W-1 others are empty, as in a new shard. */
   public boolean isFirstBoot() {
-    return !local.isDiskComplete()
-        && local.getVisibleThrough() == 0
-        && countPeers(PeerSet::hasUnprovenDisk) >= local.config.writeQuorum() - 1;
+    return local.isDiskEmpty()
+        && countPeers(PeerSet::hasEmptyDisk) >= local.config.writeQuorum() - 1;
   }
 
-  private static boolean hasUnprovenDisk(Peer peer) {
+  private static boolean hasEmptyDisk(Peer peer) {
     StreamIdentity identity = peer.getIncoming().getIdentity();
-    return identity != null && !identity.diskComplete();
+    return identity != null && identity.diskEmpty();
   }
 
   private int getListIndex(int replicaIndex) {

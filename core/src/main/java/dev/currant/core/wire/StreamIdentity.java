@@ -9,20 +9,37 @@ import java.nio.ByteBuffer;
  * @param streamId increases with each stream that one incarnation opens to one peer
  * @param voting whether the stream carries every vote of the sender
  * @param diskComplete whether the sender held every vote that it had ever cast
+ * @param diskEmpty whether the sender had neither served nor caught up on its present disk
  */
-public record StreamIdentity(int streamId, boolean voting, boolean diskComplete, long startClock) {
+public record StreamIdentity(
+    int streamId, boolean voting, boolean diskComplete, boolean diskEmpty, long startClock) {
   static final int ENCODED_BYTES = Integer.BYTES + 2 + Long.BYTES;
+
+  private static final int DISK_COMPLETE_FLAG = 1;
+  private static final int DISK_EMPTY_FLAG = 2;
+
+  /** For a sender whose disk is not empty. */
+  public StreamIdentity(int streamId, boolean voting, boolean diskComplete, long startClock) {
+    this(streamId, voting, diskComplete, /* diskEmpty= */ false, startClock);
+  }
 
   ByteBuffer encodeTo(ByteBuffer buffer) {
     return buffer
         .putInt(streamId)
         .put((byte) (voting ? 1 : 0))
-        .put((byte) (diskComplete ? 1 : 0))
+        .put((byte) ((diskComplete ? DISK_COMPLETE_FLAG : 0) | (diskEmpty ? DISK_EMPTY_FLAG : 0)))
         .putLong(startClock);
   }
 
   static StreamIdentity decodeFrom(ByteBuffer buffer) {
+    int streamId = buffer.getInt();
+    boolean voting = buffer.get() != 0;
+    int diskFlags = buffer.get();
     return new StreamIdentity(
-        buffer.getInt(), buffer.get() != 0, buffer.get() != 0, buffer.getLong());
+        streamId,
+        voting,
+        (diskFlags & DISK_COMPLETE_FLAG) != 0,
+        (diskFlags & DISK_EMPTY_FLAG) != 0,
+        buffer.getLong());
   }
 }

@@ -119,6 +119,18 @@ class ErrorBudgetTest {
   }
 
   @Test
+  void shareGrowsOnlyAfterTheRemovedNodesReadsHaveLeftTheWindow() {
+    budget.setAnsweringNodeCount(9);
+    answerReads(CONFIDENCE, RETENTION_READ_COUNT / 2);
+    budget.setAnsweringNodeCount(3);
+    answerReads(CONFIDENCE, RETENTION_READ_COUNT * 3 / 4);
+    assertThat(budget.hasCapacity(CONFIDENCE)).isFalse();
+
+    answerReads(CONFIDENCE, RETENTION_READ_COUNT / 2);
+    assertThat(spendShare(CONFIDENCE)).isEqualTo(SHARE);
+  }
+
+  @Test
   void assumesThatAnEvictedConfidenceSpentTheShare() {
     spendShare(CONFIDENCE);
     for (int index = 1; index <= StaleCounterTable.MAX_COUNTER_COUNT; index++) {

@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.core.api.DeferredAnswers;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
@@ -36,6 +37,9 @@ final class ReadCommands {
   private final ReadResult result = new ReadResult();
   private final ReplyRow row;
   private int reservedBytes;
+
+  /** Reused until a {@link ReadRequest} takes it over. */
+  private DeferredAnswers batchAnswers = new DeferredAnswers();
 
   ReadCommands(
       Arguments arguments, RespWriter writer, RequestSettings settings, Dispatcher dispatcher) {
@@ -74,6 +78,8 @@ final class ReadCommands {
     options.renewsErrorBudget =
         (format == ReadFormat.CMGET || endIndex - firstIndex == 1)
             && settings.maxReplyValueBytes == Limits.MAX_VALUE_BYTES;
+    batchAnswers.discardAnswers();
+    options.deferredAnswers = format == ReadFormat.CMGET ? batchAnswers : null;
     int start = writer.getSize();
     int itemTotal = 0;
     boolean readLocally = false;
@@ -109,7 +115,9 @@ final class ReadCommands {
     }
     if (request == null) {
       format.writeTrailer(writer, itemTotal, settings.token);
+      batchAnswers.commitAnswers();
     } else {
+      batchAnswers = new DeferredAnswers();
       request.setEncodedItems(writer.removeBytes(start), itemTotal, settings);
     }
     return request;

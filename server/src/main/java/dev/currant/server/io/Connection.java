@@ -430,8 +430,13 @@ public final class Connection {
 
   private void reportClose() {
     if (hasProbedHealth) {
-      thread.resources.refusalListener.run();
+      reportRefusal();
     }
+  }
+
+  /** Call it when a forwarding node may take the end of this connection for an outage. */
+  void reportRefusal() {
+    thread.resources.refusalListener.run();
   }
 
   void closeImmediately() {

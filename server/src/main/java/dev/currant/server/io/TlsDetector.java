@@ -91,6 +91,8 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
                       if (handshake.isSuccess()) {
                         // The handshake has verified the forwarding node's certificate.
                         connection.getAuthentication().grantRole(Role.ADMIN);
+                      } else {
+                        connection.reportRefusal();
                       }
                     });
       } else {

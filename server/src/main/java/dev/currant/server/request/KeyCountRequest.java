@@ -79,7 +79,7 @@ public final class KeyCountRequest extends BarrierReply {
     if (position == RowCodec.END_POSITION && !countedSlots.equals(listOwnedSlots())) {
       startRequest();
     } else if (position == RowCodec.END_POSITION) {
-      completeWith(writer -> writer.writeInteger(keyCount));
+      completeOnceSettled(replica);
     } else if (connection.isOpen()) {
       blockingTasks.runTask(
           () -> countPage(replica, position),
@@ -87,6 +87,19 @@ public final class KeyCountRequest extends BarrierReply {
           this::completeError);
     } else {
       completeError(ErrorCode.UNAVAILABLE, "the connection has closed");
+    }
+  }
+
+  /** A read replica's count also waits because the voter's {@link HandbackFence} is open. */
+  private void completeOnceSettled(LocalReplicaView replica) {
+    Runnable completion = () -> completeWith(writer -> writer.writeInteger(keyCount));
+    if (settings.options.tokenless || dispatcher.defersToVoter(settings)) {
+      replica
+          .reader()
+          .awaitSettledRows(
+              0, Slots.SLOT_COUNT, settings.options.timeoutNanos, completion, this::completeError);
+    } else {
+      completion.run();
     }
   }
 

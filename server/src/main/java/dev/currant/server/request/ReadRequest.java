@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.DeferredAnswers;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.io.ReplyQueue;
@@ -174,6 +175,7 @@ public final class ReadRequest extends KeyRequest {
   protected void writeReply(RespWriter writer) {
     int start = writer.getSize();
     int offset = 0;
+    DeferredAnswers batchAnswers = settings.options.deferredAnswers;
     for (Operation operation : operations) {
       writer.writeRaw(encodedItems, offset, operation.replyOffset - offset);
       offset = operation.replyOffset;
@@ -183,6 +185,7 @@ public final class ReadRequest extends KeyRequest {
       if (outcome.errorCode == null) {
         writeItem(writer, outcome);
       } else if (format == ReadFormat.CMGET) {
+        batchAnswers = null; // The item may have failed after the gate answered it.
         writer.writeError(outcome.errorCode, outcome.errorDetail);
       } else {
         writer.truncateBytes(start);
@@ -192,6 +195,9 @@ public final class ReadRequest extends KeyRequest {
     }
     writer.writeRaw(encodedItems, offset, encodedItems.length - offset);
     format.writeTrailer(writer, itemTotal, settings.token);
+    if (batchAnswers != null) {
+      batchAnswers.commitAnswers();
+    }
   }
 
   private boolean exceedsMaxValue(Outcome outcome) {

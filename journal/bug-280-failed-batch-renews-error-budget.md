@@ -1,0 +1,13 @@
+# Bug 280: a batch past the reply limit renewed the error budget
+
+**Found by** a model tester, by reading. Shown on a node in the test's process, but not taken as far as a window with too many stale reads.
+
+**How it showed.** A `CMGET` failed at 32 MiB, and 2,048 of its discarded answers advanced the window.
+
+**Cause.** [Bug 104](bug-104-internal-reads-renew-error-budget.md) assumed that each item of a `CMGET` reaches the client.
+
+**Fix.** `DeferredAnswers` counts a batch's answers once its reply is complete and has no failed item. `INFO` shows the count as `audit_counted_reads`.
+
+**Test.** `BatchErrorBudgetTest`.
+
+**Cost.** By reasoning, a few more instructions per item, and one allocation per batch that waits.
