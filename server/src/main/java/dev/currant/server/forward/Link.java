@@ -30,7 +30,8 @@ final class Link {
     /** No request that was sent on {@code link} will get a reply. */
     void observeDisconnect(Link link);
 
-    void observeProbeReply();
+    /** {@code hasShardClock} says that the reply was passed to the write fence. */
+    void observeProbeReply(boolean hasShardClock);
   }
 
   private static final long PROBE_ID = 0;
@@ -261,8 +262,12 @@ final class Link {
         listener.receiveReply(Link.this, id, reply);
       } else {
         monitor.observeProbeReply(nowNanos, readProbeReply(reply, nowNanos));
-        listener.observeProbeReply();
+        listener.observeProbeReply(hasShardClock(reply));
       }
+    }
+
+    private boolean hasShardClock(Reply probeReply) {
+      return probeReply.getErrorCode() == null && !target.isReadReplica();
     }
 
     private LinkMonitor.Health readProbeReply(Reply reply, long nowNanos) {
@@ -270,7 +275,7 @@ final class Link {
         return LinkMonitor.Health.DOWN;
       }
       HealthReply report = HealthReply.parseText(reply.getText());
-      if (!target.isReadReplica()) {
+      if (hasShardClock(reply)) {
         writeFence.recordHealthReply(
             monitor.getProbeStartNanos(),
             nowNanos,

@@ -174,11 +174,13 @@ final class ShardRouter implements Link.Listener {
   }
 
   @Override
-  public void observeProbeReply() {
+  public void observeProbeReply(boolean hasShardClock) {
     links.sort(PREFERENCE);
     long nowNanos = System.nanoTime();
-    boolean wasIdle = isProbeOutdated(nowNanos);
-    lastProbeReplyNanos = nowNanos;
+    boolean wasIdle = hasShardClock && isProbeOutdated(nowNanos);
+    if (hasShardClock) {
+      lastProbeReplyNanos = nowNanos;
+    }
     if (updateHealth(nowNanos) || wasIdle) {
       routeAllRequests(nowNanos);
     }

@@ -18,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -31,12 +33,17 @@ final class ForwarderTest {
   private Forwarder forwarder;
   private ScriptedNode near;
   private ScriptedNode far;
+  private ScriptedNode readReplica;
 
   @BeforeEach
-  void connectNodes(@TempDir Path directory) throws Exception {
+  void connectNodes(@TempDir Path directory, TestInfo test) throws Exception {
     try (TestCluster layout = new TestCluster(directory, List.of("a", "b"), 2, Map.of())) {
       near = new ScriptedNode("a1", layout.getPort("a1"));
       far = new ScriptedNode("b1", layout.getPort("b1"));
+      if (test.getTags().contains("read-replica")) {
+        String nodeId = layout.addReadReplica("a1");
+        readReplica = new ScriptedNode(nodeId, layout.getPort(nodeId));
+      }
       forwarder = new Forwarder(layout.createConfig("a0"), List.of(eventLoop), null);
     }
     TestCluster.waitUntil("the own region answers", () -> forwardRead().getText().equals("a1"));
@@ -47,6 +54,9 @@ final class ForwarderTest {
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     near.close();
     far.close();
+    if (readReplica != null) {
+      readReplica.close();
+    }
   }
 
   @Test
@@ -180,6 +190,23 @@ final class ForwarderTest {
     assertThat(second.getErrorCode() == ErrorCode.UNAVAILABLE || first.isDone()).isTrue();
     assertThat(first.join().getErrorCode()).isEqualTo(ErrorCode.UNKNOWN);
     assertThat(startOrderedWrite("CDEL").join().getText()).isEqualTo("a1");
+  }
+
+  @Test
+  @Tag("read-replica")
+  void probeReplyOfAReadReplicaReleasesNoOrderedWrite() throws Exception {
+    // From this age of the clock sample on, BEFORE has passed when the write is sent.
+    Thread.sleep(12_000);
+    near.mode = Mode.FROZEN;
+    far.mode = Mode.FROZEN;
+    long startClock = near.getShardClock();
+    Reply reply = forwardCommand("CSET", Kind.ORDERED_WRITE, 500);
+
+    // The write may be sent if a voter's earlier probe reply was delayed.
+    assertThat(reply.getErrorCode())
+        .satisfiesAnyOf(
+            code -> assertThat(code).isEqualTo(ErrorCode.UNAVAILABLE),
+            _ -> assertThat(forwarder.getWriteFence(1).getAfterClock()).isGreaterThan(startClock));
   }
 
   private CompletableFuture<Reply> startOrderedWrite(String name) {
