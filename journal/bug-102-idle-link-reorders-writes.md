@@ -13,5 +13,7 @@ An ordered write is not sent again once another of its key has started, and gets
 `ForwarderTest.expiredOrderedWriteIsNotSentAgainAfterALaterOneOfItsKey` and `orderedWriteDoesNotOvertakeAnAbandonedOneOfItsKey`. Both fail without their check. The tester's script lost no write in five runs; 176, 298 and three times all 300 pairs were acknowledged.
 The two failures that were examined were `UNAVAILABLE` for a first write whose `BEFORE` had passed.
 
+A proxy later reset a forwarding link between real nodes, and delivered the lost `CSET` 50 to 500 ms late, or after the next one was acknowledged. In all 24 tries it got `UNKNOWN` and the later write won: pipelined, on the same connection, or through another node.
+
 ## Cost
 Reasoned: one local round trip on an idle link. After a lost connection, a key's ordered writes through that node fail until the lost write's deadline.

@@ -8,6 +8,8 @@
 
 **Fix.** A failed forwarding handshake closes the fence.
 
+**What remains.** With `hold_tokenless_reads=false`, 6 of 663 pairs still went backwards, as had 4 of 2,198 without corruption on busy cores. Neither was traced. By reading, a takeover can precede the first failed handshake, or follow a first handshake of over 200 ms.
+
 **Test.** `TakeoverTest.voterAnswersByQuorumAfterAFailedForwardingHandshake`.
 
 **Cost.** By reasoning, plain reads at a voter with a read replica take a quorum round trip for 1 s after such a failure. A client without credentials can cause one.

@@ -12,7 +12,8 @@ A quorum read then made a newer version visible, but still waited for the older 
 | Scenario of 46014748 | 24; two runs over 1% | 3 of 134,724; none |
 | Scenario of 7004845 | 134; one run over 1% | 34 of 300,807; none |
 
-The remaining failures were not traced. One cause is known: a value that is too large for a quorum reply, and whose stream was lost, still waits for the catch-up.
+A later repetition of these 300 runs failed 24 of 429,618 requests, all with `DEADLINE`, and no run failed 1%. In the 23 that were traced, the node was fetching rows from a peer.
+Nineteen were scans, which have no quorum read and so wait for that catch-up. The others were reads of keys, in the scenario with values of up to 12,000 bytes. That fits a known cause: a value that is too large for a quorum reply, and whose stream was lost, still waits for the catch-up.
 `LostStreamReadTest.knownIssueValueLargerThanAQuorumReplyWaitsForTheCatchUp` is its expected failure.
 
 The former seed 852 draws the same links, heartbeat and socket buffers today. That scenario failed none of 14,623 requests in 200 runs even before the fix, so its cause stays unknown.

@@ -48,3 +48,8 @@ Suspicions without a script, and what became of them.
 | Forged tokens leave timers behind | [Fixed](bug-48-queued-replies.md) |
 | Datagrams have no forward secrecy | [By design](peer-security.md), and not promised. Not changed. |
 | Every node holds `ca.key` | Not changed. A node also holds the cluster secret, which already lets it act as any other. Own certificates avoid the key. |
+
+## Anti-entropy on real processes
+
+With the cluster stopped, 300 to 600 of 2,100 rows were removed or given older versions in RocksDB at each voter and at one read replica, including tombstones and large values. For 300 rows only one voter kept the newest version.
+When `cluster start` returned, all four copies were repaired. The two that were then killed and restarted kept the repair.
