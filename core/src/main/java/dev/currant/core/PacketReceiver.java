@@ -170,7 +170,7 @@ final class PacketReceiver {
     }
     local.observeVoterClock(header.clock);
     parts.peers.recordIncarnations(peer, header.incarnations);
-    parts.replicator.stampVerifier.recordPacket(peer);
+    parts.replicator.stampVerifier.recordPacket(peer, nowNanos);
     boolean wasReachable = peer.isReachable(nowNanos);
     long lostNanos = peer.recordPacket(header, nowNanos);
     if (lostNanos > 0) {
@@ -194,6 +194,9 @@ final class PacketReceiver {
       case PeerStatus status -> {
         peer.recordStatus(header, status, nowNanos);
         wallClockLead.updateLead(nowNanos);
+        if (!peer.isReadReplica()) {
+          parts.replicator.stampVerifier.verifyRecentStamps(peer, nowNanos);
+        }
       }
       case HoldReport report -> local.recentInstalls.receiveReport(report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);

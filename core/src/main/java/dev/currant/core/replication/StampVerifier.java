@@ -107,6 +107,9 @@ public final class StampVerifier {
   /** By member id: {@link #answeredStamp} at the arrival of its last packet. */
   private final long[] answeredStampsAtEcho = new long[Limits.MAX_MEMBER_COUNT];
 
+  /** By member id: the last arrival of a packet while it was suspected, as each first one is. */
+  private final long[] packetGapEndNanos = new long[Limits.MAX_MEMBER_COUNT];
+
   /** See {@link PeerStatus#answeredStampAtEcho}. */
   private long answeredStamp;
 
@@ -133,8 +136,11 @@ public final class StampVerifier {
     answeredStamp = Math.max(answeredStamp, highestStamp);
   }
 
-  /** Call it for every packet from a voter. */
-  public void recordPacket(Peer peer) {
+  /** Call it for every packet from a voter, before {@link Peer#recordPacket}. */
+  public void recordPacket(Peer peer, long nowNanos) {
+    if (peer.isSuspectedVoter(nowNanos)) {
+      packetGapEndNanos[peer.index] = nowNanos;
+    }
     answeredStampsAtEcho[peer.index] = local.isVoting() ? answeredStamp : Long.MAX_VALUE;
   }
 
@@ -186,7 +192,8 @@ public final class StampVerifier {
     waitingStamps.clear();
   }
 
-  private void verifyRecentStamps(Peer peer, long nowNanos) {
+  /** Call it after each status: of those that queued up in a pause, only the first are prompt. */
+  public void verifyRecentStamps(Peer peer, long nowNanos) {
     EchoQueue queue = echoQueues.get(peer.index);
     PeerStatus status = peer.getStatus();
     if (status != null && status.echoNanos() != queue.checkedEchoNanos) {
@@ -280,8 +287,9 @@ public final class StampVerifier {
     boolean proven =
         local.config.getRequiredPeerCount() == 0
             ? isPromptEcho(stamp, status) && isProvenByOffset(stamp, peer, status, nowNanos)
-            : isProvenByClock(stamp, peer, status, nowNanos)
-                || isProvenByOffset(stamp, peer, status, nowNanos);
+            : isUsableEcho(stamp, peer, status)
+                && (isProvenByClock(stamp, peer, status, nowNanos)
+                    || isProvenByOffset(stamp, peer, status, nowNanos));
     if (proven) {
       stamp.provenPeerMask |= 1 << peer.index;
     }
@@ -320,6 +328,15 @@ public final class StampVerifier {
             < stamp.stampNanos - VoteHold.ORDER_HORIZON_NANOS;
   }
 
+  /**
+   * A late echo measures a later offset than the stamp's. While no packet arrives, a slew, or a
+   * stop or restart of the peer, can cancel a stop of the local clock undetected.
+   */
+  private boolean isUsableEcho(UnverifiedStamp stamp, Peer peer, PeerStatus status) {
+    return isPromptEcho(stamp, status)
+        || (!stamp.followsStop && packetGapEndNanos[peer.index] < stamp.stampNanos);
+  }
+
   private static boolean isPromptEcho(UnverifiedStamp stamp, PeerStatus status) {
     return status.echoNanos() - stamp.stampNanos <= MAX_PROMPT_ECHO_NANOS;
   }
@@ -335,9 +352,11 @@ public final class StampVerifier {
         status.lowestShardOffsetNanos() == PeerStatus.UNKNOWN_OFFSET || !isPromptEcho(stamp, status)
             ? status.shardOffsetNanos()
             : status.lowestShardOffsetNanos();
+    long lateNanos = Math.max(0, status.echoNanos() - stamp.stampNanos - MAX_PROMPT_ECHO_NANOS);
     long highestShardTime =
         stamp.stampNanos
             + peer.clock.getHighestOffsetAtEcho(status.echoSample(), nowNanos)
+            + 2 * Times.computeMaxSlew(lateNanos)
             + shardOffsetNanos;
     return highestShardTime - local.config.clockErrorNanos() <= Versions.getStamp(stamp.version);
   }

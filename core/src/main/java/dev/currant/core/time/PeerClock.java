@@ -24,6 +24,9 @@ public final class PeerClock {
    */
   private static final long MAX_SPEEDUP_NANOS = 6 * Times.MILLISECOND;
 
+  /** A rise that only a longer slew between two packets explains may also be a stop. */
+  private static final long MAX_SLEW_INTERVAL_NANOS = 30 * Times.MILLISECOND;
+
   private final long clockErrorNanos;
   private final long toleranceNanos;
   private final long periodNanos;
@@ -282,7 +285,8 @@ public final class PeerClock {
   }
 
   private void detectJump(long sample, long nowNanos) {
-    long ceilingSample = slewedSample + 2 * Times.computeMaxSlew(nowNanos - lastPacketNanos);
+    long intervalNanos = Math.min(nowNanos - lastPacketNanos, MAX_SLEW_INTERVAL_NANOS);
+    long ceilingSample = slewedSample + 2 * Times.computeMaxSlew(intervalNanos);
     lastPacketNanos = nowNanos;
     if (sample > ceilingSample + 2 * toleranceNanos) {
       jumpNanos = nowNanos;

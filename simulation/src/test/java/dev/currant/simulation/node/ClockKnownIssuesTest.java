@@ -57,6 +57,31 @@ class ClockKnownIssuesTest {
     assertThat(second.join()).isLessThan(first.join());
   }
 
+  /** Bug 220. The slew cancels the stop before any packet shows it. */
+  @Test
+  void writeBeforeASlewBehindACutIsBelowAnAcknowledgedOneOfAnotherKey() {
+    assertThat(
+            VersionOrderTest.acknowledgesLowStampAfterSlew(
+                /* keyIndex= */ 1, /* isolatesNode= */ true))
+        .isTrue();
+  }
+
+  /** Bug 225. */
+  @Test
+  void slewOfAnIsolatedNodeMovesTheVersions() {
+    ScriptedShard shard = startShard();
+    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount++);
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount++);
+    shard.getNode(FAR_NODE).getClock().changeSlew(83_333);
+    shard.runFor(12_000);
+    shard.getNode(FAR_NODE).getClock().changeSlew(-83_333);
+    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount--);
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount--);
+    shard.runFor(6000);
+
+    assertThat(shard.getClockLeadNanos(0)).isGreaterThan(200 * MILLISECOND);
+  }
+
   /** Bug 36. */
   @Test
   void oneWallClockThatIsSlightlyAheadMovesTheVersions() {
@@ -72,6 +97,22 @@ class ClockKnownIssuesTest {
     ScriptedShard shard = startShard();
     shard.getNode(FAR_NODE).getClock().changeSlew(-83_333);
 
+    assertContendedWriteFails(shard);
+  }
+
+  /** Bug 138, as in seed 9011555. A faster link voids the clock offsets as a slew does. */
+  @Test
+  void fasterLinksFailWritesOfAContendedKey() {
+    scenario.ackHold = AckHold.OFF;
+    ScriptedShard shard = startShard();
+    shard.changeLinksTo(FAR_NODE, link -> link.extraDelayNanos = 40 * MILLISECOND);
+    shard.runFor(2000);
+    shard.changeLinksTo(FAR_NODE, link -> link.extraDelayNanos = 0);
+
+    assertContendedWriteFails(shard);
+  }
+
+  private static void assertContendedWriteFails(ScriptedShard shard) {
     assertThat(VersionOrderTest.runContendedWrites(shard))
         .anyMatch(
             write ->

@@ -33,10 +33,10 @@ class HiddenClockFaultTest {
     assertThat(countStaleReads(/* slewPpm= */ 0, /* delayGrowthPpm= */ MAX_SLEW_PPM)).isZero();
   }
 
-  /** An expected failure: see journal/bug-126-second-suspend.md. */
+  /** Bug 126. */
   @Test
-  void knownIssueSuccessiveSuspendsBehindACutLoseAWrite() {
-    assertThat(losesAcknowledgedWrite(/* suspendsSecondVoter= */ true)).isTrue();
+  void successiveSuspendsBehindACutLoseNoWrite() {
+    assertThat(losesAcknowledgedWrite(/* suspendsSecondVoter= */ true)).isFalse();
   }
 
   @Test

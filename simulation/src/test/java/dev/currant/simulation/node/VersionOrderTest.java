@@ -9,6 +9,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +187,107 @@ class VersionOrderTest {
     assertWinsIfAcknowledged(shard, second);
   }
 
+  /** Bug 222. A slew during the 350 ms without packets would shift the offset as the stop does. */
+  @Test
+  void packetGapDoesNotHideAShortStop() {
+    ScriptedShard shard = startShard();
+    shard.changeLinksFrom(0, link -> link.cutCount++);
+    shard.getLink(1, FAR_NODE).cutCount++;
+    shard.runFor(35);
+    shard.suspendNode(FAR_NODE, 30, true);
+    shard.runFor(20);
+    runWriteUntilUnknown(shard);
+
+    CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    shard.runFor(350);
+    shard.getLink(1, FAR_NODE).cutCount--;
+    shard.runUntil(second::isDone);
+    shard.changeLinksFrom(0, link -> link.cutCount--);
+
+    assertWinsIfAcknowledged(shard, second);
+  }
+
+  /** Bug 220. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slewAfterAStopDoesNotConfirmALowStamp(boolean isolatesNode) {
+    assertThat(acknowledgesLowStampAfterSlew(/* keyIndex= */ 0, isolatesNode)).isFalse();
+  }
+
+  /** Key 0 is written during node 1's stop. Node 1 then stamps a write, and slews by the stop. */
+  static boolean acknowledgesLowStampAfterSlew(int keyIndex, boolean isolatesNode) {
+    ScriptedShard shard = startShard();
+    long firstVersion = writeDuringSuspend(shard, 1);
+    int cutCount = isolatesNode ? 1 : 0;
+    shard.changeLinksFrom(1, link -> link.cutCount += cutCount);
+    shard.changeLinksTo(1, link -> link.cutCount += cutCount);
+    CompletableFuture<Long> second = startWriteWithLongTimeout(shard, 1, keyIndex);
+    shard.getNode(1).getClock().changeSlew(83_333);
+    shard.runFor(3600);
+    shard.getNode(1).getClock().changeSlew(-83_333);
+    shard.changeLinksFrom(1, link -> link.cutCount -= cutCount);
+    shard.changeLinksTo(1, link -> link.cutCount -= cutCount);
+    shard.runUntil(second::isDone);
+    return second.exceptionally(_ -> Long.MAX_VALUE).join() < firstVersion;
+  }
+
+  /** Bug 221. The restarted node 1 hears only the node whose clocks lag. */
+  @Test
+  void restartOfAPeerDoesNotConfirmALowStamp() {
+    ScriptedShard shard = startShard();
+    long firstVersion = writeDuringSuspend(shard, FAR_NODE);
+    shard.changeLinksFrom(0, link -> link.cutCount++);
+    shard.changeLinksTo(0, link -> link.cutCount++);
+    shard.killNode(1, 3000);
+    CompletableFuture<Long> second = startWriteWithLongTimeout(shard, FAR_NODE, 0);
+    shard.runUntil(second::isDone);
+
+    assertThat(second.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThan(firstVersion);
+  }
+
+  private static CompletableFuture<Long> startWriteWithLongTimeout(
+      ScriptedShard shard, int nodeIndex, int keyIndex) {
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = 12_000 * MILLISECOND;
+    return shard.startWrite(nodeIndex, keyIndex, VALUE, options);
+  }
+
+  /** The prompt echoes wait in the socket, followed by late ones and by the higher version. */
+  @Test
+  void pauseOfTheCoordinatorFailsNoWriteOfAContendedKey() {
+    ScriptedShard shard = startShard();
+    CompletableFuture<Long> write = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    shard.runFor(20);
+    shard.pauseReplicaThread(FAR_NODE, 250);
+    shard.writeKey(0, VALUE);
+
+    shard.awaitSuccess(write);
+  }
+
+  /** Bug 224. */
+  @ParameterizedTest
+  @ValueSource(longs = {20, 30, 40})
+  void jitterFailsNoWriteOfAContendedKey(long jitterMillis) {
+    ScriptedShard shard = startShard();
+    SplittableRandom random = new SplittableRandom(1);
+    Runnable delayUpdater =
+        () -> {
+          for (int nodeIndex = 0; nodeIndex <= FAR_NODE; nodeIndex++) {
+            shard.changeLinksFrom(
+                nodeIndex,
+                link ->
+                    link.extraDelayNanos =
+                        Math.max(
+                            link.extraDelayNanos - 2 * MILLISECOND,
+                            random.nextLong(jitterMillis * MILLISECOND)));
+          }
+        };
+
+    assertThat(runContendedWrites(shard, delayUpdater))
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isEmpty();
+  }
+
   /** Bug 127. */
   @ParameterizedTest
   @ValueSource(longs = {25, 45})
@@ -264,8 +366,14 @@ class VersionOrderTest {
 
   /** Writes one key through three voters for 2 s, and returns the finished writes. */
   static List<CompletableFuture<Long>> runContendedWrites(ScriptedShard shard) {
+    return runContendedWrites(shard, () -> {});
+  }
+
+  private static List<CompletableFuture<Long>> runContendedWrites(
+      ScriptedShard shard, Runnable beforeWrite) {
     List<CompletableFuture<Long>> writes = new ArrayList<>();
     for (int index = 0; index < 1000; index++) {
+      beforeWrite.run();
       writes.add(shard.startWrite(index % 3, 0, VALUE, new RequestOptions()));
       shard.runFor(2);
     }
