@@ -6,6 +6,7 @@ c0's stop made the echo of a much later packet look timely. A late echo now coun
 
 Test: `VersionOrderTest.laterStopOfAPeerDoesNotConfirmALowStamp`. Cost, reasoned: a contended write whose first echoes are late can get `UNKNOWN` at a step of the shard's clock.
 
-**Open if neither voter hears the third afterwards.** The simulation then acknowledges the low stamp, with a first stop of 300 ms and a second of 300 or 600, at each of three placements.
-With `ack_hold=off`, a first stop of 25 ms did too. It was not tried on real processes, and no fix was tried.
-`HiddenClockFaultTest.knownIssueSuccessiveSuspendsBehindACutLoseAWrite` is the expected failure.
+That left the write lost if neither voter heard the third afterwards, as a second model tester showed in 3 of 3 trials. With [bug 220's fix](bug-220-slew-confirms-low-stamp.md), 3 of 3 get `UNKNOWN`.
+Test: `HiddenClockFaultTest.successiveSuspendsBehindACutLoseNoWrite`.
+
+**What remains,** by reasoning: two stops that leave no gap of 75 ms between the peer's packets. Before that fix, the simulation showed it with `ack_hold=off` and a first stop of 25 ms.

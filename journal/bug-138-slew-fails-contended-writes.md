@@ -17,5 +17,6 @@ The hold makes it so, since it delays an acknowledgement by more than a one-way 
 | Let the stamp lag by as much as the peer's hold | A peer's later stop, as in [bug 126](bug-126-second-suspend.md), then hides a stop that is longer by the hold |
 
 **Test.** `VersionOrderTest.slewFailsNoWriteOfAContendedKey`. `ClockKnownIssuesTest.slewFailsWritesOfAContendedKey` is the expected failure, with `ack_hold=off`.
+`fasterLinksFailWritesOfAContendedKey` is another: a link that becomes faster voids the offsets too. Seed 9011555's scenario has such links and no hold, and fails availability with 2 of 32 run seeds.
 
 **Cost.** None beyond the status field of [bug 215](bug-215-short-stop-at-full-quorum.md).

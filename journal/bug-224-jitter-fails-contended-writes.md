@@ -1,0 +1,11 @@
+# Bug 224: link jitter made contended writes get `UNKNOWN`
+
+**Found by** the model tester of recorded histories.
+
+**How it showed.** With `jitter_ms` of 40 to 80 on all links, and one key written in all regions, up to 10% of the writes got `UNKNOWN`, in 4 of 6 phases.
+
+**Cause,** by reading: a delayed echo looks like a stop, so it [proves no stamp](bug-10-stopped-clock-without-clock-option.md), and a concurrent higher version voids the stream's proof.
+
+**Fix and cost.** Those of [bug 138](bug-138-slew-fails-contended-writes.md), whose remainder applies. With it, none of 9,212 writes failed in four phases of the tester's script.
+
+**Test.** `VersionOrderTest.jitterFailsNoWriteOfAContendedKey`
