@@ -26,8 +26,32 @@ A starting replica now serves only once an echo is at most 100 ms late, or after
 | `NearCacheEndToEndTest` | 6 of 6 | 5 of 5 |
 | `PurgeEndToEndTest` | 5 of 5 | 5 of 5 |
 
-**Open.** Ten passes in a row were not reached. In the last failure on two cores, one read got `DEADLINE` in [its hold](bug-35-reads-without-token.md) while a JVM started.
-`OverloadTest` got "no replica is serving" once, which by reading follows a stall of the replica thread of 0.5 s. Neither was traced, and neither has a deterministic test.
+The next failure was [bug 230](bug-230-stopping-node-leaves-during-a-read.md). In that run, a0 and b0 needed 17 and 23 s to recover. Replica threads took the most CPU time, and the compilers the next most.
+A local cluster of up to 15 nodes kept heartbeats of 2 ms, although a node alone on one core uses 8. It now uses 8 whenever its nodes outnumber the cores. In two runs, the voters then recovered in 3 to 12 s.
+By reasoning, writes in such a cluster take up to two of those intervals longer.
 
-Two more failed once each at a load average of about 100. The storage module's `PurgeTest` copied a running node's directory while that deleted a log segment; the copy now starts again.
-The server's `CommandsTest.writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection` is unchanged. From reading, it needs the node to parse 2 MB before the bulk queue has drained.
+**Open.** With both changes, 5 of 6 runs passed on two cores, at about six minutes each, and 1 of 1 on four. In the failure, one read got "the deadline passed in a queue" while c0 started.
+
+| Attempt | Result |
+| --- | --- |
+| Only the C1 compiler | It encrypts without the CPU's AES instructions. The replica threads took twice the CPU time. Undone. |
+| `CompilerThreadPriority=15` | The forwarding test below failed 2 of 2 runs, with no fewer stalls. Undone. |
+
+## The whole suite on two cores
+
+**It does not pass.** The modules from `protocol` to `server` pass, as do `cluster` and `bench`. Of the eleven classes of `cli` that finished, only `ReshardEndToEndTest` fails. The remaining classes and modules were not run.
+
+- `clientsThatKeepTheirSlotMapAreServedByForwarding` failed 4 of 4 runs, once with heartbeats of 2 ms: "the node was paused", or `UNKNOWN`. It passed once on four cores.
+  By `/proc/PID/task/TID/schedstat`, serving nodes' replica and I/O threads waited for a core for up to 0.7 s, and meanwhile ran for about a tenth of that.
+- `clientsScansAndChangesFollowMovesInBothDirections` ran once. A write got no reply for 20 s while two voters were degraded. That was not traced.
+
+## The server's tests
+
+`OverloadTest` passed 10 of 10 runs on two cores. Its failure on busy cores, "no replica is serving", is the reply of a single node to a write during a stall of its replica thread; pausing that thread gave the same.
+Not forwarding the write changed nothing, since the replica refuses what waited through a pause of 300 ms, as documented. The case that pauses the thread itself now sends `LOCAL`, and always lets its pause count.
+
+`CommandsTest.writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection` needed the node to parse its last commands before the bulk queue had drained. It now pauses the replica for those.
+That race was read from the code. Beside six busy loops on two cores, the old form instead failed 2 of 25 runs on the order of bulk writes of different keys, and the new form 1 of 25 on a deadline.
+Both remain possible. By reading, a write that waits for a round trip holds back only its own key.
+
+The storage module's `PurgeTest` once copied a running node's directory while that deleted a log segment; the copy now starts again.

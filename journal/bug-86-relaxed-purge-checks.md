@@ -9,3 +9,6 @@ A model's review of the test history found these exemptions. Only checkers chang
 | `check_abandoned_writes` | Any acknowledged delete of the key excused a read of the bound. | The highest known version up to the bound must be a delete. | `test_purge_checks.py` |
 | Refused backfills in the promise check | Exempt throughout a purging scenario | `check_backfill_refusals` fails on one before backfills have paused for the retention and a read shows the purge, and on a saved backfill after that. | `test_purge_checks.py` |
 | `check_durability` | Purge bounds in final reads were not compared. | The final reads are repeated until no bound rises. Every replica must then have the highest. | `test_purge_checks.py` |
+
+The last two changes have only those unit tests. Runs of the scenario `purge` on two and four cores were overloaded or did not finish, so neither judged them.
+The first also reported 24 session violations that are the checker's own, and not yet corrected: after a read of the purge bound, it takes a plain nil for a never deleted key as version 0.
