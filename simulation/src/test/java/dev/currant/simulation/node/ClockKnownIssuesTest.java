@@ -112,6 +112,21 @@ class ClockKnownIssuesTest {
     assertContendedWriteFails(shard);
   }
 
+  /** Bug 224, beside a dead voter. */
+  @Test
+  void slowerLinkFailsWriteOfAContendedKey() {
+    ScriptedShard shard = startShard();
+    shard.killNode(1, 60_000);
+    shard.runFor(2000);
+    shard.getLink(FAR_NODE, 0).extraDelayNanos = 30 * MILLISECOND;
+    CompletableFuture<Long> write = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    shard.runFor(20);
+    shard.writeKey(0, VALUE);
+    shard.runUntil(write::isDone);
+
+    assertThat(write.exceptionNow()).hasMessageContaining("did not confirm the clock");
+  }
+
   private static void assertContendedWriteFails(ScriptedShard shard) {
     assertThat(VersionOrderTest.runContendedWrites(shard))
         .anyMatch(
