@@ -43,6 +43,7 @@ The write still wins in these cases:
 - With TLS, the timeout and the close both fall in a pause of under 55 ms, which the thread cannot tell from idleness.
 - The network delays both the write and the close.
 - It [waits in a queue](bug-241-queued-write-outlives-its-client.md), and is stamped before the news of the close gets there.
+- It waits in a queue, and its client sends `QUIT` or another command within 20 ms before the close. A model tester lost 9 of 10 writes so. A client that half-closes after its last command sends the same bytes, and must get its writes.
 
 The general case has no fix. Take two runs: in one, `SET k 1` is delayed in the network while its client writes 2 elsewhere; in the other, it is sent after that write was acknowledged.
 Every node receives the same bytes at the same times. The second run requires that 1 wins, so it wins in the first. Only the client knows the difference, and `BEFORE` is how it says so.

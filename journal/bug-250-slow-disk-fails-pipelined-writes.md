@@ -6,9 +6,9 @@
 
 **Cause.** Such writes overlap in the local replica, and overlapping writes cannot be forwarded in order.
 
-**Fix.** After a refusal on a slow disk, a key's writes run one at a time, until a local write succeeds on a fast disk. Doing so for every slow flush was rejected: if all disks take 60 ms, a pipeline would fall to a few writes per second.
+**Fix.** After a refusal on a slow disk, a key's writes run one at a time, until a local write succeeds 2 s after the last one. A first version waited for a fast disk. The next model tester showed that disks of 60 ms then kept a pipeline at five writes per second for good.
 The writes that overlap at the first refusal [still fail](bug-80-slow-disk-fails-requests.md).
 
 **Cost,** by reasoning. Meanwhile such a pipeline is as slow as a forwarded one.
 
-**Test.** `KnownIssuesEndToEndTest` runs `reproductions/pipelined_writes_fail_on_stalled_disk.py`.
+**Test.** `KnownIssuesEndToEndTest` runs `reproductions/pipelined_writes_fail_on_stalled_disk.py`, also with `--recovered`.

@@ -26,7 +26,11 @@ final class KnownIssuesEndToEndTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"shard_scan_misses_moved_keys.py", "pipelined_writes_fail_on_stalled_disk.py"})
+      strings = {
+        "shard_scan_misses_moved_keys.py",
+        "pipelined_writes_fail_on_stalled_disk.py",
+        "pipelined_writes_fail_on_stalled_disk.py --recovered"
+      })
   void scriptOfAFixedBugPasses(String commandLine, @TempDir Path directory) throws Exception {
     runScript(commandLine, directory.resolve("cluster"), 0);
   }

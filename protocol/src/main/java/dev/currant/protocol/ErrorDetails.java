@@ -39,5 +39,7 @@ public final class ErrorDetails {
   public static final String ABANDONED_WRITE =
       "the client closed the connection while the write waited";
 
+  public static final String SLOW_DISK_PREFIX = "the disk is ";
+
   private ErrorDetails() {}
 }

@@ -39,7 +39,7 @@ public final class WriteCoordinator {
 
   private static final long REFUSAL_AFTER_PAUSE_NANOS = 50 * MILLISECOND;
   private static final long MAX_FLUSH_AGE_NANOS = 500 * MILLISECOND;
-  private static final String STALLED_DISK_MESSAGE = "the disk is stalled";
+  private static final String STALLED_DISK_MESSAGE = ErrorDetails.SLOW_DISK_PREFIX + "stalled";
 
   /** A second flush of this length and a round trip just fit into the default deadline. */
   private static final long FAILOVER_FLUSH_AGE_NANOS = 400 * MILLISECOND;
@@ -254,7 +254,7 @@ public final class WriteCoordinator {
     long allowedWaitNanos = (request.deadlineNanos - nowNanos) / 2;
     if (commit.predictFlushWaitNanos(nowNanos)
         > Math.max(MIN_REFUSED_FLUSH_WAIT_NANOS, allowedWaitNanos)) {
-      return "the disk is too slow for the write's deadline";
+      return ErrorDetails.SLOW_DISK_PREFIX + "too slow for the write's deadline";
     }
     int voterCount = 1 + peers.countReachableVoters(nowNanos);
     if (voterCount < local.config.writeQuorum()) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * serving, or refuses them. Owned by one I/O thread.
  */
 public final class Dispatcher {
+  private static final long DISK_REFUSAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long FIRST_RETRY_DELAY_NANOS = 10_000_000;
   private static final int MAX_RETRY_DOUBLINGS = 4;
 
@@ -61,6 +62,8 @@ public final class Dispatcher {
 
   /** Meanwhile no writes of one key overlap, since those could not go to another replica. */
   private boolean replicaRefusesWrites;
+
+  private long lastDiskRefusalNanos;
 
   public Dispatcher(
       NodeConfig config,
@@ -507,7 +510,8 @@ public final class Dispatcher {
           () -> {
             handoffQueue.recordOutcome(operation, /* mayHaveVersion= */ true);
             replicaRefusesWrites =
-                replicaRefusesWrites && replica.instance().replica().isDiskSlow();
+                replicaRefusesWrites
+                    && System.nanoTime() - lastDiskRefusalNanos < DISK_REFUSAL_MEMORY_NANOS;
             mergeSessionClock(operation.request.settings.token, replica);
             operation.completeOperation(Outcome.createWrite(version));
           });
@@ -519,8 +523,10 @@ public final class Dispatcher {
       executeTask(
           () -> {
             handoffQueue.recordOutcome(operation, code == ErrorCode.UNKNOWN);
-            replicaRefusesWrites |=
-                code == ErrorCode.UNAVAILABLE && replica.instance().replica().isDiskSlow();
+            if (message.startsWith(ErrorDetails.SLOW_DISK_PREFIX)) {
+              replicaRefusesWrites = true;
+              lastDiskRefusalNanos = System.nanoTime();
+            }
             handleLocalFailure(operation, code, message);
           });
     }
