@@ -12,6 +12,7 @@ import dev.currant.simulation.scenario.TimingModel;
 import dev.currant.simulation.scenario.TrafficPhase;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,6 +56,31 @@ class ClockSlewTest {
       scenario.faults.add(
           new Fault(FaultKind.CLOCK_SLEW, startNanos, SECOND / 5, FAR_NODE, 0, readerSlewPpm));
       scenario.faults.add(new Fault(FaultKind.ONE_WAY_CUT, startNanos, SECOND / 5, 1, FAR_NODE, 0));
+    }
+
+    SimulationResult result = Simulation.runScenario(scenario, null);
+
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.acknowledgedWriteCount()).isGreaterThan(3000);
+  }
+
+  /**
+   * After each cut, the reader's first packets from voter 1 bring no watermark that it can apply.
+   */
+  @Test
+  void slewOfAnUnheardCoordinatorGivesNoStaleRead() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.setRoundTripsMillis(4, 20, 20);
+    scenario.timingModel = TimingModel.SYMMETRIC_LINKS;
+    scenario.holdMarginNanos = 200 * MILLISECOND;
+    scenario.keyCount = 200;
+    scenario.confidences = List.of(1.0);
+    scenario.clientsSendClock = false;
+    scenario.trafficPhases.add(new TrafficPhase(0, 8 * SECOND, 100, 1500, 0, 200, 0, 0, 1));
+    scenario.faults.add(new Fault(FaultKind.LINK_CUT, 2 * SECOND, 6 * SECOND, 0, FAR_NODE, 0));
+    for (long startNanos = 3 * SECOND; startNanos < SLEW_END_NANOS; startNanos += SECOND) {
+      scenario.faults.add(new Fault(FaultKind.CLOCK_SLEW, startNanos, SECOND / 4, 0, 0, 83_333));
+      scenario.faults.add(new Fault(FaultKind.ONE_WAY_CUT, startNanos, SECOND / 4, 1, FAR_NODE, 0));
     }
 
     SimulationResult result = Simulation.runScenario(scenario, null);

@@ -349,17 +349,21 @@ public final class Peer {
   /**
    * Returns the earliest local time at which a promise until {@code peerNanos} ends. No packet
    * shows a slew of the peer's clock after the newest was sent, or of the local one after that
-   * arrived.
+   * arrived. A packet that brings no watermark renews nothing: the deduction also covers a
+   * coordinator whose clock gains on both.
    */
   public long convertPromiseEnd(long peerNanos, long nowNanos) {
     if (!canConvertPromises(nowNanos)) {
       return DISTANT_PAST;
     }
+    Watermark watermark = incoming.getWatermark();
+    long sendNanos =
+        watermark == null ? newestSendNanos : Math.min(newestSendNanos, watermark.sendNanos());
     long endNanos =
         convertToEarliest(peerNanos, nowNanos)
-            - clock.computeUnseenSlewNanos(peerNanos - newestSendNanos, nowNanos);
-    long newestArrivalNanos = newestSendNanos - newestSample;
-    return endNanos - Times.computeMaxSlew(Math.max(0, endNanos - newestArrivalNanos));
+            - clock.computeUnseenSlewNanos(peerNanos - sendNanos, nowNanos);
+    long arrivalNanos = sendNanos - newestSample;
+    return endNanos - Times.computeMaxSlew(Math.max(0, endNanos - arrivalNanos));
   }
 
   /** Returns the latest local time that {@code peerNanos} can be. */
