@@ -32,6 +32,11 @@ final class ClientClockBaseline {
   /** The probes have shown that local time minus the client's clock is at least this. */
   private long lowestOffsetNanos = Long.MIN_VALUE;
 
+  /** The lowest delay, plus what a slew of either clock may have added to it since. */
+  private long slewedMinimumNanos = Times.DISTANT_FUTURE;
+
+  private long lastArrivalNanos = Times.DISTANT_PAST;
+  private long lastClientClockNanos;
   private long windowStartNanos;
   private long currentMinimumNanos;
   private long previousMinimumNanos;
@@ -85,6 +90,25 @@ final class ClientClockBaseline {
     lowestOffsetNanos =
         Math.min(delayNanos, Math.max(lowestOffsetNanos, earliestSendNanos - clientClockNanos));
     return Math.max(0, delayNanos - lowestOffsetNanos);
+  }
+
+  /**
+   * Returns the part of the delay's rise that no slew of one clock explains. For one window after
+   * {@code lastBacklogNanos}, a slow rise is a growing queue, and counts in full.
+   */
+  long measureQueuedBeyondSlewNanos(
+      long arrivalNanos, long clientClockNanos, long lastBacklogNanos) {
+    if (arrivalNanos - lastBacklogNanos > WINDOW_NANOS) {
+      // Time in which the client's clock barely advanced was spent waiting, as in a pause.
+      long elapsedNanos =
+          Math.min(arrivalNanos - lastArrivalNanos, 2 * (clientClockNanos - lastClientClockNanos));
+      slewedMinimumNanos += Times.computeMaxSlew(Math.max(0, elapsedNanos));
+    }
+    lastArrivalNanos = arrivalNanos;
+    lastClientClockNanos = clientClockNanos;
+    long delayNanos = arrivalNanos - clientClockNanos;
+    slewedMinimumNanos = Math.min(slewedMinimumNanos, delayNanos);
+    return Math.max(0, delayNanos - slewedMinimumNanos);
   }
 
   long measureQueuedNanos(long arrivalNanos, long clientClockNanos) {

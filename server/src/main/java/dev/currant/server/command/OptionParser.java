@@ -248,7 +248,10 @@ final class OptionParser {
     clientClockNanos = parseNanos(index, Option.CLOCK);
     queuedNanos = session.measureQueuedNanos(settings.arrivalNanos, clientClockNanos);
     correctedQueuedNanos =
-        session.clockBaseline.measureMaxQueuedNanos(settings.arrivalNanos, clientClockNanos);
+        Math.min(
+            session.clockBaseline.measureMaxQueuedNanos(settings.arrivalNanos, clientClockNanos),
+            session.clockBaseline.measureQueuedBeyondSlewNanos(
+                settings.arrivalNanos, clientClockNanos, session.connection.getLastBacklogNanos()));
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     applyClock(session.clientClock, clientClockNanos);
   }

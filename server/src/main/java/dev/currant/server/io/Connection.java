@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RequestParser;
@@ -50,6 +51,7 @@ public final class Connection {
   private boolean hasProbedHealth;
   private long receivedBytes;
   private long bulkBytesBeforeRead;
+  private long lastBacklogNanos = Times.DISTANT_PAST;
   private long lastReadNanos;
   private long lastProgressNanos;
 
@@ -162,6 +164,7 @@ public final class Connection {
       markSocketEmptied(lastReadNanos);
       return;
     }
+    lastBacklogNanos = lastReadNanos;
     thread.pollPacer.skipNextSleep();
     // A fast client keeps the socket from ever being empty.
     if (stalledInput.hasInputFromStall()
@@ -177,6 +180,11 @@ public final class Connection {
     if (!paused) {
       stalledInput.markBacklogExecuted();
     }
+  }
+
+  /** Returns when a socket read last filled its buffer, or input was last paused or resumed. */
+  public long getLastBacklogNanos() {
+    return lastBacklogNanos;
   }
 
   boolean isPaused() {
@@ -369,6 +377,7 @@ public final class Connection {
       paused = nowPaused;
       // A socket that was not being read is not known to be empty.
       lastReadNanos = System.nanoTime();
+      lastBacklogNanos = lastReadNanos;
       channel.config().setAutoRead(!nowPaused);
       if (!nowPaused) {
         stalledInput.markBacklogExecuted();

@@ -2,6 +2,8 @@ package dev.currant.server.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.time.Times;
+import java.util.function.LongBinaryOperator;
 import org.junit.jupiter.api.Test;
 
 final class ClientClockBaselineTest {
@@ -43,6 +45,49 @@ final class ClientClockBaselineTest {
         .isEqualTo(2 * SECOND);
     baseline.recordProbe(2 * SECOND);
     assertThat(baseline.measureInitialAgeNanos(2 * SECOND, OFFSET, OFFSET + 60 * SECOND)).isZero();
+  }
+
+  /** Bug 223. */
+  @Test
+  void slewIsNoQueue() {
+    assertThat(measureAfterSlowRise(this::measureWithoutBacklog)).isZero();
+  }
+
+  @Test
+  void slowRiseBesideABacklogIsAQueue() {
+    assertThat(
+            measureAfterSlowRise(
+                (arrivalNanos, clockNanos) ->
+                    baseline.measureQueuedBeyondSlewNanos(arrivalNanos, clockNanos, arrivalNanos)))
+        .isEqualTo(8 * (SECOND / 12));
+  }
+
+  @Test
+  void pauseIsNoSlew() {
+    measureWithoutBacklog(0, OFFSET);
+    assertThat(measureWithoutBacklog(60 * SECOND, OFFSET)).isEqualTo(60 * SECOND);
+    assertThat(measureWithoutBacklog(60 * SECOND, OFFSET + 58 * SECOND)).isEqualTo(2 * SECOND);
+  }
+
+  /** An expected failure: see journal/bug-223-slew-sheds-requests.md. */
+  @Test
+  void knownIssueSlewAgesWritesWithoutBefore() {
+    assertThat(measureAfterSlowRise(baseline::measureQueuedNanos)).isGreaterThan(SECOND / 2);
+  }
+
+  private long measureWithoutBacklog(long arrivalNanos, long clientClockNanos) {
+    return baseline.measureQueuedBeyondSlewNanos(
+        arrivalNanos, clientClockNanos, Times.DISTANT_PAST);
+  }
+
+  /** Returns the last measurement of 8 s in which the local clock gains a twelfth. */
+  private static long measureAfterSlowRise(LongBinaryOperator measurement) {
+    long queuedNanos = 0;
+    for (long second = 0; second <= 8; second++) {
+      queuedNanos =
+          measurement.applyAsLong(second * (SECOND + SECOND / 12), OFFSET + second * SECOND);
+    }
+    return queuedNanos;
   }
 
   @Test
