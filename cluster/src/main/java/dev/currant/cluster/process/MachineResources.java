@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 
 /** The cores and memory of a machine, or of one process's share of it. */
 public record MachineResources(int coreCount, long memoryMb) {
+  private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 15;
   private static final int MAX_CACHE_MB = 128 << 10;
 
   /** Returns what this process may use, within its CPU affinity and container limits. */
@@ -22,9 +23,12 @@ public record MachineResources(int coreCount, long memoryMb) {
     return new MachineResources(Math.max(1, coreCount / 2 / nodeCount), memoryMb / 2 / nodeCount);
   }
 
-  /** Returns whether {@code nodeCount} local nodes have less than a core each. */
+  /**
+   * Returns whether {@code nodeCount} local nodes have less than a core each. A small cluster never
+   * counts, so that its timing does not depend on the machine.
+   */
   public boolean isOversubscribed(int nodeCount) {
-    return nodeCount > coreCount;
+    return nodeCount > Math.max(coreCount, MAX_SMALL_CLUSTER_NODE_COUNT);
   }
 
   /** Returns the Java heap of a node that has these resources. */

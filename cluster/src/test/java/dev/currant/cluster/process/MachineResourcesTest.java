@@ -7,8 +7,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MachineResourcesTest {
   @ParameterizedTest
-  @CsvSource({"32, 48, true", "48, 48, false", "2, 18, true", "2, 3, true", "3, 3, false"})
-  void onlyClusterWithFewerCoresThanNodesOversubscribes(
+  @CsvSource({"32, 48, true", "48, 48, false", "2, 18, true", "2, 15, false"})
+  void onlyLargeClusterWithFewerCoresThanNodesOversubscribes(
       int coreCount, int nodeCount, boolean expected) {
     assertThat(new MachineResources(coreCount, 65_536).isOversubscribed(nodeCount))
         .isEqualTo(expected);

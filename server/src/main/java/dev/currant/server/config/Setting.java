@@ -97,7 +97,7 @@ public enum Setting {
   HEARTBEAT_MS(
       AUTO,
       createDecimal("0.1", "100").allowAuto(),
-      "The interval between watermarks and between flushes, which [can grow to 8 between distant regions](architecture.md#heartbeats). `auto` is 2, or 8 on a machine with one core and in a local cluster with more nodes than cores, which saves CPU time and slows writes."),
+      "The interval between watermarks and between flushes, which [can grow to 8 between distant regions](architecture.md#heartbeats). `auto` is 2, or 8 on a machine with one core and in a local cluster with over 15 nodes and under a core for each, which saves CPU time and slows writes."),
   IDLE_HEARTBEAT_MS(
       formatMillis(IdlePolicy.DEFAULT.heartbeatNanos()),
       createDecimal("0", "40"),
