@@ -6,7 +6,7 @@
 
 **Cause.** A batch of 2,048 keys was split until its replies fitted, but all values were kept.
 
-**Fix.** The tools read 250 keys at a time, or fewer after a timeout. They keep only each key's version and the result of the comparison.
+**Fix.** The tools read 250 keys at a time, or fewer after `DEADLINE` or `BUSY`. They keep only each key's version and the result of the comparison.
 
 **Cost,** by reasoning. Eight times as many round trips to compare rows, or to settle them after an interruption.
 

@@ -70,12 +70,12 @@ final class ClusterReader {
     return states;
   }
 
-  /** Lowers {@code keyLimit} after a timeout, since large values may need longer on a slow link. */
+  /** Lowers {@code keyLimit} if the values may exceed the deadline or the node's memory. */
   private List<KeyState> readFirstRows(
       List<Row> rows, AtomicInteger keyLimit, RequestOptions options) {
     try {
       return readBatch(rows.subList(0, Math.min(rows.size(), keyLimit.get())), options);
-    } catch (CurrantException.DeadlineException exception) {
+    } catch (CurrantException.DeadlineException | CurrantException.BusyException exception) {
       keyLimit.set(Math.ceilDiv(keyLimit.get(), 4));
       throw exception;
     }

@@ -56,7 +56,9 @@ final class MockNode implements AutoCloseable {
 
   final List<CompletableFuture<?>> lateWrites = Collections.synchronizedList(new ArrayList<>());
 
-  /** A read of more keys gets {@code DEADLINE}. */
+  volatile String largeReadErrorCode = "DEADLINE";
+
+  /** A read of more keys gets {@link #largeReadErrorCode}. */
   volatile int maxTimelyKeyCount = Integer.MAX_VALUE;
 
   final AtomicLong maxReadKeyCount = new AtomicLong();
@@ -152,7 +154,7 @@ final class MockNode implements AutoCloseable {
     if (command.getFirst().equals("CMGET")) {
       maxReadKeyCount.accumulateAndGet(Long.parseLong(command.get(1)), Math::max);
       if (Integer.parseInt(command.get(1)) > maxTimelyKeyCount) {
-        return "-DEADLINE scripted\r\n";
+        return "-" + largeReadErrorCode + " scripted\r\n";
       }
     }
     return switch (command.getFirst()) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowComparisonTest {
   @Test
@@ -35,9 +37,10 @@ class RowComparisonTest {
         .containsExactly("'c' is missing", "'b' was backfilled with another value");
   }
 
-  @Test
-  void readsNoMoreKeysAtOnceThanFitIntoABatchAtTheLargestValueSize(@TempDir Path directory)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"DEADLINE", "BUSY"})
+  void readsNoMoreKeysAtOnceThanFitIntoABatchAtTheLargestValueSize(
+      String errorCode, @TempDir Path directory) throws Exception {
     Queue<Row> rows = new ArrayDeque<>();
     for (int index = 0; index < 2100; index++) {
       rows.add(createRow("key" + index, "1"));
@@ -45,6 +48,7 @@ class RowComparisonTest {
     try (MockNode node = new MockNode(false);
         CurrantClient client = CurrantClient.connect(node.getAddress())) {
       node.setValue("key2099", "1");
+      node.largeReadErrorCode = errorCode;
       node.maxTimelyKeyCount = 100;
 
       RowComparison comparison =
