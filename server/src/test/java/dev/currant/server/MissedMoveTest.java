@@ -362,7 +362,7 @@ final class MissedMoveTest {
     }
     waitUntil("b0.v2 waits", () -> getText("b0.v2", "PING").contains("slots that moved"));
 
-    assertThat(getText("b0.v2", "FORCERECOVERY")).isEqualTo("OK");
+    forceRecovery("b0.v2");
 
     for (String nodeId : nodeIds) {
       assertThat(readLocalValue(nodeId)).as(nodeId).isNull();
@@ -487,7 +487,7 @@ final class MissedMoveTest {
     }
 
     waitUntil("a0 lacks the rows", () -> "8192".equals(getField("a0", "move_incomplete_slots")));
-    assertThat(getText("a0", "FORCERECOVERY")).isEqualTo("OK");
+    forceRecovery("a0");
     runRequest("a0", "CSET", KEY, "value", "LOCAL");
     for (String nodeId : List.of("a0", "b0.v2", "c0.v2")) {
       assertThat(readLocalValue(nodeId)).as(nodeId).isEqualTo("value");
@@ -599,6 +599,17 @@ final class MissedMoveTest {
           });
     }
     return TestClient.castList(reply[0]).getFirst();
+  }
+
+  /** The command is refused until the node has heard a quorum. */
+  private void forceRecovery(String nodeId) throws Exception {
+    waitUntil(
+        nodeId + " reaches a quorum",
+        () -> {
+          String reply = getText(nodeId, "FORCERECOVERY");
+          assertThat(reply).matches("OK|-UNAVAILABLE FORCERECOVERY needs .*");
+          return reply.equals("OK");
+        });
   }
 
   private void replacePeersOfA0() throws Exception {

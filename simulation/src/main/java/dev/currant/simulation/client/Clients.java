@@ -20,6 +20,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -187,14 +189,17 @@ public final class Clients {
   private void countUnlessPurgeIsLogged(Call call) {
     NodeProcess process =
         shard.getCluster().getShard(call.shardIndex).getNode(call.nodeIndex).getProcess();
+    CompletableFuture<Boolean> isSealed = new CompletableFuture<>();
+    Consumer<Boolean> verdict =
+        hasSeal -> {
+          if (isSealed.complete(hasSeal) && !hasSeal) {
+            countFailure(call);
+          }
+        };
     Objects.requireNonNull(process)
         .getStorage()
-        .observeNextBatch(
-            batch -> {
-              if (batch.purgeState().sealedClock() == 0) {
-                countFailure(call);
-              }
-            });
+        .observeNextBatch(batch -> verdict.accept(batch.purgeState().sealedClock() > 0));
+    context.events().scheduleAfter(Call.DEFAULT_TIMEOUT_NANOS, () -> verdict.accept(false));
   }
 
   private static boolean isRefusedBackfill(Call call) {
