@@ -215,6 +215,9 @@ class DiskSpaceTest {
           public void reportLossSequence(int donorSequence) {}
 
           @Override
+          public void recordPeerManifest(SlotManifest manifest) {}
+
+          @Override
           public void completeFetch() {
             result.complete(null);
           }

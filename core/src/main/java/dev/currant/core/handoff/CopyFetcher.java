@@ -2,6 +2,8 @@ package dev.currant.core.handoff;
 
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.MoveTransport;
+import dev.currant.core.move.SlotManifest;
+import dev.currant.core.move.SlotMove;
 import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
@@ -47,11 +49,17 @@ final class CopyFetcher {
   private final ArrayDeque<Runnable> capacityWaiters = new ArrayDeque<>();
   private @Nullable SourceCopy sourceCopy;
   private @Nullable ActiveFetch activeFetch;
+
+  /** The last fetch, if its peer has complete copies that this disk did not accept. */
+  private @Nullable RefusedCopy refusedCopy;
+
   private long keepDonorUntilNanos;
   private long retryNanos = Times.DISTANT_PAST;
   private int failureCount;
   private long donorVisibleThrough;
   private long donorProgressNanos = Times.DISTANT_FUTURE;
+
+  private record RefusedCopy(int donorIndex, SlotManifest manifest) {}
 
   CopyFetcher(
       LocalReplica local,
@@ -83,6 +91,12 @@ final class CopyFetcher {
             : nowNanos < neededCopy.getNextFetchNanos())) {
       return;
     }
+    RefusedCopy refused = refusedCopy;
+    refusedCopy = null;
+    if (refused != null && mayAskPeers && tryAdoptLossSequence(refused.manifest())) {
+      startFetch(new ActiveFetch(null, refused.donorIndex()), nowNanos);
+      return;
+    }
     if (neededCopy != null) {
       neededCopy.prepareFetch();
     } else {
@@ -91,14 +105,39 @@ final class CopyFetcher {
     List<ActiveFetch> candidates =
         listCandidates(mayAskPeers && !incompleteSlots.isEmpty(), nowNanos);
     if (!candidates.isEmpty()) {
-      ActiveFetch fetch = candidates.get(failureCount % candidates.size());
-      activeFetch = fetch;
-      fetch.handle =
-          fetch.copy != null
-              ? fetch.copy.startFetch(fetch.donorIndex, fetch, nowNanos)
-              : local.slots.transport.fetchPeerCopy(
-                  (BitSet) incompleteSlots.clone(), fetch.donorIndex, fetch);
+      startFetch(candidates.get(failureCount % candidates.size()), nowNanos);
     }
+  }
+
+  private void startFetch(ActiveFetch fetch, long nowNanos) {
+    activeFetch = fetch;
+    fetch.handle =
+        fetch.copy != null
+            ? fetch.copy.startFetch(fetch.donorIndex, fetch, nowNanos)
+            : local.slots.transport.fetchPeerCopy(
+                (BitSet) local.slots.getView().incompleteSlots.clone(), fetch.donorIndex, fetch);
+  }
+
+  /**
+   * Restarts an incomplete copy under the loss sequence of a peer's complete one. No copy with the
+   * commit's sequence may be left.
+   */
+  private boolean tryAdoptLossSequence(SlotManifest peerManifest) {
+    local.slots.refreshView();
+    SlotView view = local.slots.getView();
+    SlotMove move = view.known.move();
+    int sequence = peerManifest.getLossSequence(move);
+    if (Math.max(view.committed.getSettledEpoch(), peerManifest.getSettledEpoch()) >= move.epoch()
+        || sequence == local.slots.copies.getManifest().getLossSequence(move)
+        || !view.selectSlotsAvailableFrom(peerManifest).intersects(move.slots())) {
+      return false;
+    }
+    if (sourceCopy != null) {
+      return sourceCopy.tryChangeLossSequence(sequence);
+    }
+    local.slots.copies.beginCopy(move, sequence);
+    local.slots.refreshView();
+    return true;
   }
 
   /**
@@ -157,6 +196,7 @@ final class CopyFetcher {
     final long startNanos = local.getNowNanos();
     CatchUpSource.@Nullable Fetch handle;
     private volatile int donorFinalAttempt;
+    private volatile SlotManifest peerManifest = SlotManifest.EMPTY;
     private boolean isDonorStalled;
 
     ActiveFetch(@Nullable SourceCopy copy, int donorIndex) {
@@ -211,6 +251,11 @@ final class CopyFetcher {
     }
 
     @Override
+    public void recordPeerManifest(SlotManifest manifest) {
+      peerManifest = manifest;
+    }
+
+    @Override
     public void completeFetch() {
       executeIfActive(
           () -> {
@@ -218,7 +263,7 @@ final class CopyFetcher {
             keepDonorUntilNanos = Times.DISTANT_PAST;
             local.slots.refreshView();
             if (copy == null) {
-              lostCopies.recordPeerCopy(donorIndex, startNanos);
+              recordPeerCopy();
             }
             // A source voter with a pending entry never has the final rows, although others do.
             if (!local.slots.hasAllCopies()
@@ -233,6 +278,14 @@ final class CopyFetcher {
     @Override
     public void failFetch(String reason) {
       executeIfActive(() -> recordFailure(reason));
+    }
+
+    private void recordPeerCopy() {
+      if (local.slots.getView().selectSlotsAvailableFrom(peerManifest).isEmpty()) {
+        lostCopies.recordPeerCopy(donorIndex, startNanos);
+      } else {
+        refusedCopy = new RefusedCopy(donorIndex, peerManifest);
+      }
     }
 
     private void recordFailure(String reason) {

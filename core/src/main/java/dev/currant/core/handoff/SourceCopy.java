@@ -145,7 +145,8 @@ final class SourceCopy {
         || (committedLossSequence >= 0 && refusedDonorCount <= local.config.replicaCount());
   }
 
-  private boolean tryChangeLossSequence(int sequence) {
+  /** Deletes the copy and starts again under {@code sequence}. Call it between fetches. */
+  boolean tryChangeLossSequence(int sequence) {
     local.slots.refreshView();
     if (sequence == getLossSequence() || flushing || !isNeeded()) {
       return false;

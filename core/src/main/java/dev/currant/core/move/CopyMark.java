@@ -48,7 +48,8 @@ record CopyMark(int epoch, boolean settled, int attempt, int lossSequence) {
     if (ownership.epoch() < epoch || (ownership.epoch() == epoch && settled)) {
       return this;
     }
-    int keptAttempt = isCompleteFor(ownership) ? attempt : INCOMPLETE;
+    int keptAttempt =
+        isCompleteFor(ownership) ? Math.max(attempt, ownership.attempt()) : INCOMPLETE;
     if (ownership.attempt() == LOST || isRetainedBy(ownership.attempt())) {
       keptAttempt = ownership.attempt();
     }

@@ -58,6 +58,9 @@ public interface MoveTransport {
      */
     void reportLossSequence(int donorSequence);
 
+    /** Precedes the completion of a fetch from a voter of this shard, accepted or not. */
+    void recordPeerManifest(SlotManifest manifest);
+
     void completeFetch();
 
     void failFetch(String reason);

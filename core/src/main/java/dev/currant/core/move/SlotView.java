@@ -59,6 +59,13 @@ public final class SlotView {
         .selectSlots(moved -> moved);
   }
 
+  /** Returns those {@link #incompleteSlots} that are complete in {@code peerManifest}. */
+  public BitSet selectSlotsAvailableFrom(SlotManifest peerManifest) {
+    BitSet slots = (BitSet) incompleteSlots.clone();
+    slots.andNot(peerManifest.selectIncompleteSlots(readOwnership));
+    return slots;
+  }
+
   public boolean canRead(int slot) {
     return readableSlots.get(slot);
   }

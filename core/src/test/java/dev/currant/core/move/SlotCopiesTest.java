@@ -118,6 +118,24 @@ class SlotCopiesTest {
   }
 
   @Test
+  void copyFromAfterALossStaysCompleteAtTheOpeningOfAHigherAttempt() throws IOException {
+    MoveState committed =
+        commitMove(returnMove, RETURN_CLOCK)
+            .beginAttempt(returnMove, 3)
+            .proposeOutcome(1, RETURN_CLOCK)
+            .applyOutcome();
+    MoveState opened = released.acceptSlots(committed).openSlots(RETURN_CLOCK);
+    installState(released);
+    copies.beginCopy(returnMove, 7);
+    copies.importRows(SlotManifest.describeSource(returnMove, 7, 1), slots, () -> {});
+    assertThat(copies.getManifest().selectIncompleteSlots(opened.ownership()).stream()).isEmpty();
+
+    installState(opened);
+
+    assertThat(copies.getManifest().selectIncompleteSlots(opened.ownership()).stream()).isEmpty();
+  }
+
+  @Test
   void releaseDropsTheDeferredRowsAndEndsTheirBacklog() {
     installState(reopened);
     Entry row = new Entry(KEY, new byte[1 << 20], RETURN_CLOCK + 8);

@@ -123,6 +123,7 @@ final class SimulatedMoveTransport implements MoveTransport {
       sendReply(
           () -> {
             if (chunk.tryImportFromPeer(process, connection)) {
+              listener.recordPeerManifest(chunk.manifest());
               completeFetch();
             }
           });

@@ -3,6 +3,7 @@ package dev.currant.simulation.node;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotMove;
@@ -90,6 +91,30 @@ class SourceLossTest {
     assertThat(listHolders(LOST_KEY)).isEmpty();
     assertThat(outcome).isCompletedExceptionally();
     assertThat(outcome.exceptionNow()).hasMessageStartingWith("UNKNOWN");
+  }
+
+  @Test
+  void votersTakeAPeersCopyFromAfterTheLossForAnEarlierProposal() {
+    destination.getNode(2).delayRestartUntil(destination.getContext().getNowNanos() + 12 * SECOND);
+    destination.getNode(2).rebootMachine();
+    runUntilPhase(MovePhase.PROPOSED);
+    source.killNode(2, 60_000);
+    source.restartWithDisk(1, new Disk(scenario.keyCount));
+    source.runFor(2000);
+    int lossSequence = source.getReplica(0).getSlotAccess().getLossSequence();
+    source.getReplica(1).forceRecovery();
+    source.runUntil(() -> source.getReplica(0).getSlotAccess().getLossSequence() > lossSequence);
+    source.runUntil(() -> source.getReplica(1).getState() != ReplicaState.RECOVERING);
+    source.killNode(1, 1000);
+    runUntilPhase(MovePhase.RELEASED);
+    killDestinationVoter(1, 100);
+    destination.getNode(1).replaceDisk(new Disk(scenario.keyCount));
+
+    source.runFor(15_000);
+
+    assertThat(destination.getVoters()).allMatch(Node::isServing);
+    assertThat(listHolders(KEPT_KEY)).hasSize(3);
+    assertThat(source.getCluster().getCompletedMoveCount()).isEqualTo(1);
   }
 
   private void recoverFromSurvivor() {

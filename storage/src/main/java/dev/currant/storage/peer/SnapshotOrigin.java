@@ -67,10 +67,11 @@ final class SnapshotOrigin {
 
   /** Runs {@code rowImport}, which adds all of the donor's rows of {@code acceptedSlots}. */
   void importRows(BitSet acceptedSlots, SlotCopies.Import rowImport) throws IOException {
-    SlotManifest donor;
-    synchronized (this) {
-      donor = Objects.requireNonNull(donorManifest);
-    }
-    copies.importRows(donor, acceptedSlots, rowImport);
+    copies.importRows(getDonorManifest(), acceptedSlots, rowImport);
+  }
+
+  /** Call this after {@link #acceptManifest}. */
+  synchronized SlotManifest getDonorManifest() {
+    return Objects.requireNonNull(donorManifest);
   }
 }

@@ -110,6 +110,7 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
           new SnapshotImport(peerTarget, connections, donorIndex, origin, _ -> {})
               .importSlots(
                   requestPlan(connections, donorIndex, slots, origin, null), slots, (_, _) -> {});
+          listener.recordPeerManifest(origin.getDonorManifest());
           rowStore.startWarmingCache(slots);
         });
   }
