@@ -11,3 +11,5 @@
 **Test.** `DiskSpaceTest.repeatedCopyReplacesAnUnfinishedOneIfBothDoNotFit`.
 
 **Cost.** Eight more bytes in the size request.
+
+**Open, without a test.** The model tester of the fix showed that wait after a handoff had timed out, in 2 of 2 runs: the final copy of the reopened attempt stays.

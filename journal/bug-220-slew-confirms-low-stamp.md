@@ -15,3 +15,6 @@ By reasoning, an isolated third voter's earlier `UNKNOWN` write can then win too
 **Test.** `VersionOrderTest.slewAfterAStopDoesNotConfirmALowStamp`. `ClockKnownIssuesTest.writeBeforeASlewBehindACutIsBelowAnAcknowledgedOneOfAnotherKey` is the expected failure.
 
 **Cost.** Reasoned: a write that is in flight across a cut gets `UNKNOWN` if another voter overwrites its key meanwhile. None of 1,500 seeds failed.
+
+**On real processes,** the next model tester showed that remainder: an `UNKNOWN` write replaced an acknowledged one in 2 of 2 trials. The expected failure covers only the order across keys.
+Cuts of 120 ms gave `UNKNOWN` to 9 of 1,276 contended writes, against none at 9bc03b84, and to 23 of 473 beside a dead voter.

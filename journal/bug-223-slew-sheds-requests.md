@@ -14,3 +14,5 @@ Reads with a 10 ms deadline still fail, since they cross a link during a fast sl
 **Test.** `ClientClockBaselineTest.slewIsNoQueue`. `knownIssueSlewAgesWritesWithoutBefore` is the expected failure.
 
 **Cost.** Reasoned: a queue that grows by under 83 ms per second is not charged to deadlines until it fills a socket read or pauses the connection. No overload benchmark was run.
+
+**Open, without a test.** The model tester of the fix sent one value of 100 kB during a slew. That counts as a backlog, whose deficit then stays: 112 of 115 reads with a deadline of 100 ms failed on that connection.

@@ -17,3 +17,5 @@
 In the rerun, `DBSIZE` and `@shard` scans still failed at that node, with explicit errors.
 
 **Cost** (reasoned). Until the deletion ends, quorum reads of those slots need the other voters.
+
+**Open, without a test.** Under mixed load, a model tester got `DEADLINE` for 18 of 18 scans at such a voter. By reading, they wait for the node's own unflushed entry, and are not forwarded afterwards.

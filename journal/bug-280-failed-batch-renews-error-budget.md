@@ -11,3 +11,5 @@
 **Test.** `BatchErrorBudgetTest`.
 
 **Cost.** By reasoning, a few more instructions per item, and one allocation per batch that waits.
+
+**Open, without a test.** The model tester of the fix showed that 40 failed forwarded `MGET`s of 1 MB values count 1,024 answers at their owner.

@@ -27,7 +27,7 @@ A starting replica now serves only once an echo is at most 100 ms late, or after
 | `PurgeEndToEndTest` | 5 of 5 | 5 of 5 |
 
 The next failure was [bug 230](bug-230-stopping-node-leaves-during-a-read.md). In that run, a0 and b0 needed 17 and 23 s to recover. Replica threads took the most CPU time, and the compilers the next most.
-A local cluster of up to 15 nodes kept heartbeats of 2 ms, although a node alone on one core uses 8. It now uses 8 whenever its nodes outnumber the cores. In two runs, the voters then recovered in 3 to 12 s.
+A local cluster of up to 15 nodes kept heartbeats of 2 ms, although a node alone on one core uses 8. Using 8 whenever its nodes outnumber the cores let the voters recover in 3 to 12 s in two runs. That was undone: a model's review found that it changes the tests' timing, and avoids the slow recovery without fixing it. The results here that include it do not describe the present code.
 By reasoning, writes in such a cluster take up to two of those intervals longer.
 
 **Open.** With both changes, 5 of 6 runs passed on two cores, at about six minutes each, and 1 of 1 on four. In the failure, one read got "the deadline passed in a queue" while c0 started.

@@ -12,3 +12,5 @@ A model's review of the test history found these exemptions. Only checkers chang
 
 The last two changes have only those unit tests. Runs of the scenario `purge` on two and four cores were overloaded or did not finish, so neither judged them.
 The first also reported 24 session violations that are the checker's own, and not yet corrected: after a read of the purge bound, it takes a plain nil for a never deleted key as version 0.
+
+The simulation's check also accepts a seal in the voter's next log batch ([bug 185](bug-185-failing-seeds.md)). By reading, `check_backfill_refusals` lacks that allowance, and may fail a correct run.

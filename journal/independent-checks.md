@@ -48,7 +48,24 @@ The load average was 70 to 170, so none of them judged availability or latency.
 | Moves and readiness: 191 to 197, 78, 80 | 198, from 193's fix; 199 | Fifteen reshards under faults | 191, 192, 194, 195, 197, 198; 72, 171 |
 | Follow-ups: 35, 112, 117, 132, 157, 182 | One more fault each in 35's and 132's fixes; costs of 112 and 182 | Nine forced recoveries; 74,000 operations without a token | 181; forced recovery with read replicas or moves |
 
-No tester has run the fixes of 74, 131, 183 and 184, or the last changes to 35 and 132.
+## Testers of e6417e89, and of the fixes that followed
+
+Each had four to six cores of its own.
+
+| Area | Found | Tried without a find | Not run |
+| --- | --- | --- | --- |
+| Recorded histories | 223 to 225, 250, 282 | Twelve runs with 3.35 million reads and 507,000 writes; 33 phases of availability | Four regions; 3 of 3 |
+| Clients | 242 to 244, 246 | 799,000 reads of the Java client; four stock clients; the examples | The YCSB binding |
+| Operator's tools | 247 to 249, 266 | 227,000 writes beside transfers, nine power losses and three upgrades | `backup`, `restore` |
+| Earlier fixes without a tester | 260, 261, 263 to 265 | 35, 47, 72, 74, 132, 140, 152 to 154, 171, 181, 183, 184, 191, 192, 194, 195, 197, 198 | 131 |
+| 138, 215 to 219 | 220 to 222; the remainders of 126 and 224 | 15,843 writes under 64 faults | 216 directly |
+| 192, 199 to 207, 248 | 208; the remainder of 207 | Six directories of 9bc03b84, five in a move | 201, 205 |
+| 241 to 247, 249, 250 | A fault in 250's fix; a remainder of 6 | 2,000 half-closed writes | 230, 240, 245, 275 to 277 |
+| 260 to 266 | | Eleven runs | 262 |
+| 278 to 283 | The remainder of 280 | 4,147 `DBSIZE` replies | 281; the trigger of 279 |
+| 220 to 223 | The remainders of 220 and 223 | | |
+
+No tester has reported on 208, 251, or the last changes to 247 and 250.
 
 ## Runs by the developers on the merged code
 
@@ -75,22 +92,21 @@ Testers compared the changed tests with their earlier forms by reading. These we
 | `TrafficScenarioTest`, adaptive hold | Its write limit applies at p = 0.99, not 0.999. Bug 34's fix forces that. |
 | `TrafficScenarioTest`, sudden followers | The median of three seeds must show stale reads, where a fixed one had to. All three must keep the bound. |
 | The simulation's `ReadReplicaTest`, heavy loss | It pools eight seeds, since seed 1 went from 89.56 to 90.30 ms with bug 80's fix, against 90. Other seeds missed before. The limit per seed is an expected failure. |
-| `ReshardEndToEndTest`, and the server's `TestClient` | They may resend twice after a measured stall of 100 ms (84). The cap came after the review. |
+| `OverloadTest`, write overload | Its other client's write now has `LOCAL`. |
+| `DiskCopyCheck` | It excuses an erased destination copy until the release (201). Two reviewers found the old check wrong. |
 
-The reviewer found 85 restored. 86 keeps two exemptions. Under 87, staleness without `CLOCK` is unchecked for 2 s after a stopped clock, and half of the high-load seeds reconnect rarely. Under 88, `requestUntilAnswered` retries timing errors.
+The last reviewer found 84, 85 and 88 restored, 87 up to open bug 10, and 86 but for a gap that was closed afterwards. 82 and 83 are not.
 81's strict check stays out, since it fails a correct history. Both planted-bug runners accepted too many kinds of failure; they were tightened, but not run again.
 
 ## Untried leads
 
 All come from reading, unless a run is named. [Storage](storage-leads.md) and [import](bug-import-leads.md) have the results of those that were tried.
 
-- **Purging.** Restarts of all voters that recur within the retention may stop all purges. If a move's destination leads by more than the retention, cursors expire at the handoff. `CHANGES` reports the applied purge bound, and reads the committed one.
-- **Clocks.** Two successive suspends of equal length. At 2 of 2, a peer's suspend just after the stamp may hide the step that 118's fix needs. A suspended voter may miss a takeover, since `HandbackFence` uses its clock.
-- **Reads.** `DBSIZE` at a read replica, or a failed TLS handshake, may bypass the handback fence. A batch that fails at the reply limit may renew the error budget; a wipe may spend a share twice.
-- **Writes.** A reset forwarding link, whose earlier write arrives late. `KeyHash` collides for short keys with leading NUL bytes, which the near cache's session check was not tried with. No run gave anti-entropy a difference to repair.
-- **Connections.** From 16 forwarded `CHANGES` at once may give other clients `BUSY`. A listener that throws in `BulkWriter.close()` leaves other rows unreported.
-- **Moves.** A destination that restarts in a copy may need twice the space. A nearly full source may never free the moved rows. `replace-node` and `reshard` copy `metrics_host` to the new node.
-- **Recovery.** A start fails with a damaged `.started.json`, or on a full disk with a newer topology. A `FORCERECOVERY` that covers no voter replies `OK`, and ends the wait for moved rows. A sole survivor with a damaged log may release no peer. 196's size may count deleted rows.
+- **Purging.** Restarts of all voters that recur within the retention may stop all purges. If a move's destination leads by more than the retention, cursors expire at the handoff. A read replica that reopens for over 5 s may still loop (266).
+- **Clocks.** Since 219's fix, two lagging wall clocks may make the correct node accept a late write with `CLOCK`.
+- **Reads.** With two regions, a pause may show 35's remainder without a cut. Replies to a closed client may renew the error budget. A cluster client's summed `DBSIZE` may be low after a growth. Any failed TLS handshake may close the handback fence.
+- **Moves.** `repairIfMoved` and `CopyFetcher.deliverRows` do not defer their rows (263). A stopping node may redirect to an isolated copy.
+- **Tools.** A checkpoint outlives an erased cluster with the same id. `status --check` passed with alternating stalls of 1.5 s. In one overloaded run, the promise check took a plain nil after a purge bound for a session violation.
 - **Seen once.** Bulk writes of 800 kB over 20 Mbit/s made every node answer `LOADING` for 45 to 93% of the time. With 200 ms per flush, an import failed 12% of other writes, and 8% at 9bc03b84. Catch-ups timed out at both donors for 10 s. A cursor expired at a retention of 40 s, at an unknown age. Overwrites failed on disks of 360 MiB that held 200 MB, with one voter stopped. Read p99 rose from 16 to 49 ms while an import resent rows.
 
 One lead was not reproduced: under `ack_hold=off`, far reads of hot keys took at most 84 ms. Only a pipeline that alternated `GET` and `SET` of the same keys queued for 8 s, as documented.
