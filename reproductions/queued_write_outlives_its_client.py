@@ -1,7 +1,7 @@
 """Bug 241: a SET that waits behind a write backlog at c0 replaces a later, acknowledged SET.
 
 Its client times out, closes the connection, and writes the key through a0. --control leaves out the backlog.
---forwarded sends the SET to c1, which forwards it.
+--forwarded sends the SET to c1, which forwards it. Bug 6: --quit sends QUIT, and --shared a GET, directly before the close.
 """
 import sys
 import time
@@ -26,6 +26,10 @@ def run_trial(cluster, key, is_control):
     time.sleep(0.02)
     first.send_command("SET", key, "abandoned" + BACKLOG_VALUE)
     time.sleep(CLIENT_TIMEOUT_SECONDS)
+    if "--quit" in sys.argv:
+        first.send_command("QUIT")
+    elif "--shared" in sys.argv:
+        first.send_command("GET", f"{SHARD_0_HASH_TAG}other")
     first.close_socket()
     reply = second.execute_command("SET", key, "acknowledged")
     time.sleep(2)

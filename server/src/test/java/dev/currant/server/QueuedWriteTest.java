@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,11 +17,42 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueuedWriteTest {
   private static final int CLIENT_TIMEOUT_MILLIS = 50;
 
+  @Test
+  void pipelineThatEndsWithQuitAndAHalfCloseKeepsItsWrites(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster =
+        new TestCluster(directory, List.of("a"), 1, Map.of()).startAllNodes()) {
+      for (int attemptIndex = 0; attemptIndex < 10; attemptIndex++) {
+        try (TestClient client = cluster.connectTo("a0")) {
+          client.runCommand("PING");
+          Thread.sleep(CLIENT_TIMEOUT_MILLIS);
+          // Each SET waits for the GET before it.
+          client.sendText("SET key value\r\nGET key\r\n".repeat(20) + "QUIT\r\n");
+          client.shutDownOutput();
+          if (client.readReplies(41).stream()
+              .noneMatch(reply -> String.valueOf(reply).startsWith("-"))) {
+            return;
+          }
+        }
+      }
+      // A pause of a busy host may fail one attempt.
+      throw new AssertionError("all 10 pipelines had a refused write");
+    }
+  }
+
   /** On a busy host, the stall may be so long that the replica refuses the write in any case. */
   @ParameterizedTest
-  @CsvSource({"a0, false", "a0, true", "a1, false", "a1, true"})
+  @CsvSource({
+    "a0, false, false",
+    "a0, true, false",
+    "a1, false, false",
+    "a1, true, false",
+    "a0, false, true",
+    "a1, false, true"
+  })
   void writeThatWaitsInTheReplicaIsDroppedOnceItsClientHasClosed(
-      String nodeId, boolean resetsConnection, @TempDir Path directory) throws Exception {
+      String nodeId, boolean resetsConnection, boolean sendsQuit, @TempDir Path directory)
+      throws Exception {
     try (TestCluster cluster =
             new TestCluster(directory, List.of("a"), 2, Map.of()).startAllNodes();
         TestClient client = cluster.connectTo(nodeId)) {
@@ -44,6 +76,9 @@ class QueuedWriteTest {
           stallStart.join();
           timedOut.sendCommand("SET", key, "abandoned");
           Thread.sleep(CLIENT_TIMEOUT_MILLIS);
+          if (sendsQuit) {
+            timedOut.sendCommand("QUIT");
+          }
         }
         awaitCancellation(cluster, nodeId, client, key);
       } finally {

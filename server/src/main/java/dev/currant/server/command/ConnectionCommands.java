@@ -87,6 +87,7 @@ final class ConnectionCommands {
       case RESET -> resetSession(session);
       case QUIT -> {
         writer.writeStatus("OK");
+        session.connection.getAbandonmentDetector().observeQuit();
         session.connection.closeAfterReplies();
       }
       default -> throw new IllegalArgumentException(type + " is not a connection command");

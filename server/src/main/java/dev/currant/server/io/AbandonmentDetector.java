@@ -32,12 +32,15 @@ public final class AbandonmentDetector {
   private final Channel channel;
   private long lastCheckNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
   private long inputNanos;
+  private long commandInputNanos = lastCheckNanos;
+  private long finNanos;
   private long gapBeforeInputNanos;
   private long resumeNanos = lastCheckNanos - MAX_PAUSED_WAIT_NANOS;
   private boolean inputDelayed;
   private boolean awaitsFirstReply;
   private boolean encrypted;
   private boolean inputEnded;
+  private boolean quitReceived;
   private volatile boolean abandoned;
 
   AbandonmentDetector(Channel channel) {
@@ -59,6 +62,28 @@ public final class AbandonmentDetector {
             && channel instanceof EpollSocketChannel socket
             && TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
                 >= MAX_PAUSED_WAIT_NANOS;
+  }
+
+  /** Notes that a command was executed. All of it had arrived by the last read. */
+  void observeCommand() {
+    if (!quitReceived) {
+      commandInputNanos = inputNanos;
+    }
+  }
+
+  /** Makes the current command a part of the close, so that it does not hide a timeout. */
+  public void observeQuit() {
+    quitReceived = true;
+    checkCloseAfterQuit();
+  }
+
+  private void checkCloseAfterQuit() {
+    if (quitReceived
+        && inputEnded
+        && TimeUnit.NANOSECONDS.toMillis(finNanos - commandInputNanos)
+            >= MIN_CLIENT_TIMEOUT_MILLIS) {
+      abandoned = true;
+    }
   }
 
   /** Notes the end of backpressure, which must slow a pipeline down without failing it. */
@@ -101,15 +126,18 @@ public final class AbandonmentDetector {
   /** Call it at the end of the input, before acknowledgements of replies hide the FIN's time. */
   void checkSocket() {
     if (channel.isActive() && channel instanceof EpollSocketChannel socket) {
+      long queryNanos = System.nanoTime();
       EpollTcpInfo info = socket.tcpInfo();
       if (info.state() != TCP_CLOSE_WAIT) {
         abandoned |= info.state() != TCP_ESTABLISHED;
       } else if (!inputEnded) {
         inputEnded = true;
-        // After a pause, a later command such as QUIT can hide how long a write has waited.
+        // After a pause, a later command can hide how long a write has waited.
         abandoned =
             measureSilenceMillis(info) >= MIN_CLIENT_TIMEOUT_MILLIS
                 || gapBeforeInputNanos >= MAX_PAUSED_WAIT_NANOS;
+        finNanos = queryNanos - TimeUnit.MILLISECONDS.toNanos(info.lastAckRecv());
+        checkCloseAfterQuit();
       }
     }
   }

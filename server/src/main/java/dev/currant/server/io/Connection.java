@@ -336,6 +336,7 @@ public final class Connection {
       }
       hasLaterInput = batch.getEndPosition(index) < inputEnd;
       handler.executeCommand(index);
+      abandonmentDetector.observeCommand();
       if (authentication.exceedsCommandLimit()) {
         closeAfterReplies();
       }
