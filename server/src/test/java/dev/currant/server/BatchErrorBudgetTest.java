@@ -2,11 +2,16 @@ package dev.currant.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +38,88 @@ final class BatchErrorBudgetTest {
             return !client.getInfo().get("audit_counted_reads").equals("0");
           });
     }
+  }
+
+  @Test
+  void failedForwardedMgetRenewsNoErrorBudget(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 2, Map.of("hold_tokenless_reads", "false"));
+        TestClient owner = cluster.startAllNodes().connectTo("a0");
+        TestClient forwarder = cluster.connectTo("a1")) {
+      String key = cluster.findKey("large", 0);
+      owner.getList("CSET", key, "v".repeat(1 << 19), "DEADLINE", "20000");
+      String[] command =
+          Stream.concat(Stream.of("MGET"), Collections.nCopies(65, key).stream())
+              .toArray(String[]::new);
+
+      for (int index = 0; index < 24; index++) {
+        assertThat(forwarder.getText(command)).startsWith("-");
+      }
+
+      assertThat(owner.getInfo()).containsEntry("audit_counted_reads", "0");
+      TestCluster.waitUntil(
+          "a forwarded GET is counted",
+          () -> {
+            for (int index = 0; index < 256; index++) {
+              forwarder.runCommand("GET", cluster.findKey("small", 0));
+            }
+            return !owner.getInfo().get("audit_counted_reads").equals("0");
+          });
+    }
+  }
+
+  @Test
+  void replyToAClosedConnectionRenewsNoErrorBudget(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 1, Map.of("hold_tokenless_reads", "false"));
+        TestClient client = cluster.startAllNodes().connectTo("a0")) {
+      client.getList("CSET", "small", "v", "DEADLINE", "20000");
+      CompletableFuture<Void> stallStart = new CompletableFuture<>();
+      CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+      try {
+        cluster
+            .getNode("a0")
+            .getSupervisor()
+            .getReplicaThread()
+            .execute(
+                () -> {
+                  stallStart.complete(null);
+                  stallEnd.join();
+                });
+        stallStart.join();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort("a0"));
+            TestClient closing = new TestClient(socket)) {
+          socket.setSoLinger(true, 0);
+          closing.runCommand("CLIENT", "SETNAME", "closing");
+          // The reads wait for the write of their key.
+          closing.sendCommand("CSET", "small", "v", "DEADLINE", "20000");
+          closing.sendCommand(createBatch(0));
+          TestCluster.waitUntil(
+              "the batch waits",
+              () ->
+                  client
+                      .getText("CLIENT", "LIST")
+                      .matches("(?s).*name=closing[^\n]*tot-net-in=\\d{5}.*"));
+        }
+        TestCluster.waitUntil(
+            "the node sees the reset",
+            () -> !client.getText("CLIENT", "LIST").contains("name=closing"));
+      } finally {
+        stallEnd.complete(null);
+      }
+
+      TestCluster.waitUntil(
+          "the batch is answered", () -> countAnswers(client) >= SMALL_ITEM_COUNT);
+      assertThat(client.getInfo()).containsEntry("audit_counted_reads", "0");
+    }
+  }
+
+  private static long countAnswers(TestClient client) throws IOException {
+    Map<String, String> info = client.getInfo();
+    return Stream.of("reads_watermark", "reads_quorum")
+        .map(info::get)
+        .mapToLong(Long::parseLong)
+        .sum();
   }
 
   private static String[] createBatch(int largeItemCount) {

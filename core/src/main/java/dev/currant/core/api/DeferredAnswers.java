@@ -4,8 +4,8 @@ import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answers of one batch, which renew the error budget only if the whole batch succeeds. Owned by
- * the reader's thread.
+ * The answers of one command, which renew the error budget only if all of it succeeds. Owned by the
+ * reader's thread.
  */
 public final class DeferredAnswers {
   private @Nullable DoubleConsumer counter;

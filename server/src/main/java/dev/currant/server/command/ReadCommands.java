@@ -4,7 +4,6 @@ import dev.currant.core.api.DeferredAnswers;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.Limits;
 import dev.currant.protocol.Slots;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.request.Dispatcher;
@@ -77,9 +76,9 @@ final class ReadCommands {
     // MAXVALUE omits the value.
     options.renewsErrorBudget =
         (format == ReadFormat.CMGET || endIndex - firstIndex == 1)
-            && settings.maxReplyValueBytes == Limits.MAX_VALUE_BYTES;
+            && settings.maxReplyValueBytes == RequestSettings.NO_MAX_VALUE;
     batchAnswers.discardAnswers();
-    options.deferredAnswers = format == ReadFormat.CMGET ? batchAnswers : null;
+    options.deferredAnswers = batchAnswers;
     int start = writer.getSize();
     int itemTotal = 0;
     boolean readLocally = false;

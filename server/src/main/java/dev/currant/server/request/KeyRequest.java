@@ -55,6 +55,11 @@ abstract class KeyRequest extends PendingReply {
     return settings.options.beforeClock != WriteFence.NO_BEFORE_CLOCK;
   }
 
+  /** Returns true for a read whose answer no other key of the command can cause to be discarded. */
+  boolean isSingleKeyRead() {
+    return false;
+  }
+
   /** Returns true if all operations are writes whose versions the reply does not show. */
   abstract boolean isPlainSet();
 

@@ -69,6 +69,11 @@ public final class ReadRequest extends KeyRequest {
   }
 
   @Override
+  boolean isSingleKeyRead() {
+    return format != ReadFormat.CMGET && settings.options.renewsErrorBudget;
+  }
+
+  @Override
   boolean isPlainSet() {
     return false;
   }
@@ -195,7 +200,7 @@ public final class ReadRequest extends KeyRequest {
     }
     writer.writeRaw(encodedItems, offset, encodedItems.length - offset);
     format.writeTrailer(writer, itemTotal, settings.token);
-    if (batchAnswers != null) {
+    if (batchAnswers != null && !wasAbandoned()) {
       batchAnswers.commitAnswers();
     }
   }

@@ -178,21 +178,26 @@ final class RemoteCalls {
     }
   }
 
+  /** Only a read without {@code MAXVALUE} renews its target's error budget. */
   private int computeMaxValueBytes(Operation read) {
     if (!read.request.needsValues()) {
       return 0;
     }
-    return read.request.operations.size() == 1
-            && read.request.isOnlyRequest()
-            && unansweredCount < MAX_UNLIMITED_READ_COUNT
-        ? Limits.MAX_VALUE_BYTES
-        : Math.max(MAX_EAGER_VALUE_BYTES, 2 * read.preallocatedBytes);
+    if (read.request.operations.size() == 1
+        && read.request.isOnlyRequest()
+        && unansweredCount < MAX_UNLIMITED_READ_COUNT) {
+      return read.request.isSingleKeyRead() ? RequestSettings.NO_MAX_VALUE : Limits.MAX_VALUE_BYTES;
+    }
+    return Math.clamp(2L * read.preallocatedBytes, MAX_EAGER_VALUE_BYTES, Limits.MAX_VALUE_BYTES);
   }
 
   private void addReadOptions(Operation read) {
     RequestSettings settings = read.request.settings;
-    addArgument("MAXVALUE");
-    addArgument(Math.min(settings.maxReplyValueBytes, computeMaxValueBytes(read)));
+    int maxValueBytes = Math.min(settings.maxReplyValueBytes, computeMaxValueBytes(read));
+    if (maxValueBytes != RequestSettings.NO_MAX_VALUE) {
+      addArgument("MAXVALUE");
+      addArgument(maxValueBytes);
+    }
     addArgument("CONFIDENCE");
     writer.writeConfidence(settings.confidenceBillionths);
     argumentCount++;

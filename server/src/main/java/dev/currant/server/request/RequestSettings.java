@@ -1,7 +1,6 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
-import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Versions;
 import dev.currant.protocol.WriteFence;
@@ -12,6 +11,7 @@ import dev.currant.server.resp.Confidence;
  * that outlives its command has a copy.
  */
 public final class RequestSettings {
+  public static final int NO_MAX_VALUE = Integer.MAX_VALUE;
   public static final long NO_ORIGIN_CLOCK = 0;
   static final long NO_WRITE_ID = 0;
 
@@ -78,7 +78,7 @@ public final class RequestSettings {
     confidenceBillionths = DEFAULT_BILLIONTHS;
     local = false;
     senderEpoch = 0;
-    maxReplyValueBytes = Limits.MAX_VALUE_BYTES;
+    maxReplyValueBytes = NO_MAX_VALUE;
     monotonic = false;
     explicitToken = false;
     explicitDeadline = false;
