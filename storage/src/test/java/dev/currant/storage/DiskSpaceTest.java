@@ -5,6 +5,7 @@ import static dev.currant.storage.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.core.move.MoveState;
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.move.SlotManifest;
@@ -187,6 +188,23 @@ class DiskSpaceTest {
     usableBytes.set(12 * MEBIBYTE);
     assertThatThrownBy(copy::run).hasMessageContaining("free space");
     assertThat(receiver.computeDigest()).as("the final copy").isEqualTo(donor.computeDigest());
+
+    commitDonorAttempt(move, 1);
+    assertThatThrownBy(copy::run).hasMessageContaining("free space");
+    assertThat(receiver.computeDigest()).as("in its attempt").isEqualTo(donor.computeDigest());
+
+    commitDonorAttempt(move, 2);
+    assertThatThrownBy(copy::run).hasMessageContaining("free space");
+    assertThat(shard.startNode(1).computeDigest()).as("after its attempt").startsWith("0:");
+    assertThat(receiver.storage.getSlotCopies().getManifest().getCompleteAttempt(move)).isZero();
+  }
+
+  private void commitDonorAttempt(SlotMove move, int attempt) {
+    MoveState state = MoveState.createInitial(move.slots()).beginAttempt(move, attempt);
+    donor
+        .storage
+        .getSlotCopies()
+        .installControlRow(Entry.createControl(state.encodeValue(), donor.getClock()));
   }
 
   private static void copySlots(MoveTransport transport, int slotCount) {

@@ -214,15 +214,22 @@ public final class SlotCopies {
   }
 
   /**
-   * Deletes the rows of those {@code slots} whose copy of {@code move} is neither final nor open.
+   * Deletes the rows of those {@code slots} whose copy of {@code move} is not open, and is final
+   * for no attempt from {@code sourceAttempt} on. A source that has begun an attempt commits no
+   * earlier one.
    */
-  public void deleteUnfinishedRows(SlotMove move, int lossSequence, BitSet slots)
+  public void deleteUnfinishedRows(SlotMove move, int lossSequence, int sourceAttempt, BitSet slots)
       throws IOException {
     CopyMark unfinished = new CopyMark(move.epoch(), false, CopyMark.INCOMPLETE, lossSequence);
     synchronized (diskLock) {
       synchronized (this) {
-        BitSet deletedSlots = manifest.marks.selectSlots(unfinished::equals);
+        BitSet deletedSlots =
+            manifest.marks.selectSlots(
+                mark ->
+                    mark.equals(unfinished)
+                        || (unfinished.acceptsRowsOf(mark) && mark.attempt() < sourceAttempt));
         deletedSlots.and(slots);
+        manifest = manifest.replaceMarks(manifest.marks.updateSlots(deletedSlots, _ -> unfinished));
         undeletedSlots.or(deletedSlots);
         unwritten = true;
       }

@@ -108,6 +108,15 @@ public final class SlotManifest {
     return isUniform && first.epoch() == move.epoch() ? first.attempt() : CopyMark.INCOMPLETE;
   }
 
+  /**
+   * Returns the attempt of the unfinished move {@code epoch} in the committed control row, or 0.
+   */
+  public int getCurrentAttempt(int epoch) {
+    return state != null && state.getEpoch() == epoch && getSettledEpoch() < epoch
+        ? state.attempt()
+        : 0;
+  }
+
   /** Returns the source's loss sequence of the copy of {@code move}, or 0 if there is none. */
   public int getLossSequence(SlotMove move) {
     CopyMark first = marks.getValue(move.slots().nextSetBit(0));

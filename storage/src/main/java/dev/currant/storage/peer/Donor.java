@@ -102,13 +102,15 @@ final class Donor {
   private void sendSizes(ByteBuffer request, FrameConnection connection) throws IOException {
     int moveEpoch = request.getInt();
     int lossSequence = request.getInt();
+    int attempt = rowStore.getSlotCopies().getManifest().getCurrentAttempt(moveEpoch);
     if (moveEpoch != SnapshotOrigin.OWN_SHARD) {
       moveDonor.requireDonor(moveEpoch, lossSequence);
     }
     connection.sendNumbers(
         FrameType.SIZE,
         rowStore.getDatabase().getSizeBytes(),
-        rowStore.getDatabase().estimateSizeBytes(BitSet.valueOf(request)));
+        rowStore.getDatabase().estimateSizeBytes(BitSet.valueOf(request)),
+        attempt);
   }
 
   private void receiveBatch(ByteBuffer payload) throws ProtocolException {

@@ -65,7 +65,10 @@ enum FrameType {
   MOVE_MESSAGE,
   /** A move's epoch and loss sequence, or 0, and a set of slots. {@link #SIZE} answers it. */
   SIZE_REQUEST,
-  /** Donor: the approximate size of all its rows, and of those in the request's slots. */
+  /**
+   * Donor: the approximate size of all its rows and of those in the request's slots, and the move's
+   * current attempt.
+   */
   SIZE,
   /**
    * A move's epoch, loss sequence, since clock, {@link LogPosition} and slots. An empty {@link

@@ -51,8 +51,10 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
   private volatile @Nullable ChangeFollower follower;
   private volatile long missingDiskBytes;
 
-  /** Guarded by {@link #fetchLock}. */
-  private boolean isEarlierCopyDeleted;
+  /**
+   * The source's attempt at the last deletion since a copy, or -1. Guarded by {@link #fetchLock}.
+   */
+  private int deletionAttempt = -1;
 
   TcpMoveTransport(
       PeerNetwork network,
@@ -199,16 +201,19 @@ final class TcpMoveTransport implements MoveTransport, AutoCloseable {
       ByteBuffer sizes = connection.receiveFrame().requireType(FrameType.SIZE);
       long sizeBytes = sizes.getLong();
       long copyBytes = sizes.getLong();
+      int sourceAttempt = Math.toIntExact(sizes.getLong());
       if (move == null) {
         copyBytes -= rowStore.getDatabase().estimateSizeBytes(slots);
-      } else if (!isEarlierCopyDeleted && computeMissingBytes(copyBytes) > 0) {
+      } else if (deletionAttempt != sourceAttempt && computeMissingBytes(copyBytes) > 0) {
         // A restarted member copies again. The donor has just confirmed that it has the rows.
         connections.requireOpen();
-        rowStore.getSlotCopies().deleteUnfinishedRows(move, origin.getLossSequence(), slots);
-        isEarlierCopyDeleted = true;
+        rowStore
+            .getSlotCopies()
+            .deleteUnfinishedRows(move, origin.getLossSequence(), sourceAttempt, slots);
+        deletionAttempt = sourceAttempt;
       }
       requireDiskSpace(copyBytes);
-      isEarlierCopyDeleted = false;
+      deletionAttempt = -1;
       return new SnapshotPlan(0, slots.nextSetBit(0), slots.length() - 1, sizeBytes);
     }
   }
