@@ -92,7 +92,7 @@ final class ReplicaParts {
     purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
-    reads = new ReadCoordinator(local, peers, table, gate, quorumReads);
+    reads = new ReadCoordinator(local, peers, table, gate, quorumReads, this::requiresDiskFailover);
     readers = new ReaderFactory(local, table, gate, reads, estimator);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     writes =
@@ -106,5 +106,9 @@ final class ReplicaParts {
             bulkPacer,
             readers.createReader(local::executeUnlessStopped));
     heartbeats = new HeartbeatPolicy(local, peers, readers, bulkPacer);
+  }
+
+  private boolean requiresDiskFailover(long nowNanos) {
+    return writes.requiresDiskFailover(nowNanos);
   }
 }

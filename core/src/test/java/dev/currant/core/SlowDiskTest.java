@@ -3,10 +3,51 @@ package dev.currant.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.AckHold;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowDiskTest {
+  @ParameterizedTest
+  @CsvSource({"false, UNAVAILABLE", "true, DEADLINE"})
+  void scanBehindAnUnflushedWriteIsRefusedIfThePeersHaveHealthyDisks(
+      boolean stallsPeer, String expectedOutcome) {
+    MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 5, new SplittableRandom(1));
+    shard.runUntilServing();
+    MemoryHost host = shard.hosts.getFirst();
+    host.diskStalled = true;
+    shard.hosts.getLast().diskStalled = stallsPeer;
+    host.startRequests(new byte[] {1}, new byte[] {2});
+    shard.runSteps(100);
+    RequestOptions options = new RequestOptions();
+    options.sessionClock = shard.hosts.get(1).replica.getSessionClock();
+    List<String> outcomes = new ArrayList<>();
+
+    host.reader.beginPipeline();
+    host.reader.awaitCurrentShard(
+        options,
+        new RequestCallback<>() {
+          @Override
+          public void onSuccess(Long sessionClock) {
+            outcomes.add("OK");
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            outcomes.add(code.name());
+          }
+        });
+    shard.runSteps(1500);
+
+    assertThat(outcomes).containsExactly(expectedOutcome);
+  }
+
   @Test
   void statusShowsAStalledDiskWithoutAnyWrite() {
     MemoryShard idleShard = new MemoryShard(2, AckHold.ALWAYS, 20, new SplittableRandom(1));

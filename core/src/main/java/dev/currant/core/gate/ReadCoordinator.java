@@ -8,10 +8,13 @@ import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestInbox;
 import dev.currant.core.replication.EntryTable;
 import dev.currant.core.replication.InFlightEntry;
+import dev.currant.core.replication.WriteCoordinator;
+import dev.currant.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ public final class ReadCoordinator {
   private final EntryTable table;
   private final Gate gate;
   private final QuorumReads quorumReads;
+  private final LongPredicate diskFailoverCheck;
   private final RowLookup rowLookup;
   private final RequestInbox<Runnable> inbox;
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -35,12 +39,18 @@ public final class ReadCoordinator {
   private volatile long replyDelayNanos;
 
   public ReadCoordinator(
-      LocalReplica local, PeerSet peers, EntryTable table, Gate gate, QuorumReads quorumReads) {
+      LocalReplica local,
+      PeerSet peers,
+      EntryTable table,
+      Gate gate,
+      QuorumReads quorumReads,
+      LongPredicate diskFailoverCheck) {
     this.local = local;
     this.peers = peers;
     this.table = table;
     this.gate = gate;
     this.quorumReads = quorumReads;
+    this.diskFailoverCheck = diskFailoverCheck;
     this.rowLookup = new RowLookup(local);
     this.inbox =
         new RequestInbox<>(
@@ -202,10 +212,19 @@ public final class ReadCoordinator {
     local.timers.scheduleAction(
         Math.min(read.deadlineNanos, local.getNowNanos() + delayNanos),
         () -> {
-          if (!read.isDone() && listAwaitedEntries(read, permit.cutoffNanos()).isEmpty()) {
-            awaitEntries(read, permit, List.of());
+          if (read.isDone()) {
+            return;
+          }
+          List<InFlightEntry> entries = listAwaitedEntries(read, permit.cutoffNanos());
+          if (entries.isEmpty()) {
+            awaitEntries(read, permit, entries);
           } else if (local.getNowNanos() >= read.deadlineNanos) {
             failRead(read);
+          } else if (diskFailoverCheck.test(local.getNowNanos())
+              && entries.stream().anyMatch(InFlightEntry::isUnflushedOwnWrite)) {
+            // Unlike DEADLINE, this error makes the caller try a peer.
+            awaitingEntries.remove(read);
+            read.reportFailure(ErrorCode.UNAVAILABLE, WriteCoordinator.STALLED_DISK_MESSAGE);
           }
           recheckLater(read, permit, 2 * delayNanos);
         });

@@ -115,10 +115,14 @@ final class WaitingRead {
 
   /** On a replica that is {@code serving}, only its deadline fails a read. */
   void reportFailure(boolean serving) {
+    reportFailure(
+        serving ? ErrorCode.DEADLINE : ErrorCode.UNAVAILABLE,
+        serving ? "the confidence was not reached in time" : WaitingReads.NOT_SERVING_MESSAGE);
+  }
+
+  void reportFailure(ErrorCode code, String message) {
     if (callback != null) {
-      callback.onFailure(
-          serving ? ErrorCode.DEADLINE : ErrorCode.UNAVAILABLE,
-          serving ? "the confidence was not reached in time" : WaitingReads.NOT_SERVING_MESSAGE);
+      callback.onFailure(code, message);
       callback = null;
     }
   }

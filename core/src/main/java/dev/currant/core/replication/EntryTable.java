@@ -111,10 +111,9 @@ public final class EntryTable {
     if (isCovered && pendingBatchCount.get() == 0) {
       return List.of();
     }
-    // An own entry without a vote waits for the local disk, and is in no stream.
     Predicate<InFlightEntry> isSent =
         inFlight ->
-            (inFlight.gating || inFlight.voterMask != 0)
+            !inFlight.isUnflushedOwnWrite()
                 && (!isCovered || inFlight.payload instanceof EntryBatch);
     return key == null
         ? listPendingEntries().stream().filter(isSent).toList()

@@ -151,6 +151,11 @@ public final class InFlightEntry {
     return Objects.requireNonNull(payload, "the payload was released");
   }
 
+  /** An own entry without a vote waits for the local disk, and is in no stream. */
+  public boolean isUnflushedOwnWrite() {
+    return !gating && voterMask == 0;
+  }
+
   boolean hasVoteOf(int replicaIndex) {
     return (voterMask & (1 << replicaIndex)) != 0;
   }

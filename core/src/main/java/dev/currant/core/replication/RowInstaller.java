@@ -56,7 +56,7 @@ final class RowInstaller {
   void repairIfMoved(Entry row) {
     if (local.slots.hasObsoleteRow(row) && local.slots.canWrite(row.getSlot())) {
       local.recentInstalls.recordInstallation(row, local.getNowNanos());
-      local.environment.rowStore().installRow(row, historyUpdater);
+      installOrDeferRows(row);
       local.leases.recordInstallation(row);
     }
   }

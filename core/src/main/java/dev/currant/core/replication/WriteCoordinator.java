@@ -39,7 +39,7 @@ public final class WriteCoordinator {
 
   private static final long REFUSAL_AFTER_PAUSE_NANOS = 50 * MILLISECOND;
   private static final long MAX_FLUSH_AGE_NANOS = 500 * MILLISECOND;
-  private static final String STALLED_DISK_MESSAGE = ErrorDetails.SLOW_DISK_PREFIX + "stalled";
+  public static final String STALLED_DISK_MESSAGE = ErrorDetails.SLOW_DISK_PREFIX + "stalled";
 
   /** A second flush of this length and a round trip just fit into the default deadline. */
   private static final long FAILOVER_FLUSH_AGE_NANOS = 400 * MILLISECOND;
@@ -142,8 +142,7 @@ public final class WriteCoordinator {
   /** Admits and stamps the writes that are ready, and returns when to call it again. */
   public long pollWrites(long nowNanos) {
     // All of them, since a sender cannot repeat a write once a later one of its key is accepted.
-    if (commit.getFlushAgeNanos(nowNanos) > FAILOVER_FLUSH_AGE_NANOS
-        && peers.countPeers(peer -> hasHealthyDisk(peer, nowNanos)) >= local.config.writeQuorum()) {
+    if (requiresDiskFailover(nowNanos)) {
       refuseQueuedWrites(STALLED_DISK_MESSAGE);
     }
     long nextNanos = inbox.deliverRequests(nowNanos);
@@ -153,6 +152,12 @@ public final class WriteCoordinator {
     nextNanos = Math.min(nextNanos, commitWait.releaseDueWrites(stampNanos));
     stampVerifier.pollWrites(stampNanos);
     return writesWait ? Math.min(nextNanos, nowNanos + local.config.heartbeatNanos()) : nextNanos;
+  }
+
+  /** Returns whether the local disk is stalled while W peers have healthy ones. */
+  public boolean requiresDiskFailover(long nowNanos) {
+    return commit.getFlushAgeNanos(nowNanos) > FAILOVER_FLUSH_AGE_NANOS
+        && peers.countPeers(peer -> hasHealthyDisk(peer, nowNanos)) >= local.config.writeQuorum();
   }
 
   private static boolean hasHealthyDisk(Peer peer, long nowNanos) {
