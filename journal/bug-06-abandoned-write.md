@@ -34,6 +34,7 @@ So an untagged write is now refused once it has waited for 100 ms in its socket 
 | Stamp the write with its arrival time | Watermarks and the purge bound have promised that no such version follows. |
 
 The model tester of the fix showed that a `QUIT`, or another caller's command, just before the close made it look like a half-close. After a pause of 100 ms, every close now counts as a timeout.
+Another lost 9 of 10 queued writes so, without a pause. `QUIT` now counts as part of the close: the 20 ms run from the command before it.
 
 ## What remains
 
@@ -43,14 +44,14 @@ The write still wins in these cases:
 - With TLS, the timeout and the close both fall in a pause of under 55 ms, which the thread cannot tell from idleness.
 - The network delays both the write and the close.
 - It [waits in a queue](bug-241-queued-write-outlives-its-client.md), and is stamped before the news of the close gets there.
-- It waits in a queue, and its client sends `QUIT` or another command within 20 ms before the close. A model tester lost 9 of 10 writes so. A client that half-closes after its last command sends the same bytes, and must get its writes.
+- It waits in a queue, and its client sends a command other than `QUIT` within 20 ms before the close (the expected failure `queued_write_outlives_its_client.py --shared`). A client that half-closes after its last command sends the same bytes, and must get its writes.
 
 The general case has no fix. Take two runs: in one, `SET k 1` is delayed in the network while its client writes 2 elsewhere; in the other, it is sent after that write was acknowledged.
 Every node receives the same bytes at the same times. The second run requires that 1 wins, so it wins in the first. Only the client knows the difference, and `BEFORE` is how it says so.
 
 ## Test
 
-`NodeFaultTest.writeWhoseClientTimedOutAndClosedIsDropped` and `writeOfAConnectedClientIsRefusedAfterAShortStall`; `ClientTlsTest.writeWhoseClientTimedOutAndSentCloseNotifyIsRefused`.
+`NodeFaultTest.writeWhoseClientTimedOutAndClosedIsDropped` and `writeOfAConnectedClientIsRefusedAfterAShortStall`; `ClientTlsTest.writeWhoseClientTimedOutAndSentCloseNotifyIsRefused`; `QueuedWriteTest` for `QUIT`.
 
 ## Cost
 

@@ -6,10 +6,11 @@
 
 **Cause.** The check of [bug 196](bug-196-move-fills-destination.md) subtracted the first copy, which only a compaction frees, and that needs space too. By reading, it also subtracted deleted rows.
 
-**Fix.** A copy from the source needs all of its space. If that is missing, the member deletes its unfinished copy, once a donor has confirmed that it has not released the slots. A final copy stays, since a commit may count it; that member waits, and reports `move_missing_disk_bytes`.
+**Fix.** A copy from the source needs all of its space. If that is missing, the member deletes its unfinished copy, once a donor has confirmed that it has not released the slots. A final copy of the current attempt stays, since a commit may count it; that member waits, and reports `move_missing_disk_bytes`.
 
 **Test.** `DiskSpaceTest.repeatedCopyReplacesAnUnfinishedOneIfBothDoNotFit`.
 
 **Cost.** Eight more bytes in the size request.
 
-**Open, without a test.** The model tester of the fix showed that wait after a handoff had timed out, in 2 of 2 runs: the final copy of the reopened attempt stays.
+**Remainder.** The model tester of the fix showed that wait after a handoff had timed out, in 2 of 2 runs. The donor's size reply now names its committed attempt, and a final copy of an earlier one is deleted too, since no commit can count it.
+A first version failed the same test: it tried the deletion only once, not once per attempt.

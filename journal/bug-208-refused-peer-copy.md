@@ -8,7 +8,7 @@
 
 **Fix.** A member that refused a peer's complete copy restarts its own incomplete one under the peer's sequence, and fetches again. Two related mistakes were found by reading:
 
-- A refused complete copy no longer counts as evidence that `FORCERECOVERY` may give up the rows. This has no test.
+- A refused complete copy no longer counts as evidence that `FORCERECOVERY` may give up the rows. `CopyFetcherTest` fails if it does.
 - A complete copy from after a loss became incomplete at the opening if its attempt number was below the commit's. It now takes the commit's number.
 
 **Tests.** `SourceLossTest.votersTakeAPeersCopyFromAfterTheLossForAnEarlierProposal` and `SlotCopiesTest.copyFromAfterALossStaysCompleteAtTheOpeningOfAHigherAttempt`. A first test only killed the absent voter, and passed without the fix: a complete disk votes without the rows.

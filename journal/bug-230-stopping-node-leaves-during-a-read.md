@@ -7,6 +7,6 @@ That read alone may take its deadline of 1 s. This is inferred from the keys and
 
 **Fix.** The node waits for 2 s without a read. The limit of 6 s is unchanged.
 
-**Test.** `ClientRedirectorTest.waitsForClientWhoseRedirectedReadLastsForItsDeadline`.
+**Test.** `ClientRedirectorTest.waitsForClientWhoseRedirectedReadLastsForItsDeadline`, which fails with the wait of 1 s.
 
 **Cost.** By reasoning, a node with another copy in its region takes up to 1 s longer to stop.

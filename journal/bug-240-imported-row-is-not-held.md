@@ -10,4 +10,4 @@
 
 **Cost,** by reasoning. Reads without a token of those slots wait one hold while the files are ingested.
 
-**Test.** `ImportedRowOrderTest`, which read version 0 without the fix. The repair has no test.
+**Test.** `ImportedRowOrderTest`, which read version 0 without the fix. `DeferredRowsTest.readWithoutTokenWaitsForARepairedMovedRowToSettle` fails without the repair's record.

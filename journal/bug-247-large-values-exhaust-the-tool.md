@@ -10,4 +10,4 @@
 
 **Cost,** by reasoning. Eight times as many round trips to compare rows, or to settle them after an interruption.
 
-**Test.** `RowComparisonTest.readsNoMoreKeysAtOnceThanFitIntoABatchAtTheLargestValueSize`.
+**Test.** `RowComparisonTest.readsNoMoreKeysAtOnceThanFitIntoABatchAtTheLargestValueSize`. Its `BUSY` case fails if only `DEADLINE` splits a batch.

@@ -18,4 +18,8 @@ In the rerun, `DBSIZE` and `@shard` scans still failed at that node, with explic
 
 **Cost** (reasoned). Until the deletion ends, quorum reads of those slots need the other voters.
 
-**Open, without a test.** Under mixed load, a model tester got `DEADLINE` for 18 of 18 scans at such a voter. By reading, they wait for the node's own unflushed entry, and are not forwarded afterwards.
+**Remainder.** Under mixed load, a model tester got `DEADLINE` for 18 of 18 scans at such a voter. They waited for its own unflushed write, as did reads of that key.
+After 400 ms of a flush, with W healthy peers, such a read now gets `UNAVAILABLE` and so goes to a peer (`SlowDiskTest`, `reproductions/scan_fails_on_stalled_disk.py`).
+The deletion also erased a repaired moved row, which is now deferred (`DeferredRowsTest`). By reading, `CopyFetcher.deliverRows` installs nothing after the opening.
+
+**Open.** `DBSIZE` gets that error itself, since it has no form that can be forwarded with a session. The script's `--dbsize` is the expected failure.

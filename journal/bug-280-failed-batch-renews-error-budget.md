@@ -12,4 +12,6 @@
 
 **Cost.** By reasoning, a few more instructions per item, and one allocation per batch that waits.
 
-**Open, without a test.** The model tester of the fix showed that 40 failed forwarded `MGET`s of 1 MB values count 1,024 answers at their owner.
+**Remainders.** The model tester of the fix showed that 40 failed forwarded `MGET`s of 1 MB values counted 1,024 answers at their owner, which took a `MAXVALUE` of 1 MiB for none.
+Now no read with `MAXVALUE` counts, and a forwarder omits it only for a single-key command. A waiting read also counted after its connection had closed. Both have a case in the test, which failed before.
+An owner still cannot know whether a forwarder's client receives a single answer.

@@ -28,6 +28,7 @@ final class KnownIssuesEndToEndTest {
   @ValueSource(
       strings = {
         "shard_scan_misses_moved_keys.py",
+        "scan_fails_on_stalled_disk.py",
         "pipelined_writes_fail_on_stalled_disk.py",
         "pipelined_writes_fail_on_stalled_disk.py --recovered"
       })
