@@ -39,11 +39,29 @@ By reasoning, writes in such a cluster take up to two of those intervals longer.
 
 ## The whole suite on two cores
 
-**It does not pass.** The modules from `protocol` to `server` pass, as do `cluster` and `bench`. Of the eleven classes of `cli` that finished, only `ReshardEndToEndTest` fails. The remaining classes and modules were not run.
+**It does not pass.** The modules from `protocol` to `server` pass, as do `cluster` and `bench`. Of the eleven classes of `cli` that finished, only `ReshardEndToEndTest` fails. The later runs below cover most of the rest.
 
 - `clientsThatKeepTheirSlotMapAreServedByForwarding` failed 4 of 4 runs, once with heartbeats of 2 ms: "the node was paused", or `UNKNOWN`. It passed once on four cores.
   By `/proc/PID/task/TID/schedstat`, serving nodes' replica and I/O threads waited for a core for up to 0.7 s, and meanwhile ran for about a tenth of that.
 - `clientsScansAndChangesFollowMovesInBothDirections` ran once. A write got no reply for 20 s while two voters were degraded. That was not traced.
+
+### Later runs on two cores
+
+No fix was attempted between these runs.
+
+| Tests | Commit | Runs that passed |
+| --- | --- | --- |
+| `cli` without `ReshardEndToEndTest` and `ReadReplicaEndToEndTest`: 124 cases, of which 2 were skipped without `valkey-benchmark` | 0a956824 | 1 of 1 |
+| `stress`, `benchmarks/comparison`, `benchmarks/ycsb` | 0a956824 | 1 of 1 |
+| `clientsThatKeepTheirSlotMapAreServedByForwarding`, alone | 0a956824 | 1 of 1 |
+| `ReadReplicaEndToEndTest` without the rolling restart | 0a956824 | 1 of 1 |
+| All of `ReshardEndToEndTest` | 0a956824 | No result: stopped after 9 minutes |
+| `fuzz` | | Not run |
+| `stockClientsReadThroughRollingRestart` | 651cbbb7 | **0 of 1** |
+| The server's `OverloadTest` | 651cbbb7 | 2 of 2 |
+| `NearCacheEndToEndTest`, `PurgeEndToEndTest` | 651cbbb7 | 1 of 1 |
+
+In one sample of 10 s, three new voters of a reshard test, the emulator and the test's JVM used 19.0 s of CPU time. The JIT compilers took 8.1 s of it. Each replica thread ran for about 1.2 s, and waited for a core for over 5 s.
 
 ## The server's tests
 
