@@ -17,3 +17,8 @@
 | 9011555, 9102879, 9137308 | 1 to 3.5% of requests failed | **Open.** The first two begin with an unconfirmed stamp, as in [138](bug-138-slew-fails-contended-writes.md). |
 
 **Test.** `RecordedScenarioTest` has most of the first ten. The open ones have none of their own.
+
+## At 0a956824
+
+Of 50,000 seeds from 11000000, none lost a write or gave a wrong answer. Five miss availability, and were not diagnosed:
+11004665, 11033714 and 11049589 with unconfirmed stamps, 11007510 with late scans, and 11031041 with writes below a purge bound.

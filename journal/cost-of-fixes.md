@@ -29,3 +29,12 @@ The import's median is 22% lower. It now hashes its input ([bug 20](bug-20-check
 | `CGET` of that key with `SESSION` | 0.48, 0.52, 0.50 | 0.39, 0.50, 0.59 |
 
 Each whole run took 13 to 20 s longer, of which the import explains 2 to 3. The rest was not traced. Two runs of the new build also had brief failovers, with no failed request.
+
+## In overload
+
+`benchmarks/overload/run.sh --seed 1` ran in the same way. Each build missed the limit of 80% once ([bug 79](bug-79-overload-goodput.md)).
+
+| | 9bc03b84 | 0a956824 |
+| --- | --- | --- |
+| Worst goodput, percent of the peak | 88.4, 91.7, 58.5 | 88.2, 46.5, 88.8 |
+| CPU seconds of all processes | 956, 898, 906 | 987, 1,013, 997 |

@@ -65,7 +65,26 @@ Each had four to six cores of its own.
 | 278 to 283 | The remainder of 280 | 4,147 `DBSIZE` replies | 281; the trigger of 279 |
 | 220 to 223 | The remainders of 220 and 223 | | |
 
-No tester has reported on 208, 251, or the last changes to 247 and 250.
+## Testers of 0a956824, and of the fixes that followed
+
+| Area | Found | Tried without a find | Not run |
+| --- | --- | --- | --- |
+| Recorded histories | 350, 351 | 15 runs with 7.1 million reads and 1.26 million writes, at eight quorum settings | TLS; many estimates |
+| Clients | | Two runs of the Java client with 762,000 reads | Stock clients, YCSB, TLS |
+| Operator's tools | | Upgrades from both releases with their tokens, backups and clients; 21 backups under faults | Most of the runbook |
+| Earlier fixes without a tester | | 205, 208, 230, 240, 245, 247, 250, 251, 262, 275 to 277, and part of 131. The loads were not shown to fail on the old code. | 281 was inconclusive |
+| Remainders of 6, 207, 263, 280 | | 207's script, once | 6, 263, 280 |
+
+By review, the backfill check is stricter, and `MissedMoveTest` would now pass a temporary wrong refusal of `FORCERECOVERY`. The new half-close case of `QueuedWriteTest` needs only one of ten attempts.
+At 0a956824, all 157 planted bugs of the simulation were caught.
+
+These testers' leads are untried:
+
+- `close()` may report `UNKNOWN` before a write's `BEFORE` expires. Bulk rows may miss a fence after two slot-map changes. `CallFuture.get(timeout)` may block an I/O thread.
+- Under backpressure, `QUIT` may still keep a queued write (6). The failover of 263 may come after a read's deadline.
+- Two partial copies with different loss sequences may lose rows (208). A `metrics_host` given as an address may be copied to a new node (205).
+- Seen once: `UNKNOWN` for contended writes in a steady cut with read replicas, and `DEADLINE` for `CHANGES` beside two slow disks.
+- For 31, `PeerClock` could charge the fall of `min(latestReport, echoSample)`.
 
 ## Runs by the developers on the merged code
 
