@@ -92,7 +92,9 @@ final class ReplicaParts {
     purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
-    reads = new ReadCoordinator(local, peers, table, gate, quorumReads, this::requiresDiskFailover);
+    reads =
+        new ReadCoordinator(
+            local, peers, table, gate, quorumReads, pauseRecovery, this::requiresDiskFailover);
     readers = new ReaderFactory(local, table, gate, reads, estimator);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     writes =

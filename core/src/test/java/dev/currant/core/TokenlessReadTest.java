@@ -132,6 +132,28 @@ class TokenlessReadTest {
     shard.runUntil(() -> answerCount == 1);
   }
 
+  @Test
+  void pausedCoordinatorWaitsForTheVotesInItsSocket() {
+    MemoryShard shard = startShard(3, AckHold.ALWAYS);
+    MemoryHost coordinator = shard.hosts.getFirst();
+    coordinator.startWrite(KEY, KEY, _ -> {});
+    shard.runSteps(30);
+    coordinator.threadStalled = true;
+    shard.runSteps(800);
+    startRead(shard.hosts.get(1));
+    shard.runUntil(() -> answerCount == 1);
+
+    startRead(coordinator);
+    coordinator.threadStalled = false;
+    shard.maxPacketsPerStep = 0;
+    shard.runSteps(2);
+    shard.maxPacketsPerStep = Integer.MAX_VALUE;
+    shard.runUntil(() -> answerCount == 2);
+
+    assertThat(highestVersion).isPositive();
+    assertThat(backwardCount).isZero();
+  }
+
   /** An expected failure of bug 35: {@code backwardCount} should be 0. */
   @Test
   void knownIssueCoordinatorThatIsCutOffReturnsAnOlderRow() {

@@ -31,6 +31,7 @@ public final class ReadCoordinator {
   private final Gate gate;
   private final QuorumReads quorumReads;
   private final LongPredicate diskFailoverCheck;
+  private final PauseRecovery pauseRecovery;
   private final RowLookup rowLookup;
   private final RequestInbox<Runnable> inbox;
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -44,6 +45,7 @@ public final class ReadCoordinator {
       EntryTable table,
       Gate gate,
       QuorumReads quorumReads,
+      PauseRecovery pauseRecovery,
       LongPredicate diskFailoverCheck) {
     this.local = local;
     this.peers = peers;
@@ -51,6 +53,7 @@ public final class ReadCoordinator {
     this.gate = gate;
     this.quorumReads = quorumReads;
     this.diskFailoverCheck = diskFailoverCheck;
+    this.pauseRecovery = pauseRecovery;
     this.rowLookup = new RowLookup(local);
     this.inbox =
         new RequestInbox<>(
@@ -186,7 +189,8 @@ public final class ReadCoordinator {
   /** An isolated replica fails its reads anyway, so there a read goes on waiting. */
   private boolean hasOnlyReadQuorum(long nowNanos) {
     return peers.countReachableVoters(nowNanos) < local.config.getWriteQuorumPeerCount()
-        && !peers.isIsolated(nowNanos);
+        && !peers.isIsolated(nowNanos)
+        && !pauseRecovery.hasRecentPause(nowNanos);
   }
 
   private @Nullable InFlightEntry findAwaitedEntry(
