@@ -199,13 +199,19 @@ def check_sessions(operations: Iterable[Read | Write], index: WriteIndex) -> Ite
     for group in groups.values():
         group.sort(key=lambda operation: operation.request.step)
         bound, overwritten_step = LowerBound(), -1
+        purge_bound = LowerBound()
         for step, members in itertools.groupby(group, lambda operation: operation.request.step):
             concurrent = list(members)
             for operation in concurrent:
-                if is_session_violation(operation, bound, overwritten_step, index):
-                    yield f"out of order after {bound}, step {overwritten_step}: {operation}"
+                # A nil without a version may have any purge bound as its version.
+                is_plain_nil = operation.value_id is None and operation.version is None
+                floor = bound if is_plain_nil else bound.merge_bound(purge_bound)
+                if is_session_violation(operation, floor, overwritten_step, index):
+                    yield f"out of order after {floor}, step {overwritten_step}: {operation}"
             for operation in concurrent:
-                if isinstance(operation, Read):
+                if isinstance(operation, Read) and is_purge_bound(operation):
+                    purge_bound = purge_bound.merge_bound(index.get_session_bound(operation))
+                elif isinstance(operation, Read):
                     bound = bound.merge_bound(index.get_session_bound(operation))
                 elif operation.request.outcome == OK:
                     bound, overwritten_step = bound.merge_bound(get_lower_bound(operation)), step

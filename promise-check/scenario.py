@@ -101,6 +101,7 @@ from workload import ITEM_KEYS, Signals, Workload
 PHASE_TAIL_S = 2
 LOAD_EXIT_TIMEOUT_S = 180
 DEFAULT_RETENTION_S = 3600
+MAX_FINAL_PASS_COUNT = 10
 
 Phase = Callable[[], Awaitable[None]]
 PhaseSet = Literal[

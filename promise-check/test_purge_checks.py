@@ -1,9 +1,13 @@
 """The checks accept a purged tombstone, and reject a lost or returned row and an early purge."""
 
+import asyncio
 import unittest
+from unittest import mock
 
 import purge_checks
 import safety_checks
+import scenario
+from cluster import ClusterError
 from records import History, Interval, Read, Request, Write
 from test_checks import build_read, build_write
 from write_index import WriteIndex
@@ -35,6 +39,20 @@ def count_backfill_violations(backfill: Write, purge_times_s: list[int]) -> int:
     phases = [Interval("purge_after_backfills", 10 * SECOND_NS, 20 * SECOND_NS)]
     history = History(writes=[backfill], reads=reads)
     return len(list(purge_checks.check_backfill_refusals(history, phases, 3 * SECOND_NS)))
+
+
+def count_session_violations(*operations: Read | Write) -> int:
+    index = WriteIndex(History(writes=[VALUE], reads=[]))
+    return len(list(safety_checks.check_sessions(operations, index)))
+
+
+def read_final_bound(bounds: list[int]) -> int | None:
+    """Runs the final reads against a replica whose purge bound takes these values in turn."""
+    passes = [[build_read(None, bound, 60)] for bound in bounds]
+    with mock.patch.multiple(
+        scenario, read_all_replicas=mock.AsyncMock(side_effect=passes), TOMBSTONE_RETENTION_S=0
+    ):
+        return asyncio.run(scenario.read_final_state(mock.Mock(), History()))[0].version
 
 
 class PurgeCheckTest(unittest.TestCase):
@@ -83,6 +101,21 @@ class PurgeCheckTest(unittest.TestCase):
         self.assertEqual(1, count_durability_violations(same_bound, higher_bound))
         for value_id, version in (("old", 8), (None, 0), (None, BOUND - 8)):
             self.assertEqual(1, count_durability_violations(build_read(value_id, version, 60)))
+
+    def test_final_reads_repeat_until_the_bound_is_constant(self) -> None:
+        self.assertEqual(BOUND + 8, read_final_bound([BOUND, BOUND + 8, BOUND + 8]))
+        with self.assertRaises(ClusterError):
+            read_final_bound([BOUND + 8 * index for index in range(100)])
+
+    def test_plain_nil_may_follow_the_bound_but_not_a_value(self) -> None:
+        value = build_read("old", 8, 40, session="s", step=1)
+        bound = build_read(None, BOUND, 50, session="s", step=2)
+        plain_nil = build_read(None, None, 60, session="s", step=3)
+        self.assertEqual(0, count_session_violations(bound, plain_nil))
+        self.assertEqual(1, count_session_violations(value, plain_nil))
+        for value_id, version in (("old", 8), ("old", None), (None, 0), (None, BOUND - 8)):
+            older = build_read(value_id, version, 60, session="s", step=3)
+            self.assertEqual(1, count_session_violations(bound, older))
 
     def test_tombstone_lasts_for_the_retention(self) -> None:
         for send_ns, expected_count in ((SECOND_NS, 1), (3 * SECOND_NS, 0)):
