@@ -91,7 +91,11 @@ public interface CurrantClient extends Commands, AutoCloseable {
 
   ClientStatistics getStatistics();
 
-  /** Fails every outstanding call, closes the connections and ends the I/O threads. */
+  /**
+   * Fails every outstanding call, closes the connections and ends the I/O threads. A write that was
+   * sent gets {@code UNKNOWN} only once it can no longer get a version, which may be after this
+   * method has returned.
+   */
   @Override
   void close();
 }

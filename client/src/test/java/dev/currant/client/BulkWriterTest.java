@@ -212,13 +212,16 @@ class BulkWriterTest {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       CurrantClient client = cluster.connectClient();
       FakeNode node = cluster.getNode(0);
-      List<ErrorCode> codes = new ArrayList<>();
+      ErrorCode[] codes = new ErrorCode[2];
       try (BulkWriter writer =
-          client.createBulkWriter((rowIndex, key, value, error) -> codes.add(error.getCode()))) {
+          client.createBulkWriter(
+              (rowIndex, key, value, error) -> codes[(int) rowIndex] = error.getCode())) {
         writer.writeRow(new byte[] {1}, new byte[1]);
         node.takeCommand();
         client.close();
         writer.writeRow(new byte[] {2}, new byte[1]);
+        writer.flushRows();
+        assertThat(writer.getFailedRowCount()).isEqualTo(2);
       }
       assertThat(codes).containsExactly(ErrorCode.UNKNOWN, ErrorCode.UNAVAILABLE);
     }

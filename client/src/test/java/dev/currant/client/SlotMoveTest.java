@@ -97,6 +97,31 @@ final class SlotMoveTest {
   }
 
   @Test
+  void writeFollowsAWriteThatWasAbandonedTwoSlotMapsEarlier() throws Exception {
+    String beforeClock = abandonWrite(KEY);
+    changeShardCount(2);
+    changeShardCount(3);
+
+    var unused = client.deleteAsync(KEY, LONG_DEADLINE);
+
+    assertThat(node.takeCommand().getOption("AFTER")).isEqualTo(beforeClock);
+  }
+
+  @Test
+  void bulkRowFollowsARowThatWasInFlightDuringTwoSlotMapChanges() throws Exception {
+    BulkWriter writer = client.createBulkWriter((rowIndex, key, value, error) -> {});
+    writer.writeRow(KEY, KEY);
+    Command first = node.takeCommand();
+    changeShardCount(2);
+    changeShardCount(3);
+    first.replyError("UNKNOWN scripted");
+
+    writer.deleteRow(KEY);
+
+    assertThat(node.takeCommand().getOption("AFTER")).isEqualTo(first.getOption("BEFORE"));
+  }
+
+  @Test
   void readThatMustBeForwardedIsRepeatedWithoutLocal() throws Exception {
     CompletableFuture<ReadResult> read = client.getAsync(KEY, LONG_DEADLINE);
     Command first = node.takeCommand();

@@ -16,7 +16,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -115,7 +117,14 @@ public final class EventLoop extends Thread {
     if (!request.getFuture().isAwaited()) {
       pacer.recordRequest();
     }
-    request.completeCall(error);
+    if (stopping && request.abandoned) {
+      // The timers end with this thread, but a node can stamp the write until its expiry.
+      long delayNanos = request.expiryNanos - context.clock.getNanos();
+      CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS)
+          .execute(() -> request.completeCall(error));
+    } else {
+      request.completeCall(error);
+    }
   }
 
   @Override

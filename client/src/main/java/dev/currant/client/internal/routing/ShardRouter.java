@@ -323,7 +323,7 @@ public final class ShardRouter {
     routeRequest(request, nowNanos);
   }
 
-  /** Closes the connections and fails the active requests. */
+  /** Closes the connections and fails the active requests, a sent write only at its expiry. */
   public void closeShard() {
     for (Node node : nodes) {
       node.closeConnection();
@@ -333,8 +333,10 @@ public final class ShardRouter {
     for (Request request = activeRequests.getOldestRequest();
         request != null;
         request = activeRequests.getOldestRequest()) {
-      finishRequest(
-          request, request.abandoned ? request.lastError : EventLoop.createClosedError(request));
+      CurrantException error =
+          request.abandoned ? request.lastError : EventLoop.createClosedError(request);
+      request.abandoned |= request.sentMask != 0 && request.hasVersionBounds();
+      finishRequest(request, error);
     }
   }
 
@@ -464,7 +466,7 @@ public final class ShardRouter {
         return;
       }
       writeFence.recordAbandonedWrite(request.beforeClock);
-      Objects.requireNonNull(request.routes).recordAbandonedWrite(this);
+      Objects.requireNonNull(request.routes).recordAbandonedWrite(request);
     }
     finishRequest(request, error);
   }

@@ -1,5 +1,9 @@
 package dev.currant.client.internal.routing;
 
+import dev.currant.client.internal.bulk.BulkRow;
+import dev.currant.client.internal.request.BulkRequest;
+import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.request.WriteRequest;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.Slots;
 import java.util.ArrayList;
@@ -21,7 +25,7 @@ public final class SlotRoutes {
   private final Topology topology;
   private final AtomicIntegerArray activeWriteCounts = new AtomicIntegerArray(Slots.SLOT_COUNT);
 
-  /** By shard index, the highest {@code BEFORE} of the abandoned writes that took these routes. */
+  /** By slot, an {@code AFTER} that covers its abandoned writes. Shared by all generations. */
   private final AtomicLongArray afterClocks;
 
   /** The earlier routes that may still have active writes. */
@@ -30,10 +34,15 @@ public final class SlotRoutes {
   private volatile boolean replaced;
 
   SlotRoutes(Topology topology, List<ShardRouter> routers, int generation) {
+    this(topology, routers, generation, new AtomicLongArray(Slots.SLOT_COUNT));
+  }
+
+  private SlotRoutes(
+      Topology topology, List<ShardRouter> routers, int generation, AtomicLongArray afterClocks) {
     this.topology = topology;
     this.routers = List.copyOf(routers);
     this.generation = generation;
-    this.afterClocks = new AtomicLongArray(routers.size());
+    this.afterClocks = afterClocks;
   }
 
   public ShardRouter findRouter(byte[] key) {
@@ -58,9 +67,16 @@ public final class SlotRoutes {
     activeWriteCounts.decrementAndGet(slot);
   }
 
-  /** Call it after the fence of {@code router} has recorded a write that took these routes. */
-  void recordAbandonedWrite(ShardRouter router) {
-    afterClocks.accumulateAndGet(router.shardIndex, router.writeFence.getAfterClock(), Math::max);
+  /** Call it after the fence of its router has recorded {@code request}. */
+  void recordAbandonedWrite(Request request) {
+    long afterClock = request.router.writeFence.getAfterClock();
+    if (request instanceof WriteRequest write) {
+      afterClocks.accumulateAndGet(write.slot, afterClock, Math::max);
+    } else if (request instanceof BulkRequest batch) {
+      for (BulkRow row : batch.rows) {
+        afterClocks.accumulateAndGet(Slots.computeSlot(row.key), afterClock, Math::max);
+      }
+    }
   }
 
   boolean isReplaced() {
@@ -92,10 +108,8 @@ public final class SlotRoutes {
 
   /** Orders later writes of {@code slot} after the abandoned writes of its former owners. */
   public void inheritWriteFences(int slot) {
-    for (SlotRoutes earlier : predecessors) {
-      getRouter(slot)
-          .writeFence
-          .recordAbandonedWrite(earlier.afterClocks.get(earlier.getRouter(slot).shardIndex));
+    if (generation > 0) {
+      getRouter(slot).writeFence.recordAbandonedWrite(afterClocks.get(slot));
     }
   }
 
@@ -104,12 +118,9 @@ public final class SlotRoutes {
     // An earlier map takes no new write, so a count of zero is final.
     List<SlotRoutes> active = new ArrayList<>(predecessors);
     active.removeIf(earlier -> !earlier.hasActiveWrites());
-    for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-      inheritWriteFences(slot);
-    }
     predecessors = List.copyOf(active);
     active.add(this);
-    SlotRoutes successor = new SlotRoutes(changed, allRouters, generation + 1);
+    SlotRoutes successor = new SlotRoutes(changed, allRouters, generation + 1, afterClocks);
     successor.predecessors = active;
     replaced = true;
     return successor;

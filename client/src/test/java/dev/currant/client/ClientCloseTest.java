@@ -1,0 +1,55 @@
+package dev.currant.client;
+
+import static dev.currant.client.FakeCluster.LONG_DEADLINE;
+import static dev.currant.client.FakeCluster.awaitErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.client.FakeNode.Command;
+import dev.currant.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+final class ClientCloseTest {
+  @AutoClose private final FakeCluster cluster = new FakeCluster(1, 1);
+  private final FakeNode node = cluster.getNode(0);
+  private final CurrantClient client = cluster.connectClient();
+
+  ClientCloseTest() throws Exception {}
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sentWriteGetsUnknownOnlyAfterItsBeforeClock(boolean losesConnection) throws Exception {
+    CompletableFuture<WriteResult> write =
+        client.setAsync("key", "value", RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(4)));
+    CompletableFuture<Long> failureClock =
+        write.handle((result, error) -> FakeNode.getShardClock());
+    Command command = node.takeCommand();
+    if (losesConnection) {
+      int acceptedCount = node.getAcceptedCount();
+      node.dropConnections();
+      FakeCluster.waitUntil(() -> node.getAcceptedCount() > acceptedCount);
+    }
+    client.close();
+
+    assertThat(awaitErrorCode(write)).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(failureClock.get()).isGreaterThan(Long.parseLong(command.getOption("BEFORE")));
+  }
+
+  @Test
+  void closeAndOtherCallsDoNotWaitForTheExpiryOfASentWrite() throws Exception {
+    CompletableFuture<WriteResult> write = client.setAsync("key", "value", LONG_DEADLINE);
+    CompletableFuture<ReadResult> read = client.getAsync("key", LONG_DEADLINE);
+    node.takeCommand();
+    node.takeCommand();
+    client.close();
+
+    assertThat(read).isCompletedExceptionally();
+    assertThat(write).isNotDone();
+  }
+}
