@@ -4,6 +4,7 @@ import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.awaitErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.currant.protocol.ErrorCode;
 import java.util.List;
@@ -72,6 +73,21 @@ final class CallbackExecutorTest {
     closed.countDown();
 
     assertThatThrownBy(task::get).hasCauseInstanceOf(TimeoutException.class);
+  }
+
+  @Test
+  void getWithTimeoutOnAnIoThreadThrows() throws Exception {
+    CurrantClient client = cluster.connectClient();
+    CompletableFuture<Throwable> nested =
+        client
+            .getAsync("outer", LONG_DEADLINE)
+            .thenApply(
+                result -> catchThrowable(() -> client.getAsync("inner").get(5, TimeUnit.SECONDS)));
+    node.takeCommand().replyValue("value", 1);
+
+    // A thread that waits in get may run the action itself.
+    FakeCluster.waitUntil(nested::isDone);
+    assertThat(nested.get()).isInstanceOf(IllegalStateException.class);
   }
 
   @Test

@@ -74,7 +74,9 @@ public final class CallFuture<T> extends CompletableFuture<T> {
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
-    awaited = true;
+    if (timeout > 0) {
+      beginWait();
+    }
     if (waiterAction != null && !isDone()) {
       completeOnWaiter(waiterAction.get(timeout, unit));
     }
