@@ -132,7 +132,7 @@ public final class Importer {
   private @Nullable Row resumeImport(RowReader reader, Checkpoint checkpoint)
       throws IOException, InterruptedException {
     segmentStartIndex = checkpoint.segmentStartIndex();
-    sender.resumeSegment(checkpoint.versionBounds());
+    ConfirmedRowCheck check = sender.resumeSegment(checkpoint.versionBounds());
     Row row = reader.readRow();
     while (row != null
         && rowCount < checkpoint.reservedRowCount()
@@ -140,6 +140,11 @@ public final class Importer {
       if (rowCount >= checkpoint.confirmedRowCount()) {
         awaitSendTime();
         sender.resendRow(row);
+      } else if (check != null) {
+        check.addRow(row);
+        if (rowCount + 1 == checkpoint.confirmedRowCount()) {
+          check.finishCheck();
+        }
       }
       rowCount++;
       row = reader.readRow();

@@ -70,9 +70,15 @@ final class RowSender {
     possibleWriteCount = 0;
   }
 
-  /** Continues the segment of an interrupted run. */
-  void resumeSegment(NavigableMap<Integer, Long> segmentBounds) {
+  /**
+   * Continues the segment of an interrupted run. Returns the check for its confirmed rows, or null
+   * if they are deletes, which an erased shard cannot have undone.
+   */
+  @Nullable ConfirmedRowCheck resumeSegment(NavigableMap<Integer, Long> segmentBounds) {
     versionBounds = segmentBounds;
+    return mode == WriteMode.DELETE
+        ? null
+        : new ConfirmedRowCheck(reader, segmentBounds, purgedKeyPolicy);
   }
 
   /** Sends a row for the first time. */

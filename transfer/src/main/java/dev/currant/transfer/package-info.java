@@ -10,7 +10,8 @@
  * quorum, and write the row only if the key's stamp is at most the bound. The coordinator repeats
  * that comparison after it has stamped the row. See journal/bug-12-import-resends-committed-row.md.
  *
- * <p>An import that resumes skips the rows that its checkpoint confirms, settles the rest of that
- * segment up to the reserved count, and writes the rows after them.
+ * <p>An import that resumes skips the rows that its checkpoint confirms, once it has found a sample
+ * of them in the cluster. It settles the rest of that segment up to the reserved count, and writes
+ * the rows after them.
  */
 package dev.currant.transfer;

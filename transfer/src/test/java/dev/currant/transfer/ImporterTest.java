@@ -120,6 +120,45 @@ class ImporterTest {
     assertThat(Stream.of("a", "b", "c").map(node::getValue)).containsExactly("a2", "live", "c1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"REPLACE,false", "REPLACE,true", "BACKFILL,false", "BACKFILL,true"})
+  void rerunStopsIfAShardHasLostItsConfirmedRows(WriteMode writeMode, boolean hasPurged)
+      throws Exception {
+    connectToTwoShards(1);
+    mode = writeMode;
+    purgedKeyPolicy = PurgedKeyPolicy.WRITE;
+    confirmRows("\0", "a1", "b1");
+    node.eraseKey("a");
+    node.setValue("b", "live");
+    if (hasPurged) {
+      node.purgeKey("other");
+    }
+
+    assertThatThrownBy(() -> importRows("\0", "a1", "b1", "c1"))
+        .hasMessageContainingAll("the key 'a'", "--restart");
+    assertThat(node.getValue("c")).isNull();
+
+    checkpoint.ignoreCheckpoint();
+    importRows("\0", "a1", "b1", "c1");
+    assertThat(Stream.of("a", "c").map(node::getValue)).containsExactly("a1", "c1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FAIL,false", "SKIP,true"})
+  void rerunKeepsPurgedDeletesOfConfirmedRows(PurgedKeyPolicy policy, boolean deletesAllRows)
+      throws Exception {
+    purgedKeyPolicy = policy;
+    confirmRows("a1", "b1");
+    node.purgeKey("a");
+    if (deletesAllRows) {
+      node.purgeKey("b");
+    }
+
+    importRows("a1", "b1", "c1");
+
+    assertThat(Stream.of("a", "c").map(node::getValue)).containsExactly(null, "c1");
+  }
+
   @Test
   void sendsOnlyTheLastRowOfEachKeyInOneBatch() throws Exception {
     batchRowCount = 4;
@@ -301,6 +340,12 @@ class ImporterTest {
     node.setValue(key, "live");
     node.outcomes = _ -> Outcome.COMMITTED;
     return Outcome.UNKNOWN_LOST;
+  }
+
+  /** Leaves a checkpoint that confirms these rows. */
+  private void confirmRows(String... values) throws Exception {
+    importRows(values);
+    assertThat(checkpoint.readCheckpoint().confirmedRowCount()).isEqualTo(values.length);
   }
 
   /** Runs an import that commits all rows but the last, and leaves its checkpoint. */

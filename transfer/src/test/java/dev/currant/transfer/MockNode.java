@@ -103,6 +103,11 @@ final class MockNode implements AutoCloseable {
     purgeBound = Versions.computePurgeBound(clock.addAndGet(16));
   }
 
+  /** Loses the key without a tombstone, as an erased shard does. */
+  void eraseKey(String key) {
+    rows.remove(key);
+  }
+
   String getValue(String key) {
     return rows.getOrDefault(key, new Stored(null, 0)).value();
   }

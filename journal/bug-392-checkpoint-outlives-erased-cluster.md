@@ -1,0 +1,17 @@
+# Bug 392: a resumed import skipped the rows that an erased shard had lost
+
+**Found by** a model tester, by reading.
+
+**How it showed.** An import was killed, and its cluster was erased and started with the same `cluster_id`. The rerun skipped the confirmed rows, and exited with 0.
+
+**Cause.** A checkpoint is named after the `cluster_id` and the file. Nothing compared it with the cluster's contents.
+
+**Fix.** Before it sends a row, a rerun reads the first confirmed key of each slot (`ConfirmedRowCheck`). It stops if one was never written.
+After a purge, a missing key may have been deleted by a client. The rerun then stops only if that shard's slot range has kept none of its sampled rows; `--purged-keys=skip` overrides this.
+Starting over by itself was rejected, since that overwrites live writes.
+
+**Tests.** `ImporterTest.rerunStopsIfAShardHasLostItsConfirmedRows` and `rerunKeepsPurgedDeletesOfConfirmedRows`; `reproductions/resume_skips_erased_rows.py`.
+
+**Cost.** Up to 16,384 quorum reads per rerun.
+
+**Limits,** by reasoning. The check misses a shard whose sampled keys were all written again, and one that has purged and holds one sampled row again. A forced recovery loses the newest rows, not the first ones.
