@@ -7,8 +7,11 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /** The topology file of a cluster on several hosts, and the settings files beside it. */
@@ -69,13 +72,28 @@ record DeploymentFiles(Path topologyFile) {
             .withValue(Setting.DATA_DIRECTORY, dataDirectory.toString());
 
     String metricsHost = template.getText(Setting.METRICS_HOST);
-    if (TopologyFile.readTopology(topologyFile).listAllNodes().stream()
-            .anyMatch(other -> other.getAddress(other.region()).host().equals(metricsHost))
-        && !metricsHost.matches("localhost|127\\..*|\\[?::1]?")) {
+    if (!metricsHost.matches("localhost|127\\..*|\\[?::1]?")
+        && TopologyFile.readTopology(topologyFile).listAllNodes().stream()
+            .anyMatch(other -> isSameHost(other.getAddress(other.region()).host(), metricsHost))) {
       settings = settings.withValue(Setting.METRICS_HOST, node.getAddress(node.region()).host());
     }
     return template.getText(Setting.LISTEN_HOST).matches("0\\.0\\.0\\.0|\\[?::]?")
         ? settings
         : settings.withValue(Setting.LISTEN_HOST, node.getAddress(node.region()).host());
+  }
+
+  /** Compares the addresses too, unless {@code metricsHost} is a wildcard or does not resolve. */
+  private static boolean isSameHost(String host, String metricsHost) {
+    if (host.equals(metricsHost)) {
+      return true;
+    }
+    try {
+      InetAddress address = InetAddress.getByName(metricsHost);
+      return !address.isAnyLocalAddress()
+          && !address.isLoopbackAddress()
+          && List.of(InetAddress.getAllByName(host)).contains(address);
+    } catch (UnknownHostException exception) {
+      return false;
+    }
   }
 }

@@ -84,7 +84,18 @@ final class NodeReplacementTest {
     NodeSettings template = NodeSettings.readSettings(files.getSettingsFile("east-0"));
 
     for (var expected :
-        Map.of("192.0.2.1", "192.0.2.2", "127.0.0.1", "127.0.0.1", "0.0.0.0", "0.0.0.0")
+        Map.of(
+                "192.0.2.1",
+                "192.0.2.2",
+                "127.0.0.1",
+                "127.0.0.1",
+                "0.0.0.0",
+                "0.0.0.0",
+                // Another name of the template's host, which resolves without DNS.
+                "::ffff:192.0.2.1",
+                "192.0.2.2",
+                "198.51.100.1",
+                "198.51.100.1")
             .entrySet()) {
       files.writeSettings(node, template.withValue(Setting.METRICS_HOST, expected.getKey()));
       assertThat(
