@@ -61,7 +61,7 @@ public record TopologyPublisher(ClientCredentials credentials) {
   public Topology exchangeWithMajority(Topology topology, Duration timeout) throws IOException {
     List<Topology.Node> voters = topology.getReplicas(0);
     List<Exchange> exchanges = new ArrayList<>();
-    Polling.Condition hasMajority =
+    Polling.Condition hasMajorityOrNewVoters =
         () -> {
           exchanges.clear();
           exchanges.addAll(exchangeWithNodes(voters, topology));
@@ -69,9 +69,10 @@ public record TopologyPublisher(ClientCredentials credentials) {
             exchanges.replaceAll(this::requireRecoveredNode);
           }
           return 2 * exchanges.stream().filter(exchange -> exchange.topology() != null).count()
-              > voters.size();
+                  > voters.size()
+              || !mergeReplies(topology, exchanges).getReplicas(0).equals(voters);
         };
-    if (!Polling.waitUntil(hasMajority, timeout)) {
+    if (!Polling.waitUntil(hasMajorityOrNewVoters, timeout)) {
       throw new IOException(
           "no majority of shard 0 confirmed the topology: "
               + exchanges.stream()

@@ -46,24 +46,46 @@ final class TopologyPublisherTest {
     assertThat(exchangeWithMockNodes("recovering", "stopped", "serving")).isEqualTo(topology);
   }
 
+  @Test
+  void followsAReplacementThatOnlyTheSurvivorReports() throws IOException {
+    startMockNodes("serving", "down", "down");
+    Topology outdated = topology;
+    topology = topology.putNode(startMockNode("b0-2", "b", "serving", 2));
+
+    assertThat(exchangeWithMajority(outdated)).isEqualTo(topology);
+  }
+
   private Topology exchangeWithMockNodes(String... states) throws IOException {
+    startMockNodes(states);
+    return exchangeWithMajority(topology);
+  }
+
+  private static Topology exchangeWithMajority(Topology sent) throws IOException {
+    return new TopologyPublisher(ClientCredentials.NONE).exchangeWithMajority(sent, Duration.ZERO);
+  }
+
+  private void startMockNodes(String... states) throws IOException {
     List<Topology.Node> nodes = new ArrayList<>();
     for (String region : REGIONS) {
-      ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-      listeners.add(listener);
-      String state = states[nodes.size()];
-      Thread.ofVirtual().start(new FutureTask<>(() -> serveRequests(listener, state)));
-      nodes.add(
-          new Topology.Node(
-              region + 0,
-              region,
-              0,
-              Map.of(region, new Address("127.0.0.1", listener.getLocalPort())),
-              Map.of(region, new Address("127.0.0.1", 1 + nodes.size()))));
+      nodes.add(startMockNode(region + 0, region, states[nodes.size()], 0));
     }
     topology = new Topology("test", 1, REGIONS, Topology.createEvenShards(1), nodes);
-    return new TopologyPublisher(ClientCredentials.NONE)
-        .exchangeWithMajority(topology, Duration.ZERO);
+  }
+
+  private Topology.Node startMockNode(
+      String nodeId, String region, String state, long joinedVersion) throws IOException {
+    ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    listeners.add(listener);
+    Thread.ofVirtual().start(new FutureTask<>(() -> serveRequests(listener, state)));
+    return new Topology.Node(
+        nodeId,
+        region,
+        0,
+        Map.of(region, new Address("127.0.0.1", listener.getLocalPort())),
+        Map.of(region, new Address("127.0.0.1", listeners.size())),
+        joinedVersion,
+        0,
+        0);
   }
 
   private Void serveRequests(ServerSocket listener, String state) throws IOException {
