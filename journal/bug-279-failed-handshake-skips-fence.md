@@ -6,10 +6,13 @@
 
 **Cause.** As in [bug 107](bug-107-takeover-without-fence.md), the read replica took the failed connection for an outage, and the voter's `HandbackFence` stayed open.
 
-**Fix.** A failed forwarding handshake closes the fence.
+**Fix.** A failed forwarding handshake closes the fence. That left 6 of 663 pairs, and 4 of 2,198 without corruption on busy cores: any silence of the link starts a takeover, and the voter cannot notice every one.
+So the order no longer rests on the fence. Whatever `hold_tokenless_reads` is, a takeover of a read without a token returns only [settled rows](bug-35-reads-without-token.md), and a voter with a read replica waits for the pending entries that may be settled elsewhere.
 
-**What remains.** With `hold_tokenless_reads=false`, 6 of 663 pairs still went backwards, as had 4 of 2,198 without corruption on busy cores. Neither was traced. By reading, a takeover can precede the first failed handshake, or follow a first handshake of over 200 ms.
+With the read replica's packets to the voter's client port dropped, 20% loss between regions and confidence 1, 26 of 1,541 pairs went backwards before this, and 0 of 961 after it.
+The exceptions of bug 35, such as estimates, apply to a takeover that the voter does not notice.
 
-**Test.** `TakeoverTest.voterAnswersByQuorumAfterAFailedForwardingHandshake`.
+**Tests.** `TakeoverTest.voterAnswersByQuorumAfterAFailedForwardingHandshake`, `TakeoverHoldTest` and `TokenlessReadTest.readThatAwaitsSettledEntriesIncludesARowThatAnotherCopyReturned`.
 
-**Cost.** By reasoning, plain reads at a voter with a read replica take a quorum round trip for 1 s after such a failure. A client without credentials can cause one.
+**Cost.** By reasoning, plain reads at a voter with a read replica take a quorum round trip for 1 s after a failed handshake. A client without credentials can cause one.
+With `hold_tokenless_reads=false`, a takeover's read of a new row takes up to one hold longer. Such a voter's plain reads also wait for the key's unconfirmed bulk batches, and for its unconfirmed writes while another voter is silent.

@@ -53,6 +53,27 @@ class TokenlessReadTest {
     assertThat(backwardCount).isZero();
   }
 
+  /** Bug 279. The coordinator hears only the third voter, which has not received the write. */
+  @Test
+  void readThatAwaitsSettledEntriesIncludesARowThatAnotherCopyReturned() {
+    MemoryShard shard = startShard(2, AckHold.ALWAYS);
+    shard.isLinkCut = (sender, receiver) -> sender == 1 || receiver == 2;
+    shard.runSteps(30);
+    shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runSteps(30);
+    startRead(shard.hosts.get(1));
+    shard.runUntil(() -> answerCount == 1);
+    assertThat(highestVersion).isPositive();
+    RequestOptions options = new RequestOptions();
+    options.awaitsSettledEntries = true;
+
+    startRead(shard.hosts.getFirst(), options);
+    shard.isLinkCut = (_, _) -> false;
+    shard.runUntil(() -> answerCount == 2);
+
+    assertThat(backwardCount).isZero();
+  }
+
   @Test
   void settledRowIsReturnedWithoutWaiting() {
     MemoryShard shard = startShard(2, AckHold.ALWAYS);
@@ -194,8 +215,12 @@ class TokenlessReadTest {
 
   private void startRead(MemoryHost host) {
     RequestOptions options = new RequestOptions();
-    options.confidence = 1;
     options.tokenless = true;
+    startRead(host, options);
+  }
+
+  private void startRead(MemoryHost host, RequestOptions options) {
+    options.confidence = 1;
     long minimumVersion = highestVersion;
     RequestCallback<ReadResult> callback =
         countAnswer(

@@ -27,6 +27,12 @@ public final class RequestOptions {
    */
   public boolean tokenless;
 
+  /**
+   * Whether the read waits for the same pending entries as a {@link #tokenless} one, although it
+   * may return an unsettled row.
+   */
+  public boolean awaitsSettledEntries;
+
   /** Whether an answer is one read of a client, and so moves earlier ones out of their window. */
   public boolean renewsErrorBudget = true;
 
@@ -69,6 +75,11 @@ public final class RequestOptions {
   /** See {@link Row#clientId}. Reads only. */
   public long clientId;
 
+  /** Returns whether the read must include every row that is settled at another copy. */
+  public boolean includesSettledRows() {
+    return tokenless || awaitsSettledEntries;
+  }
+
   public RequestOptions copyOptions() {
     RequestOptions copy = new RequestOptions();
     copy.confidence = confidence;
@@ -77,6 +88,7 @@ public final class RequestOptions {
     copy.deferredAnswers = deferredAnswers;
     copy.awaitsOwnWrites = awaitsOwnWrites;
     copy.tokenless = tokenless;
+    copy.awaitsSettledEntries = awaitsSettledEntries;
     copy.bulk = bulk;
     copy.backfill = backfill;
     copy.timeoutNanos = timeoutNanos;

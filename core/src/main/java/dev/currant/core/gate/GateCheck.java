@@ -112,7 +112,7 @@ final class GateCheck {
     if (options.quorum || !isSessionCovered(options, snapshot)) {
       gapNanos = BLOCKED;
     } else if (awaitsPendingEntry(table, snapshot, startNanos, slot)
-        || (options.tokenless && table.mayHaveSettledEntry(slot, startNanos))) {
+        || (options.includesSettledRows() && table.mayHaveSettledEntry(slot, startNanos))) {
       gapNanos = confidence == 0 ? Times.DISTANT_FUTURE : BLOCKED;
     }
   }

@@ -35,6 +35,8 @@ final class WaitingRead {
   final long toleratedGapNanos;
   final long sessionClock;
   final boolean quorumRequired;
+
+  /** See {@link RequestOptions#includesSettledRows}. */
   final boolean tokenless;
 
   /** Whether the key has no value, and so gets its version from the purge bound. */
@@ -65,7 +67,7 @@ final class WaitingRead {
     this.deadlineNanos = arrivalNanos + options.timeoutNanos;
     this.toleratedGapNanos = toleratedGapNanos;
     this.quorumRequired = options.quorum;
-    this.tokenless = options.tokenless;
+    this.tokenless = options.includesSettledRows();
     // Like a session that may have seen every pending entry.
     this.sessionClock =
         quorumRequired && options.awaitsOwnWrites ? Long.MAX_VALUE : options.sessionClock;

@@ -199,7 +199,7 @@ final class KeyCommands {
     if (format == WriteRequest.Format.EXISTING_COUNT) {
       dispatcher.prepareRead(settings, session.readOnly);
       // The delete replaces the counted row before the reply.
-      settings.options.tokenless = false;
+      settings.disableTokenlessHold();
     }
     WriteRequest request =
         new WriteRequest(
@@ -259,7 +259,7 @@ final class KeyCommands {
     }
     optionParser.chargeQueuedTime(false);
     dispatcher.prepareRead(settings, session.readOnly);
-    settings.options.tokenless = false;
+    settings.disableTokenlessHold();
     return new ChangesRequest(
         session.connection.getReplies(),
         dispatcher,

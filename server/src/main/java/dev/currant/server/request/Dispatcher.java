@@ -156,14 +156,21 @@ public final class Dispatcher {
   public void prepareRead(RequestSettings settings, boolean readOnly) {
     settings.monotonic =
         (settings.monotonic || !(settings.tagged || readOnly)) && settings.confidenceBillionths > 0;
-    settings.options.tokenless =
+    boolean hasNoToken =
         (settings.options.tokenless || !settings.explicitToken)
-            && holdsTokenlessReads
             && settings.confidenceBillionths > 0;
     // A forwarding node adds QUORUM when it takes a read away from its region's voter.
-    if (settings.monotonic
-        && ((settings.tagged && settings.options.quorum)
-            || (!isReadReplica && handbackFence.requiresQuorum(settings.arrivalNanos)))) {
+    boolean isTakeover = settings.monotonic && settings.tagged && settings.options.quorum;
+    // The voter may not notice a takeover. So that returns only settled rows, and the voter waits
+    // for their pending entries, even without hold_tokenless_reads.
+    settings.holdsInTakeover = hasNoToken && settings.monotonic;
+    settings.options.tokenless = hasNoToken && (holdsTokenlessReads || isTakeover);
+    settings.options.awaitsSettledEntries =
+        settings.holdsInTakeover && !isReadReplica && handbackFence.isEnabled();
+    if (isTakeover
+        || (settings.monotonic
+            && !isReadReplica
+            && handbackFence.requiresQuorum(settings.arrivalNanos))) {
       settings.options.quorum = true;
       settings.options.awaitsOwnWrites = true;
     }

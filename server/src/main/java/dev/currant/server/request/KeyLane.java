@@ -125,7 +125,7 @@ final class KeyLane {
   }
 
   private static boolean isTokenless(Operation operation) {
-    return operation.request.settings.options.tokenless;
+    return operation.request.settings.options.includesSettledRows();
   }
 
   /** Removes the next operation to execute; the writes that it replaces move to running. */

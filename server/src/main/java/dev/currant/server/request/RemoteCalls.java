@@ -248,7 +248,7 @@ final class RemoteCalls {
       addArgument(settings.originClockId);
       addArgument(settings.originClockNanos);
     }
-    if (settings.options.tokenless) {
+    if (settings.options.tokenless || settings.holdsInTakeover) {
       addArgument("TOKENLESS");
     }
     addArgument("SESSION");

@@ -41,6 +41,9 @@ public final class RequestSettings {
   /** Whether a read must not return an older version than earlier such reads in this region. */
   public boolean monotonic;
 
+  /** Whether a {@link #monotonic} read has no token, whatever {@code hold_tokenless_reads} is. */
+  boolean holdsInTakeover;
+
   /** Whether the command has a {@code SESSION} option. */
   public boolean explicitToken;
 
@@ -80,6 +83,7 @@ public final class RequestSettings {
     senderEpoch = 0;
     maxReplyValueBytes = NO_MAX_VALUE;
     monotonic = false;
+    holdsInTakeover = false;
     explicitToken = false;
     explicitDeadline = false;
     originClockId = NO_ORIGIN_CLOCK;
@@ -88,6 +92,7 @@ public final class RequestSettings {
     options.quorum = false;
     options.awaitsOwnWrites = false;
     options.tokenless = false;
+    options.awaitsSettledEntries = false;
     options.bulk = false;
     options.backfill = false;
     options.timeoutNanos = DEFAULT_TIMEOUT_NANOS;
@@ -105,6 +110,7 @@ public final class RequestSettings {
     senderEpoch = source.senderEpoch;
     maxReplyValueBytes = source.maxReplyValueBytes;
     monotonic = source.monotonic;
+    holdsInTakeover = source.holdsInTakeover;
     explicitToken = source.explicitToken;
     explicitDeadline = source.explicitDeadline;
     originClockId = source.originClockId;
@@ -114,6 +120,7 @@ public final class RequestSettings {
     options.quorum = source.options.quorum;
     options.awaitsOwnWrites = source.options.awaitsOwnWrites;
     options.tokenless = source.options.tokenless;
+    options.awaitsSettledEntries = source.options.awaitsSettledEntries;
     options.bulk = source.options.bulk;
     options.backfill = source.options.backfill;
     options.timeoutNanos = source.options.timeoutNanos;
@@ -123,6 +130,13 @@ public final class RequestSettings {
     options.beforeClock = source.options.beforeClock;
     options.maxReplacedVersion = source.options.maxReplacedVersion;
     token.mergeToken(source.token);
+  }
+
+  /** Lets a prepared read proceed as if it had a token. */
+  public void disableTokenlessHold() {
+    holdsInTakeover = false;
+    options.tokenless = false;
+    options.awaitsSettledEntries = false;
   }
 
   /** Returns the deadline of work that starts at {@code nowNanos}. */
@@ -140,6 +154,7 @@ public final class RequestSettings {
     copy.usesLeases = usesLeases;
     copy.maxReplyValueBytes = maxReplyValueBytes;
     copy.monotonic = monotonic;
+    copy.holdsInTakeover = holdsInTakeover;
     copy.explicitToken = explicitToken;
     copy.explicitDeadline = explicitDeadline;
     copy.originClockId = originClockId;
