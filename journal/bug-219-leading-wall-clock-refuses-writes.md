@@ -6,7 +6,7 @@
 
 **Cause.** A connection's first writes are [aged by the node's wall clock](abandoned-writes.md#senders-of-clock-alone), so that a late one replaces no newer value.
 
-**Fix.** The node deducts the lead that a majority of its shard's voters prove (`WallClockLead`). After a step it waits for an echo, since a suspend looks the same until then.
+**Fix.** The node deducts the lead that a majority of its shard's voters prove (`WallClockLead`). After a step it waits for an echo, since a suspend looks the same until then. That caused [bug 380](bug-380-lagging-majority-admits-late-write.md).
 
 | Rejected by reasoning | Why |
 | --- | --- |

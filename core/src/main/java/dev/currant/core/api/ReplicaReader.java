@@ -71,4 +71,7 @@ public interface ReplicaReader {
 
   /** Returns how far a majority of the voters show the local wall clock to be ahead, or 0. */
   long getWallLeadNanos();
+
+  /** Returns how far a majority of the voters show the local wall clock to be behind, or 0. */
+  long getWallLagNanos();
 }

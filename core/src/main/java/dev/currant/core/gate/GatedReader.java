@@ -159,6 +159,11 @@ final class GatedReader implements ReplicaReader {
   }
 
   @Override
+  public long getWallLagNanos() {
+    return local.clock.getWallLagNanos();
+  }
+
+  @Override
   public ClientClockTracker createClientClockTracker() {
     ConnectionClock clock = new ConnectionClock();
     return (clientClockNanos, options) ->

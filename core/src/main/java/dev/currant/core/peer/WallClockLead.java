@@ -2,10 +2,12 @@ package dev.currant.core.peer;
 
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
+import java.util.function.ToLongFunction;
 
 /**
- * Measures by how much the local wall clock is at least ahead of those of a majority of the voters.
- * See journal/bug-219-leading-wall-clock-refuses-writes.md. Owned by the replica thread.
+ * Measures by how much the local wall clock is at least ahead of, or behind, those of a majority of
+ * the voters. See journal/bug-219-leading-wall-clock-refuses-writes.md. Owned by the replica
+ * thread.
  */
 public final class WallClockLead {
   private final LocalReplica local;
@@ -26,11 +28,26 @@ public final class WallClockLead {
       wallOffsetNanos += stepNanos;
       wallStepNanos = nowNanos;
     }
+    local.clock.setWallLeadNanos(findMajorityNanos(peer -> computeLeadNanos(peer, nowNanos)));
+    local.clock.setWallLagNanos(findMajorityNanos(peer -> computeLagNanos(peer, nowNanos)));
+  }
+
+  /** Returns the highest positive value that a majority of the voters reach, or 0. */
+  private long findMajorityNanos(ToLongFunction<Peer> valueFunction) {
     int majorityCount = local.config.replicaCount() / 2 + 1;
-    local.clock.setWallLeadNanos(
-        peers.countPeers(peer -> computeLeadNanos(peer, nowNanos) > 0) < majorityCount
-            ? 0
-            : peers.getRankedValue(peer -> computeLeadNanos(peer, nowNanos), majorityCount));
+    return peers.countPeers(peer -> valueFunction.applyAsLong(peer) > 0) < majorityCount
+        ? 0
+        : peers.getRankedValue(valueFunction, majorityCount);
+  }
+
+  /** The peer's wall clock has reached at least the time at which it sent its newest status. */
+  private long computeLagNanos(Peer peer, long nowNanos) {
+    PeerStatus status = peer.getStatus();
+    return status == null
+        ? 0
+        : peer.getStatusSendNanos()
+            + status.wallOffsetNanos()
+            - (nowNanos + local.clock.getWallOffsetNanos());
   }
 
   /** A stop of the monotonic clock looks like a step of the wall clock, until a later echo. */

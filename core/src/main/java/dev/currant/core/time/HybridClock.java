@@ -38,6 +38,7 @@ public final class HybridClock {
   private long gainedNanos;
   private volatile long wallOffsetNanos;
   private volatile long wallLeadNanos;
+  private volatile long wallLagNanos;
 
   public HybridClock(Clock source, long durableClock) {
     this.source = source;
@@ -89,6 +90,15 @@ public final class HybridClock {
 
   public void setWallLeadNanos(long leadNanos) {
     wallLeadNanos = leadNanos;
+  }
+
+  /** See {@code ReplicaReader.getWallLagNanos}. Thread-safe. */
+  public long getWallLagNanos() {
+    return wallLagNanos;
+  }
+
+  public void setWallLagNanos(long lagNanos) {
+    wallLagNanos = lagNanos;
   }
 
   public long getCausalOffsetNanos() {

@@ -190,12 +190,9 @@ final class OptionParser {
   }
 
   private void chargeInitialAge(ClientSession session) {
-    LocalReplicaView replica = dispatcher.getServingView();
-    long leadNanos = replica == null ? 0 : replica.reader().getWallLeadNanos();
-    long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - leadNanos;
     long ageNanos =
         session.clockBaseline.measureInitialAgeNanos(
-            settings.arrivalNanos, clientClockNanos, wallNanos);
+            settings.arrivalNanos, clientClockNanos, estimateWallNanos());
     if (ageNanos >= settings.options.timeoutNanos) {
       throw new CommandException(
           ErrorCode.UNAVAILABLE,
@@ -203,6 +200,23 @@ final class OptionParser {
               .formatted(TimeUnit.NANOSECONDS.toMillis(ageNanos)));
     }
     queuedNanos = Math.max(queuedNanos, ageNanos);
+  }
+
+  /**
+   * Returns the wall time, corrected by the majority of the shard's voters. A {@code CLOCK} that is
+   * over half the deadline ahead of the majority shows that it may lag, so no lead is deducted.
+   */
+  private long estimateWallNanos() {
+    long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+    LocalReplicaView replica = dispatcher.getServingView();
+    if (replica == null) {
+      return wallNanos;
+    }
+    long majorityNanos =
+        wallNanos - replica.reader().getWallLeadNanos() + replica.reader().getWallLagNanos();
+    return clientClockNanos - majorityNanos > settings.options.timeoutNanos / 2
+        ? Math.max(wallNanos, majorityNanos)
+        : majorityNanos;
   }
 
   private void parseConfidence(int index) {

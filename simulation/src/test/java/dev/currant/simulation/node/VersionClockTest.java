@@ -44,6 +44,24 @@ class VersionClockTest {
         .isBetween(30 * SECOND - 40 * MILLISECOND, 30 * SECOND);
   }
 
+  /** Bug 381. */
+  @Test
+  void onlyAWallClockThatAMajorityContradictsHasALag() {
+    scenario.wallSkewNanos[1] = 10 * SECOND;
+    scenario.wallSkewNanos[FAR_NODE] = -30 * SECOND;
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+
+    assertThat(getWallLagNanos(shard, 0)).isZero();
+    assertThat(getWallLagNanos(shard, 1)).isZero();
+    assertThat(getWallLagNanos(shard, FAR_NODE))
+        .isBetween(30 * SECOND - 100 * MILLISECOND, 30 * SECOND);
+  }
+
+  private static long getWallLagNanos(ScriptedShard shard, int nodeIndex) {
+    return shard.getReplica(nodeIndex).createReader(Runnable::run).getWallLagNanos();
+  }
+
   /** A false lead would admit the writes that expired during the suspend. */
   @Test
   void suspendWithARunningWallClockIsNoLead() {

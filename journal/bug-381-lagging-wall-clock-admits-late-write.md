@@ -1,0 +1,15 @@
+# Bug 381: a node whose wall clock lags accepted a late write that carries `CLOCK`
+
+**Found by** a model, while it looked for the cause of [bug 380](bug-380-lagging-majority-admits-late-write.md) elsewhere. Shown on real processes.
+
+**How it showed.** c0's wall clock lagged by 30 s. It accepted a connection's first write 3 s after its `CLOCK`, with a deadline of 1 s, and that replaced a later acknowledged write.
+
+**Cause.** A connection's first writes are [aged by the node's wall clock](abandoned-writes.md#senders-of-clock-alone), which was corrected only for a lead.
+
+**Fix.** The node adds the lag that a majority of its shard's voters prove (`WallClockLead`).
+
+**What remains.** As in [bug 219](bug-219-leading-wall-clock-refuses-writes.md), nothing is corrected where no majority contradicts the node, or while it is not serving. It then cannot tell the late write from a timely one.
+
+**Test.** `VersionClockTest.onlyAWallClockThatAMajorityContradictsHasALag`, and the case `local` of `reproductions/late_write_beside_lagging_wall_clock.py`.
+
+**Cost.** By reasoning, if two of three wall clocks lead, the third node now refuses a connection's first writes too. A lagging node also refuses those of a client that shares its clock.

@@ -1,0 +1,42 @@
+"""Bugs 380 and 381: a late write that carries CLOCK replaces a later one while wall clocks lag.
+
+The write is the first of its connection to c0, and arrives 3 s after its CLOCK, with a DEADLINE of 2 s. In case
+"peers" the wall clocks of a0 and b0 lag by 30 s, and in case "local" that of c0 does. --control leaves them right.
+--matching-lag shows what remains: the peers lag by as much as the write is late.
+"""
+import sys
+import time
+
+import gate_cluster
+from history_script import execute_until_success
+
+DELAY_SECONDS = 3
+LAG_SECONDS = 30
+
+
+def replaces_later_write(cluster, key, lagging_ids, lag_seconds):
+    for node_id in ("a0", "b0", "c0"):
+        cluster.get_faults(node_id).update_state(wall_offset=-lag_seconds * 10**9 if node_id in lagging_ids else 0)
+    late_connection, connection = cluster.connect_node("c0"), cluster.connect_node("a0")
+    execute_until_success(connection, "SET", key, "acknowledged")
+    time.sleep(DELAY_SECONDS)
+    clock_nanos = time.time_ns() - DELAY_SECONDS * 10**9
+    late_reply = late_connection.execute_command("CSET", key, "late", "DEADLINE", 2000, "CLOCK", clock_nanos)
+    value = execute_until_success(connection, "CGET", key, "QUORUM")[0]
+    timely_reply = cluster.execute_command("c0", "CSET", key, "timely", "DEADLINE", 10000, "CLOCK", time.time_ns())
+    print(f"key={key} late_reply={late_reply} value={value} timely_reply={timely_reply}")
+    if "wall clock" in str(timely_reply):
+        raise RuntimeError(f"c0 refused a timely write: timely_reply={timely_reply}")
+    return value == "late"
+
+
+def check_writes(base_port, directory, is_control):
+    cases = [("peers", ("a0", "b0"), LAG_SECONDS), ("local", ("c0",), LAG_SECONDS)]
+    if "--matching-lag" in sys.argv:
+        cases = [("peers", ("a0", "b0"), DELAY_SECONDS)]
+    with gate_cluster.FaultCluster(base_port, directory) as cluster:
+        return any([replaces_later_write(cluster, key, () if is_control else lagging_ids, lag_seconds)
+                    for key, lagging_ids, lag_seconds in cases])
+
+
+gate_cluster.run_script(check_writes)
