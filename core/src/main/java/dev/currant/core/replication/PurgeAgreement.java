@@ -26,11 +26,14 @@ public final class PurgeAgreement {
   private static final int PROPOSER_INDEX = 0;
   private static final int ROUNDS_PER_RETENTION = 4;
   private static final int READER_CLOCK_TOLERANCES_PER_RETENTION = 32;
+  private static final int MAX_OVERDUE_RETENTION_COUNT = 2;
   private static final long MAX_ROUND_INTERVAL_NANOS = 300 * Times.SECOND;
   private static final long MAX_STEP_TIMEOUT_NANOS = 10 * Times.SECOND;
 
   /** A read replica that discards its disk is silent until it has reopened its storage. */
   private static final long READ_REPLICA_REOPEN_TIMEOUT_NANOS = 5 * Times.SECOND;
+
+  private static final long MAX_REOPEN_TIMEOUT_NANOS = 80 * Times.SECOND;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -49,6 +52,10 @@ public final class PurgeAgreement {
   // By member id: a read replica's last incarnation, and when this voter learned of it.
   private final long[] readReplicaIncarnations = new long[Limits.MAX_MEMBER_COUNT];
   private final long[] readReplicaStartNanos = new long[Limits.MAX_MEMBER_COUNT];
+  private final long[] reopenTimeoutNanos = new long[Limits.MAX_MEMBER_COUNT];
+
+  /** By member id: the sealed clock when a read replica last started or served. */
+  private final long[] readReplicaSealedClocks = new long[Limits.MAX_MEMBER_COUNT];
 
   /** A step of the shard's clock makes no tombstone older, so the retention leaves it out. */
   private SlidingMinimum shardOffsets;
@@ -147,10 +154,25 @@ public final class PurgeAgreement {
         : Math.max(0, computeCandidate() - Versions.getStamp(version));
   }
 
+  /**
+   * A purge between two starts doubles the reopen timeout. Two starts without a purge reset it, so
+   * that the backoff does not let a crash loop block all purges.
+   */
   private void recordReadReplicaStarts(long nowNanos) {
+    long sealedClock = purgeBound.getState().sealedClock();
     for (Peer peer : peers.getReadReplicas()) {
       if (peer.readReplicaIncarnation > readReplicaIncarnations[peer.index]) {
         readReplicaStartNanos[peer.index] = nowNanos;
+        reopenTimeoutNanos[peer.index] =
+            sealedClock > readReplicaSealedClocks[peer.index]
+                ? Math.clamp(
+                    2 * reopenTimeoutNanos[peer.index],
+                    READ_REPLICA_REOPEN_TIMEOUT_NANOS,
+                    MAX_REOPEN_TIMEOUT_NANOS)
+                : READ_REPLICA_REOPEN_TIMEOUT_NANOS;
+        readReplicaSealedClocks[peer.index] = sealedClock;
+      } else if (peer.isServing()) {
+        readReplicaSealedClocks[peer.index] = sealedClock;
       }
       readReplicaIncarnations[peer.index] = peer.readReplicaIncarnation;
     }
@@ -185,7 +207,7 @@ public final class PurgeAgreement {
     // Otherwise each purge could restart a rebuild that takes longer than their interval.
     for (Peer peer : peers.getReadReplicas()) {
       boolean isStarting =
-          nowNanos - readReplicaStartNanos[peer.index] < READ_REPLICA_REOPEN_TIMEOUT_NANOS;
+          nowNanos - readReplicaStartNanos[peer.index] < reopenTimeoutNanos[peer.index];
       if ((isStarting || peer.isReachable(nowNanos)) && !peer.isServing()) {
         return "read_replica";
       }
@@ -315,12 +337,15 @@ public final class PurgeAgreement {
 
   /**
    * Voters know no commit times from before their start or last fetch. If that is recent for all of
-   * them, so is the reader clock, which would expire cursors early. Waits at most one retention.
+   * them, so is the reader clock, which would expire cursors early. Waits at most one retention. A
+   * restart resets that timer, so the age of the oldest tombstone also ends the wait.
    */
   private boolean deferRoundIfTooRecent(long nowNanos) {
     long retentionNanos = getLongestRetentionNanos();
     deferralEndNanos = Math.min(deferralEndNanos, nowNanos + retentionNanos);
-    if (readerClock <= computeCandidate() + getToleranceNanos() || nowNanos >= deferralEndNanos) {
+    if (readerClock <= computeCandidate() + getToleranceNanos()
+        || nowNanos >= deferralEndNanos
+        || getOverdueNanos() / MAX_OVERDUE_RETENTION_COUNT > retentionNanos) {
       deferralEndNanos = Times.DISTANT_FUTURE;
       return false;
     }

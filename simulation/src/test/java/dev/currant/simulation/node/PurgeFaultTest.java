@@ -70,6 +70,51 @@ class PurgeFaultTest {
     awaitPurge(version);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6000, 18_000})
+  void readReplicaThatReopensSlowlyIsRebuilt(int reopenMillis) {
+    startShard(3, 100, 4);
+    Node readReplica = shard.getNode(READ_REPLICA);
+    shard.killNode(READ_REPLICA, 3000);
+
+    int discardCount = 0;
+    for (int count = 0; count < 500 && !readReplica.isServing(); count++) {
+      var _ = shard.startWrite(0, KEY, null, new RequestOptions());
+      for (int millis = 0; millis < 200; millis++) {
+        shard.runFor(1);
+        if (readReplica.getDiscardCount() > discardCount) {
+          discardCount++;
+          shard.killNode(READ_REPLICA, reopenMillis);
+        }
+      }
+    }
+
+    assertThat(discardCount).isPositive();
+    assertThat(readReplica.isServing()).as("serving after %d discards", discardCount).isTrue();
+  }
+
+  @Test
+  void readReplicaThatNeverServesDoesNotStopPurges() {
+    startShard(3, 100, 4);
+    shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
+
+    for (int purgeCount = 0; purgeCount < 2; purgeCount++) {
+      shard.killNode(READ_REPLICA, 0);
+      shard.runFor(500);
+      long version = shard.writeKey(KEY, null);
+      for (int restartCount = 0; restartCount < 5; restartCount++) {
+        shard.killNode(READ_REPLICA, 0);
+        shard.runFor(500);
+        assertThat(shard.getReplica(0).describeStatus())
+            .containsEntry("purge_waiting_for", "read_replica");
+        shard.changeLinksFrom(READ_REPLICA, link -> link.cutCount++);
+        shard.runFor(6000);
+        shard.changeLinksFrom(READ_REPLICA, link -> link.cutCount--);
+      }
+      assertThat(shard.getReplica(0).getPurgeBound()).isGreaterThan(version);
+    }
+  }
+
   /** A changes cursor from before the reader clock expires if no log reaches back to it. */
   @Test
   void readerClockIsARetentionOldAfterEveryVoterWasRebuilt() {
@@ -122,6 +167,29 @@ class PurgeFaultTest {
 
     shard.awaitSuccess(shard.startWrite(1, KEY, VALUE, options));
     awaitPurge(version);
+  }
+
+  @Test
+  void restartsWithinEachRetentionDoNotStopPurges() {
+    startShard(3, 8000, 4);
+    purgeKey(KEY);
+    long version = shard.writeKey(OTHER_KEY, null);
+
+    restartVotersRepeatedly();
+
+    assertThat(shard.getReplica(0).getPurgeBound()).isGreaterThan(version);
+  }
+
+  /** Known issue: see journal/bug-342-restarts-stop-purges.md. */
+  @Test
+  void expectedFailureRestartsWithinEachRetentionStopTheFirstPurge() {
+    startShard(3, 8000, 4);
+    shard.writeKey(KEY, null);
+
+    restartVotersRepeatedly();
+
+    assertThat(shard.getReplica(0).getPurgeBound()).isZero();
+    assertThat(shard.getReplica(0).describeStatus()).containsEntry("purge_waiting_for", "restart");
   }
 
   /** Known issue: see journal/bug-109-upgrade-restarts-import.md. */
@@ -358,6 +426,14 @@ class PurgeFaultTest {
     shard.runUntil(() -> shard.getReplica(0).getPurgeBound() > version);
     shard.runFor(200);
     truncateLogs();
+  }
+
+  private void restartVotersRepeatedly() {
+    for (int count = 0; count < 12; count++) {
+      IntStream.range(0, scenario.replicaCount).forEach(index -> shard.killNode(index, 0));
+      shard.runUntilServing();
+      shard.runFor(3000);
+    }
   }
 
   private void truncateLogs() {
