@@ -79,6 +79,7 @@ public final class Gate {
 
     horizonNanos = DISTANT_PAST;
     table.setUnvotedGateNanos(DISTANT_PAST);
+    peers.forEach(peer -> table.setSafeUntilNanos(peer.index, DISTANT_PAST));
     if (local.config.isReadReplica()) {
       table.readReplicaGates.withdrawGates();
     } else {
@@ -106,7 +107,7 @@ public final class Gate {
               : streamClock;
       local.raiseVisibleThrough(Math.min(lastingClock, table.getLowestPendingStamp() - 1));
       sessionBound.updateBound(streamClock);
-      table.setUnvotedGateNanos(findEarliestSafeUntil(nowNanos));
+      updateUnvotedGates(nowNanos);
       holdSequence = Math.max(holdSequence, findConfirmedHoldSequence(nowNanos));
       clockConfirmation.updateConfirmation(horizonNanos, holdSequence, nowNanos);
     } else if (peers.isFirstBoot() && !local.slots.isAddedShard) {
@@ -118,12 +119,17 @@ public final class Gate {
     }
   }
 
-  private long findEarliestSafeUntil(long nowNanos) {
+  private void updateUnvotedGates(long nowNanos) {
     long earliestNanos = DISTANT_FUTURE;
     for (Peer peer : peers) {
-      earliestNanos = Math.min(earliestNanos, peer.getSafeUntilNanos(nowNanos));
+      long safeUntilNanos = peer.getSafeUntilNanos(nowNanos);
+      table.setSafeUntilNanos(peer.index, safeUntilNanos);
+      earliestNanos = Math.min(earliestNanos, safeUntilNanos);
     }
-    return earliestNanos;
+    if (!local.config.isReadReplica()) {
+      table.setSafeUntilNanos(local.config.replicaIndex(), DISTANT_FUTURE);
+    }
+    table.setUnvotedGateNanos(earliestNanos);
   }
 
   /** Waits for every live peer, so that held keys keep all their streams to rely on. */

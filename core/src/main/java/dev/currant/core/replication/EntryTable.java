@@ -10,6 +10,7 @@ import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,11 +61,17 @@ public final class EntryTable {
   private final AtomicInteger pendingBatchCount = new AtomicInteger();
   private final AtomicIntegerArray gatingCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
   private final AtomicIntegerArray ownCountBySlot = new AtomicIntegerArray(Slots.SLOT_COUNT);
+
+  /** By voter index: the time up to which its stream is complete. */
+  private final long[] safeUntilNanosByVoter;
+
   private long pendingBytes;
   private volatile long unvotedGateNanos = Times.DISTANT_PAST;
 
   public EntryTable(int replicaCount, int writeQuorum) {
     this.readReplicaGates = new ReadReplicaGates(replicaCount);
+    this.safeUntilNanosByVoter = new long[replicaCount];
+    Arrays.fill(safeUntilNanosByVoter, Times.DISTANT_PAST);
     this.awaitedVoterMask = writeQuorum <= 2 ? 0 : (1 << replicaCount) - 1;
   }
 
@@ -114,6 +121,7 @@ public final class EntryTable {
     Predicate<InFlightEntry> isSent =
         inFlight ->
             !inFlight.isUnflushedOwnWrite()
+                && getWithheldGateNanos(inFlight) < cutoffNanos
                 && (!isCovered || inFlight.payload instanceof EntryBatch);
     return key == null
         ? listPendingEntries().stream().filter(isSent).toList()
@@ -191,7 +199,34 @@ public final class EntryTable {
         ? inFlight.gateNanos
         : Math.max(
             Math.max(inFlight.gateNanos, unvotedGateNanos),
-            readReplicaGates.getGateNanos(inFlight));
+            Math.max(getWithheldGateNanos(inFlight), readReplicaGates.getGateNanos(inFlight)));
+  }
+
+  /**
+   * An entry whose local vote a move withholds is pending for the whole handoff. It needs the vote
+   * of a peer that has not voted yet, so the streams of the other peers do not gate it. A quorum
+   * read can commit a row of a batch with votes of its own, so batches are excluded.
+   */
+  private long getWithheldGateNanos(InFlightEntry inFlight) {
+    if (!inFlight.voteWithheld
+        || !inFlight.gating
+        || inFlight.gateAdvanced
+        || inFlight.splitFromBatch
+        || inFlight.payload instanceof EntryBatch) {
+      return Times.DISTANT_PAST;
+    }
+    long gateNanos = Times.DISTANT_FUTURE;
+    for (int index = 0; index < safeUntilNanosByVoter.length; index++) {
+      if (!inFlight.hasVoteOf(index)) {
+        gateNanos = Math.min(gateNanos, safeUntilNanosByVoter[index]);
+      }
+    }
+    return gateNanos;
+  }
+
+  /** As {@link #setUnvotedGateNanos}, for one voter. The local voter's is the distant future. */
+  public void setSafeUntilNanos(int voterIndex, long safeUntilNanos) {
+    safeUntilNanosByVoter[voterIndex] = safeUntilNanos;
   }
 
   /**
