@@ -7,6 +7,7 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.core.time.Times;
 import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.StagedRecord;
@@ -82,6 +83,13 @@ public final class StagedBatches {
       follower.receiveRecord(peer, record, nowNanos);
     } else {
       replicator.receiveRecord(peer, record, nowNanos);
+    }
+    // Only the head of a stream lists an entry without a vote. An earlier incarnation of the peer
+    // may
+    // have cast one, which no watermark of this stream bounds.
+    InFlightEntry unvoted = record.voted() ? null : table.findEntry(record.version());
+    if (unvoted != null) {
+      table.advanceGate(unvoted, Times.DISTANT_PAST);
     }
   }
 
