@@ -1,4 +1,4 @@
-# Bug 344: a destination whose clock leads purges past recent cursors (open)
+# Bug 344: a destination whose clock leads purges past recent cursors (partly open)
 
 **Found by** a model's reading of the code, and confirmed in a scripted simulation.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The handoff clock and cursors are in the source's time, and the purge candidate is in the destination's.
 
-**Not fixed.** No change was attempted. Deferring the purge in the destination's time would not help a shard that has purged before. Cursors would need a separate bound for each period of ownership.
+**Fix.** The purge also waits for one retention after the stamp of the opening, which is in the destination's time.
 
-**Test.** `MoveKnownIssuesTest.expectedFailureLeadingDestinationPurgesPastARecentCursor`.
+**Open.** At a move to a shard that has purged before, a cursor's lifetime is shorter by the lead, and the reader gets the explicit error. The same holds if the destination begins to give slots away within that retention. Cursors would need a separate bound for each period of ownership. Stepping the source's clock to the destination's was rejected: it spreads a wrong time, and does not help once the source is removed.
+
+**Test.** `LeadingDestinationTest`, with an expected failure for the earlier purge.
+
+**Cost** (reasoned). The first purge after a move is later by the lead.

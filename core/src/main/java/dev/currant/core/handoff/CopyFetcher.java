@@ -119,23 +119,26 @@ final class CopyFetcher {
   }
 
   /**
-   * Restarts an incomplete copy under the loss sequence of a peer's complete one. No copy with the
-   * commit's sequence may be left.
+   * Restarts incomplete slots under the loss sequence of a peer's complete copy of them. No copy
+   * with the commit's sequence may be left. The other slots are kept, since the peer may lack them.
    */
   private boolean tryAdoptLossSequence(SlotManifest peerManifest) {
     local.slots.refreshView();
     SlotView view = local.slots.getView();
-    SlotMove move = view.known.move();
-    int sequence = peerManifest.getLossSequence(move);
+    SlotMove move = view.known.move().selectSlots(view.selectSlotsAvailableFrom(peerManifest));
     if (Math.max(view.committed.getSettledEpoch(), peerManifest.getSettledEpoch()) >= move.epoch()
-        || sequence == local.slots.copies.getManifest().getLossSequence(move)
-        || !view.selectSlotsAvailableFrom(peerManifest).intersects(move.slots())) {
+        || move.slots().isEmpty()) {
+      return false;
+    }
+    SlotMove part = peerManifest.selectUniformPart(move);
+    int sequence = peerManifest.getLossSequence(part);
+    if (sequence == local.slots.copies.getManifest().getLossSequence(part)) {
       return false;
     }
     if (sourceCopy != null) {
-      return sourceCopy.tryChangeLossSequence(sequence);
+      return sourceCopy.tryChangeLossSequence(part.slots(), sequence);
     }
-    local.slots.copies.beginCopy(move, sequence);
+    local.slots.copies.beginCopy(part, sequence);
     local.slots.refreshView();
     return true;
   }
@@ -148,7 +151,8 @@ final class CopyFetcher {
     if (view.known.phase() == MovePhase.OPEN
         && view.known.isAfter(view.committed)
         && view.incompleteSlots.intersects(view.known.move().slots())) {
-      local.slots.copies.beginCopy(view.known.move(), view.known.lossSequence());
+      local.slots.copies.beginCopy(
+          view.known.move().selectSlots(view.incompleteSlots), view.known.lossSequence());
     }
   }
 
@@ -212,8 +216,10 @@ final class CopyFetcher {
     @Override
     public void deliverRows(List<Entry> rows, Runnable onAccepted) {
       updateCopy(
-          _ -> {
-            rows.forEach(row -> local.environment.rowStore().installRow(row, historyUpdater));
+          target -> {
+            rows.stream()
+                .filter(target::acceptsRow)
+                .forEach(row -> local.environment.rowStore().installRow(row, historyUpdater));
             capacityWaiters.add(onAccepted);
           });
     }

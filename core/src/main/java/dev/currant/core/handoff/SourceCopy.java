@@ -9,6 +9,7 @@ import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import java.util.BitSet;
 
@@ -28,6 +29,9 @@ final class SourceCopy {
   private final long startNanos;
   private final BitSet missingSlots = new BitSet();
 
+  /** All of the move, unless the disk keeps complete slots of another loss sequence. */
+  private SlotMove copiedPart;
+
   /** The imported slots have every entry that the source had committed by this clock. */
   private long sinceClock;
 
@@ -46,6 +50,7 @@ final class SourceCopy {
 
   SourceCopy(SlotMove move, LocalReplica local, PeerSet peers) {
     this.move = move;
+    this.copiedPart = move;
     this.local = local;
     this.peers = peers;
     this.startNanos = local.getNowNanos();
@@ -53,7 +58,8 @@ final class SourceCopy {
   }
 
   void restartCopy() {
-    missingSlots.or(move.slots());
+    missingSlots.clear();
+    missingSlots.or(copiedPart.slots());
     sinceClock = Long.MAX_VALUE;
   }
 
@@ -94,7 +100,7 @@ final class SourceCopy {
     if (missingSlots.isEmpty()) {
       return transport.fetchChanges(move, lossSequence, sinceClock, donorIndex, listener);
     }
-    local.slots.copies.beginCopy(move, lossSequence);
+    local.slots.copies.beginCopy(copiedPart, lossSequence);
     return transport.fetchSnapshot(
         move, lossSequence, (BitSet) missingSlots.clone(), donorIndex, listener);
   }
@@ -108,17 +114,39 @@ final class SourceCopy {
   }
 
   /**
-   * Gives an incomplete copy the loss sequence of the readable ones, so that it accepts their rows.
-   * Call it between fetches.
+   * Gives the incomplete slots the loss sequence of the readable copies, so that they accept those
+   * rows. Call it between fetches.
    */
   void prepareFetch() {
     MoveState known = local.slots.getView().known;
     if (known.getEpoch() == move.epoch()) {
       recordCommit(known);
       if (requiresCommittedRows()) {
-        tryChangeLossSequence(committedLossSequence);
+        local.slots.refreshView();
+        tryChangeLossSequence(local.slots.getView().incompleteSlots, committedLossSequence);
       }
     }
+    updateCopiedPart();
+  }
+
+  /** The source may release at any time, so a complete slot can be the only copy. */
+  private void updateCopiedPart() {
+    local.slots.refreshView();
+    SlotMove part = move.selectSlots(local.slots.getView().incompleteSlots);
+    if (part.slots().isEmpty()
+        || local.slots.copies.getManifest().getLossSequence(move)
+            != SlotManifest.MIXED_LOSS_SEQUENCE) {
+      part = move;
+    }
+    if (!part.equals(copiedPart)) {
+      copiedPart = part;
+      resetProgress();
+    }
+  }
+
+  /** Returns whether a changed row of the source belongs to the slots that are being copied. */
+  boolean acceptsRow(Entry row) {
+    return row.hasRowIn(copiedPart.slots());
   }
 
   /**
@@ -133,7 +161,7 @@ final class SourceCopy {
       refusedDonorCount += local.slots.hasAllCopies() ? 0 : 1;
       return false;
     }
-    return tryChangeLossSequence(donorSequence);
+    return tryChangeLossSequence(move.slots(), donorSequence);
   }
 
   /**
@@ -145,24 +173,36 @@ final class SourceCopy {
         || (committedLossSequence >= 0 && refusedDonorCount <= local.config.replicaCount());
   }
 
-  /** Deletes the copy and starts again under {@code sequence}. Call it between fetches. */
-  boolean tryChangeLossSequence(int sequence) {
+  /**
+   * Deletes the copy of {@code slots} and starts again under {@code sequence}. Call it between
+   * fetches.
+   */
+  boolean tryChangeLossSequence(BitSet slots, int sequence) {
     local.slots.refreshView();
-    if (sequence == getLossSequence() || flushing || !isNeeded()) {
+    SlotMove part = move.selectSlots(slots);
+    if (flushing
+        || !isNeeded()
+        || part.slots().isEmpty()
+        || sequence == local.slots.copies.getManifest().getLossSequence(part)) {
       return false;
     }
+    resetProgress();
+    local.slots.copies.beginCopy(part, sequence);
+    local.slots.refreshView();
+    return true;
+  }
+
+  private void resetProgress() {
     hadFinalRows = hasFinalRows();
     finalAttempt = 0;
     followingUntilNanos = Times.DISTANT_PAST;
     flushEndNanos = Times.DISTANT_PAST;
     restartCopy();
-    local.slots.copies.beginCopy(move, sequence);
-    local.slots.refreshView();
-    return true;
   }
 
   int getLossSequence() {
-    return local.slots.copies.getManifest().getLossSequence(move);
+    SlotManifest manifest = local.slots.copies.getManifest();
+    return manifest.getLossSequence(manifest.selectUniformPart(copiedPart));
   }
 
   void recordImport(BitSet slots, long visibleThrough) {
@@ -184,7 +224,7 @@ final class SourceCopy {
       flushing = true;
       local.slots.copies.completeCopiesAsync(
           SlotManifest.describeSource(move, getLossSequence(), finalAttempt),
-          move.slots(),
+          copiedPart.slots(),
           () -> local.executeUnlessStopped(this::finishFlush));
     }
   }

@@ -36,6 +36,11 @@ record CopyMark(int epoch, boolean settled, int attempt, int lossSequence) {
         || (epoch == newCopy.epoch && !settled && lossSequence != newCopy.lossSequence);
   }
 
+  /** Returns 0 unless the disk has begun to copy the move {@code moveEpoch}. */
+  int getLossSequence(int moveEpoch) {
+    return epoch == moveEpoch ? lossSequence : 0;
+  }
+
   CopyMark replaceLossSequence(int sequence) {
     return new CopyMark(epoch, settled, attempt, sequence);
   }

@@ -170,6 +170,11 @@ public final class LocalSlots implements SlotAccess {
     return view.manifest.hasHandoffAfter(clock);
   }
 
+  /** See {@link SlotManifest#hasOpeningAfter}. */
+  public boolean hasOpeningAfter(long clock) {
+    return view.manifest.hasOpeningAfter(clock);
+  }
+
   /** Adopts the copies that other threads have completed. */
   public void refreshView() {
     if (!copies.getManifest().equals(view.manifest)) {

@@ -20,9 +20,13 @@ public final class SlotManifest {
   public static final SlotManifest EMPTY =
       new SlotManifest(SlotRangeMap.createUniform(CopyMark.NEVER_MOVED), List.of());
 
+  /** Stands for a copy whose slots have different loss sequences. */
+  public static final int MIXED_LOSS_SEQUENCE = -1;
+
   final SlotRangeMap<CopyMark> marks;
   final @Nullable MoveState state;
   private final long ballot;
+  private final long openingVersion;
   private final boolean hasSlotsInTransit;
   private final List<Entry> controlRows;
 
@@ -31,14 +35,19 @@ public final class SlotManifest {
     this.controlRows = List.copyOf(controlRows);
     MoveState savedState = null;
     long savedBallot = 0;
+    long savedOpeningVersion = 0;
     for (Entry row : controlRows) {
       switch (ControlValue.decodeRow(row)) {
-        case MoveState value -> savedState = value;
+        case MoveState value -> {
+          savedState = value;
+          savedOpeningVersion = value.phase() == MovePhase.OPEN ? row.getVersion() : 0;
+        }
         case ControlValue.Promise value -> savedBallot = value.ballot();
       }
     }
     this.state = savedState;
     this.ballot = savedBallot;
+    this.openingVersion = savedOpeningVersion;
     this.hasSlotsInTransit = !marks.selectSlots(CopyMark::isInTransit).isEmpty();
   }
 
@@ -68,6 +77,14 @@ public final class SlotManifest {
             .ownership()
             .selectSlots(owner -> owner.owned() && owner.handoffClock() > clock)
             .isEmpty();
+  }
+
+  /**
+   * Returns whether the last step is an opening after {@code clock}. Unlike a handoff, it is
+   * stamped in this shard's time.
+   */
+  boolean hasOpeningAfter(long clock) {
+    return Versions.getStamp(openingVersion) > clock;
   }
 
   public List<Entry> getControlRows() {
@@ -117,10 +134,22 @@ public final class SlotManifest {
         : 0;
   }
 
-  /** Returns the source's loss sequence of the copy of {@code move}, or 0 if there is none. */
+  /**
+   * Returns the source's loss sequence of the copy of {@code move}, 0 if there is no copy, or
+   * {@link #MIXED_LOSS_SEQUENCE}.
+   */
   public int getLossSequence(SlotMove move) {
-    CopyMark first = marks.getValue(move.slots().nextSetBit(0));
-    return first.epoch() == move.epoch() ? first.lossSequence() : 0;
+    SlotMove part = selectUniformPart(move);
+    return part.equals(move)
+        ? marks.getValue(move.slots().nextSetBit(0)).getLossSequence(move.epoch())
+        : MIXED_LOSS_SEQUENCE;
+  }
+
+  /** Returns the part of {@code move} that has the loss sequence of its first slot. */
+  public SlotMove selectUniformPart(SlotMove move) {
+    int sequence = marks.getValue(move.slots().nextSetBit(0)).getLossSequence(move.epoch());
+    return move.selectSlots(
+        marks.selectSlots(mark -> mark.getLossSequence(move.epoch()) == sequence));
   }
 
   /** Returns the owned slots of which this disk lacks rows that a move brought. */

@@ -14,6 +14,13 @@ public record SlotMove(int epoch, int sourceShard, int destinationShard, BitSet 
   /** Precedes every move. */
   static final SlotMove NONE = new SlotMove(0, -1, -1, new BitSet());
 
+  /** Returns the part of this move that lies in {@code selectedSlots}. */
+  public SlotMove selectSlots(BitSet selectedSlots) {
+    BitSet commonSlots = (BitSet) slots.clone();
+    commonSlots.and(selectedSlots);
+    return new SlotMove(epoch, sourceShard, destinationShard, commonSlots);
+  }
+
   void encodeTo(DataOutput output) throws IOException {
     output.writeInt(epoch);
     output.writeInt(sourceShard);

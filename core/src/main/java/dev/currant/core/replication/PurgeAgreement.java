@@ -190,7 +190,7 @@ public final class PurgeAgreement {
       return "backfill";
     }
     // Neither the commit times of the source's deletes nor its last backfill come with the slots.
-    if (local.slots.hasHandoffAfter(candidate)) {
+    if (local.slots.hasHandoffAfter(candidate) || local.slots.hasOpeningAfter(candidate)) {
       return "move";
     }
     if (local.getState() != ReplicaState.SERVING

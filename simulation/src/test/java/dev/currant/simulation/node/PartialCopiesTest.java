@@ -3,7 +3,6 @@ package dev.currant.simulation.node;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.core.api.PurgePolicy;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.move.SlotManifest;
@@ -19,9 +18,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Expected failures of slot moves, each with a control case that lacks the trigger. */
-class MoveKnownIssuesTest {
+/** Destination voters whose copies of a move are complete only in some slots. */
+class PartialCopiesTest {
   private static final byte[] VALUE = {1};
 
   private final Scenario scenario = new Scenario(1, 3, 2);
@@ -29,71 +30,58 @@ class MoveKnownIssuesTest {
   private final ScriptedShard source;
   private final Shard destination;
 
-  MoveKnownIssuesTest() {
+  PartialCopiesTest() {
     scenario.setRoundTripsMillis(20, 20, 20);
-    scenario.purgePolicy = new PurgePolicy(true, 10 * SECOND);
     BitSet slots = new BitSet();
     slots.set(0, Slots.SLOT_COUNT);
     move = new SlotMove(1, 0, 1, slots);
-    scenario.moves.add(new ScheduledMove(15 * SECOND, move));
+    scenario.moves.add(new ScheduledMove(3 * SECOND, move));
     source = new ScriptedShard(scenario);
     destination = source.getCluster().getShard(1);
   }
 
-  /** Bug 344. A changes cursor below the purge bound has expired. */
-  @Test
-  void expectedFailureLeadingDestinationPurgesPastARecentCursor() {
-    assertThat(purgesPastRecentCursor(60 * SECOND)).isTrue();
-  }
-
-  @Test
-  void synchronizedDestinationKeepsARecentCursor() {
-    assertThat(purgesPastRecentCursor(0)).isFalse();
-  }
-
-  /** Bug 345. */
-  @Test
-  void expectedFailurePartialCopiesLoseRowsWithoutACompleteOne() throws IOException {
-    createPartialCopies();
+  /** Right after {@code RELEASED}, a source voter can still answer one request for rows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialCopiesAreMergedWithoutACompleteOne(boolean stopsSource) throws IOException {
+    createPartialCopies(MovePhase.RELEASED);
+    for (int index = 0; stopsSource && index < scenario.replicaCount; index++) {
+      source.killNode(index, 2000);
+    }
     destination.getNode(2).replaceDisk(new Disk(scenario.keyCount));
     source.runFor(10_000);
 
-    assertThat(List.of(countHolders(0), countHolders(1))).contains(0L);
+    assertThat(List.of(countHolders(0), countHolders(1))).containsOnly(3L);
+  }
+
+  @Test
+  void partialCopiesAreCompletedFromTheSource() throws IOException {
+    createPartialCopies(MovePhase.COMMITTED);
+    destination.getNode(2).replaceDisk(new Disk(scenario.keyCount));
+    source.runFor(10_000);
+
+    assertThat(destination.getVoters()).allMatch(Node::isServing);
+    assertThat(source.getCluster().getCompletedMoveCount()).isEqualTo(1);
+    assertThat(List.of(countHolders(0), countHolders(1))).containsOnly(3L);
   }
 
   @Test
   void partialCopiesAreCompletedFromACompleteOne() throws IOException {
-    createPartialCopies();
+    createPartialCopies(MovePhase.RELEASED);
     source.runFor(10_000);
 
     assertThat(destination.getVoters()).allMatch(Node::isServing);
     assertThat(List.of(countHolders(0), countHolders(1))).containsOnly(3L);
   }
 
-  private boolean purgesPastRecentCursor(long leadNanos) {
-    for (Node voter : destination.getVoters()) {
-      voter.getClock().stepWallClock(leadNanos);
-      voter.killProcess();
-    }
-    source.runFor(13_000);
-    long cursorClock = source.getReplica(0).getShardClock();
-    source.writeKey(0, null);
-    source.runUntil(() -> source.getCluster().getCompletedMoveCount() == 1);
-    source.runFor(2000);
-
-    assertThat(source.getReplica(0).getShardClock() - cursorClock).isLessThan(6 * SECOND);
-    return destination.getNode(0).getDisk().getPurgeState().bound() > cursorClock;
-  }
-
   /**
-   * After the release, destination voters 0 and 1 each keep only the slot of one key, under
-   * different loss sequences, as after interrupted fetches. Voter 2 is down for 3 s.
+   * From {@code sourcePhase} on, destination voters 0 and 1 each keep only the slot of one key,
+   * under different loss sequences, as after interrupted fetches. Voter 2 is down for 3 s.
    */
-  private void createPartialCopies() throws IOException {
+  private void createPartialCopies(MovePhase sourcePhase) throws IOException {
     source.writeKey(0, VALUE);
     source.writeKey(1, VALUE);
-    source.runUntil(
-        () -> source.getReplica(0).getSlotAccess().getMovePhase() == MovePhase.RELEASED);
+    source.runUntil(() -> source.getReplica(0).getSlotAccess().getMovePhase() == sourcePhase);
     destination.getNode(2).delayRestartUntil(destination.getContext().getNowNanos() + 3 * SECOND);
     for (int index = 0; index < 2; index++) {
       SimulatedStorage storage =
