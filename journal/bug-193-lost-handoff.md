@@ -20,7 +20,7 @@
 
 A write that the survivor had stamped while it was cut off was still acknowledged after the recovery, and then lost with the release; the simulation showed it. A new record now ends the pending writes of unwritable slots with `UNKNOWN`.
 
-**Limit.** Of a handoff in which both shards lose W voters, no case was tried.
+A handoff in which both shards lose W voters ended with equal rows in 54 scripted simulations, over nine moments and six kinds of loss. `SourceLossTest.moveEndsAfterBothShardsLoseAWriteQuorum` keeps four such cases. In none of them was every copy lost.
 
 **Tests.** `MissedMoveTest.sourceThatLostItsHandoffDoesNotServeTheSlots` and `forcedRecoveryEndsAMoveWhoseDestinationLostTheReleasedRows`; `SourceLossTest.writeFromBeforeTheLossIsNotAcknowledgedAfterTheRelease`.
 

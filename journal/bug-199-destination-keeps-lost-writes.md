@@ -18,6 +18,7 @@ The writes that the recovery gave up are deleted, as at a [read replica](bug-30-
 **Rejected.** Keeping every final copy: the voters still disagree, or no W copies ever match.
 
 **Limit,** from reading. If a lost commit and a new one both reach the destination, or no peer with the old commit's rows answers, a copy from after the loss counts for the old commit. A voter that kept the old rows then differs until anti-entropy repairs the others. Requiring equal sequences could instead delete the only complete copies at the opening.
+Scripts in which both commits arrive found [bug 371](bug-371-lost-commit-replaces-an-opening.md), but no such difference. The case without an answering peer was not scripted.
 
 **Tests.** `SourceLossTest.destinationVotersAgree`, `MissedMoveTest.destinationVotersAgreeAfterTheirSourceLostAWrite`, two cases of `SlotCopiesTest`, and `reproductions/destination_keeps_lost_writes.py`.
 

@@ -32,6 +32,8 @@ public record MoveState(
   private static final List<MovePhase> PHASES = List.of(MovePhase.values());
   private static final Comparator<MoveState> ORDER =
       Comparator.comparingInt(MoveState::getEpoch)
+          .thenComparingInt(MoveState::getStageRank)
+          .thenComparingInt(state -> state.isDestinationStep() ? state.lossSequence : 0)
           .thenComparingInt(MoveState::attempt)
           .thenComparing(MoveState::phase)
           .thenComparingLong(MoveState::ballot)
@@ -65,6 +67,21 @@ public record MoveState(
 
   public boolean isAfter(MoveState other) {
     return ORDER.compare(this, other) > 0;
+  }
+
+  /**
+   * A source reuses its attempt numbers after a loss, so the phase and the loss sequence order a
+   * destination's steps. The outcome of a lost move follows every step.
+   */
+  private int getStageRank() {
+    if (attempt == CopyMark.LOST) {
+      return Integer.MAX_VALUE;
+    }
+    return isDestinationStep() ? PHASES.indexOf(phase) : 0;
+  }
+
+  private boolean isDestinationStep() {
+    return phase.isBetween(MovePhase.READABLE, MovePhase.OPEN);
   }
 
   public boolean hasSameAttempt(MoveState other) {

@@ -3,6 +3,7 @@ package dev.currant.simulation.node;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.move.MovePhase;
@@ -13,13 +14,16 @@ import dev.currant.simulation.scenario.ScheduledMove;
 import dev.currant.simulation.storage.Disk;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** During a move, the source loses voters 0 and 2, and recovers from voter 1, which was cut off. */
 class SourceLossTest {
@@ -77,6 +81,62 @@ class SourceLossTest {
         .isIn(isReleased ? 3 : 0, 3);
   }
 
+  /** The destination loses the disks of voters 0 and 1 at the same moment. */
+  @ParameterizedTest
+  @ValueSource(ints = {45, 72, 78, 120})
+  void moveEndsAfterBothShardsLoseAWriteQuorum(int sealedMillis) {
+    setSurvivorCutCount(1);
+    source.writeKey(LOST_KEY, VALUE);
+    runUntilPhase(MovePhase.SEALED);
+    source.runFor(sealedMillis);
+    for (Node voter : destination.getVoters().subList(0, 2)) {
+      voter.rebootMachine();
+      voter.replaceDisk(new Disk(scenario.keyCount));
+    }
+
+    recoverFromSurvivor();
+
+    source.runFor(10_000);
+    assertMoveHasEnded();
+  }
+
+  /** Only destination voter 0 hears of the lost commit, and is away during the new one. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 14000, false",
+    "2, 14000, false",
+    "2, 2000, false",
+    "1, 14000, true",
+    "2, 14000, true"
+  })
+  void lostCommitThatArrivesLateLeavesEqualVoters(
+      int lostAttempt, int awayMillis, boolean isCutOff) {
+    setSurvivorCutCount(1);
+    source.writeKey(LOST_KEY, VALUE);
+    for (int attempt = 1; attempt < lostAttempt; attempt++) {
+      runUntilPhase(MovePhase.SEALED);
+      IntStream.range(0, 3).forEach(index -> killDestinationVoter(index, 500));
+      runUntilPhase(MovePhase.COPYING);
+    }
+    runUntilPhase(MovePhase.SEALED);
+    runUntilPhase(MovePhase.PROPOSED);
+    killDestinationVoter(1, 1000);
+    killDestinationVoter(2, 1000);
+    source.runFor(150);
+    assertThat(getDestinationReplica(0).describeStatus())
+        .containsEntry("move_phase", "readable")
+        .containsEntry("move_attempt", Integer.toString(lostAttempt));
+    killDestinationVoter(0, isCutOff ? 0 : awayMillis);
+    setDestinationCutCount(isCutOff ? 1 : 0);
+
+    recoverFromSurvivor();
+
+    source.runFor(awayMillis);
+    setDestinationCutCount(0);
+    source.runFor(6000);
+    assertMoveHasEnded();
+  }
+
   @Test
   void writeFromBeforeTheLossIsNotAcknowledgedAfterTheRelease() {
     setSurvivorCutCount(1);
@@ -117,6 +177,21 @@ class SourceLossTest {
     assertThat(source.getCluster().getCompletedMoveCount()).isEqualTo(1);
   }
 
+  private void assertMoveHasEnded() {
+    assertThat(source.getCluster().getCompletedMoveCount()).isEqualTo(1);
+    assertThat(source.getReplica(1).getSlotAccess().canRead(0)).isFalse();
+    assertThat(destination.getVoters()).allMatch(Node::isServing);
+    assertThat(IntStream.range(0, 3).mapToObj(this::getDestinationReplica))
+        .allMatch(
+            replica -> replica.getSlotAccess().canRead(0) && replica.getSlotAccess().canWrite(0));
+    assertThat(listHolders(KEPT_KEY)).hasSize(3);
+    assertThat(listHolders(LOST_KEY).size()).isIn(0, 3);
+  }
+
+  private Replica getDestinationReplica(int nodeIndex) {
+    return Objects.requireNonNull(destination.getNode(nodeIndex).getProcess()).getReplica();
+  }
+
   private void recoverFromSurvivor() {
     source.killNode(2, 60_000);
     source.restartWithDisk(0, new Disk(scenario.keyCount));
@@ -138,6 +213,14 @@ class SourceLossTest {
   private void setSurvivorCutCount(int cutCount) {
     source.changeLinksFrom(1, link -> link.cutCount = cutCount);
     source.changeLinksTo(1, link -> link.cutCount = cutCount);
+  }
+
+  /** Sets the cuts between destination voter 0 and its peers. */
+  private void setDestinationCutCount(int cutCount) {
+    for (int peerIndex = 1; peerIndex < scenario.replicaCount; peerIndex++) {
+      destination.getNetwork().getLink(0, peerIndex).cutCount = cutCount;
+      destination.getNetwork().getLink(peerIndex, 0).cutCount = cutCount;
+    }
   }
 
   private void runUntilPhase(MovePhase phase) {
