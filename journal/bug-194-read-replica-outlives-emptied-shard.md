@@ -6,7 +6,8 @@
 
 **Fix.** They always write one. At first they did so only with a read replica or an [active move](bug-193-lost-handoff.md), which missed a read replica that their [topology](bug-192-emptied-shard-claims-moved-slots.md) lacked. Its sequence must exceed those that an absent read replica knows, so it is the shard's time in seconds. A read replica that has never heard a voter is not rebuilt.
 
-**Limit,** from reading. A majority of the voters' wall clocks must be a few seconds past the shard's previous start.
+**Open.** A majority of the voters' wall clocks must be a few seconds past the shard's previous start. With clocks set back by 60 s, the read replica keeps its rows: `ExcludedSurvivorTest.expectedFailureReadReplicaOutlivesAShardThatIsEmptiedWithEarlierClocks`.
+The voters adopt its higher record, since they cannot tell it from one that they have missed. Answering it with a further record could collide with that of a forced recovery, so that was not tried. A fix needs an identity for each start in the record, and so a new format.
 
 **Tests.** `LostWritesTest.emptiedShardRebuildsAReadReplicaThatReturnsLater` and `shardThatIsEmptiedWithoutItsReadReplicaInTheTopologyRebuildsIt`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every record that excludes no voter takes its sequence from the shard's time in seconds.
 
-**Limit,** from reading. That time must have advanced by more seconds since the last such record than the survivor has missed records.
+**Open,** as in bug 194. That time must have advanced by more seconds since the last such record than the survivor has missed records. It has not if the survivor's disk is older than that record and the wall clocks were set back: `ExcludedSurvivorTest.expectedFailureReadReplicaIgnoresASurvivorAfterARecordFromLeadingClocks`.
 
 **Test.** `ExcludedSurvivorTest.readReplicaThatKnowsMoreRecordsThanTheSurvivorsIsRebuilt`.
 

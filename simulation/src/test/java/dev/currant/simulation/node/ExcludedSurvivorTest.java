@@ -1,9 +1,11 @@
 package dev.currant.simulation.node;
 
+import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
+import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -137,6 +139,24 @@ class ExcludedSurvivorTest {
     assertOnlyOldRowRemains();
   }
 
+  /** Known issue: see journal/bug-194-read-replica-outlives-emptied-shard.md. */
+  @Test
+  void expectedFailureReadReplicaOutlivesAShardThatIsEmptiedWithEarlierClocks() {
+    assertThat(listHoldersAfterTwoLosses(3, -60)).containsExactly(readReplicaIndex);
+  }
+
+  /** Known issue: see journal/bug-261-read-replica-ignores-lower-loss-sequence.md. */
+  @Test
+  void expectedFailureReadReplicaIgnoresASurvivorAfterARecordFromLeadingClocks() {
+    assertThat(listHoldersAfterTwoLosses(2, -60)).containsExactly(readReplicaIndex);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void readReplicaIsRebuiltAfterASecondLossWithLaterClocks(int erasedCount) {
+    assertThat(listHoldersAfterTwoLosses(erasedCount, 0)).isEmpty();
+  }
+
   /** Voters 1 and 2 accept the record concurrently, and the read replica hears both. */
   @Test
   void readReplicaThatHearsEveryAcceptanceIsRebuilt() {
@@ -162,6 +182,39 @@ class ExcludedSurvivorTest {
     IntStream.range(0, voterCount).forEach(index -> shard.getNode(index).allowDiscard());
     shard.writeKey(OLD_KEY, VALUE);
     shard.runFor(1000);
+  }
+
+  /**
+   * Erases all voters, and later the first {@code erasedCount}; voter 2 otherwise gets its first
+   * disk back. Their wall clocks step in between, while the read replica is away. Returns the
+   * holders of a write from before the second loss.
+   */
+  private List<Integer> listHoldersAfterTwoLosses(int erasedCount, int stepSeconds) {
+    startShard(3);
+    Disk oldDisk = new Disk(shard.getNode(2).getDisk());
+    IntStream.range(0, 3)
+        .forEach(index -> shard.getNode(index).getClock().stepWallClock(-stepSeconds * SECOND));
+    eraseVoters(3);
+    shard.runUntilServing();
+    shard.writeKey(LOST_KEY, VALUE);
+    shard.runFor(5000);
+    disconnectNode(readReplicaIndex);
+    IntStream.range(0, 3)
+        .forEach(index -> shard.getNode(index).getClock().stepWallClock(stepSeconds * SECOND));
+    disconnectNode(2);
+    shard.restartWithDisk(2, oldDisk);
+    markDiskLost(2);
+    eraseVoters(erasedCount);
+    reconnectNode(2);
+    shard.runUntil(() -> shard.getNode(0).isServing());
+    reconnectNode(readReplicaIndex);
+    return shard.listHoldersAfterRecovery(LOST_KEY);
+  }
+
+  private void eraseVoters(int erasedCount) {
+    IntStream.range(0, erasedCount).forEach(this::disconnectNode);
+    IntStream.range(0, erasedCount).forEach(this::eraseDisk);
+    IntStream.range(0, erasedCount).forEach(this::reconnectNode);
   }
 
   /** Ends with a write that the excluded voters lack. */
