@@ -13,5 +13,6 @@
 **Cost.** By reasoning, a few more instructions per item, and one allocation per batch that waits.
 
 **Remainders.** The model tester of the fix showed that 40 failed forwarded `MGET`s of 1 MB values counted 1,024 answers at their owner, which took a `MAXVALUE` of 1 MiB for none.
-Now no read with `MAXVALUE` counts, and a forwarder omits it only for a single-key command. A waiting read also counted after its connection had closed. Both have a case in the test, which failed before.
-An owner still cannot know whether a forwarder's client receives a single answer.
+Now no read with `MAXVALUE` counts. A waiting read also counted after its connection had closed. Both have a case in the test, which failed before.
+An owner cannot know whether a forwarder's client receives even a single answer, and it counted those for clients that had left. So a forwarder now always sends `MAXVALUE`, and no forwarded read counts.
+By reasoning, a node that gets only forwarded reads never regains a spent share, and its reads wait for watermarks.

@@ -58,13 +58,37 @@ final class BatchErrorBudgetTest {
 
       assertThat(owner.getInfo()).containsEntry("audit_counted_reads", "0");
       TestCluster.waitUntil(
-          "a forwarded GET is counted",
+          "a direct GET is counted",
           () -> {
             for (int index = 0; index < 256; index++) {
-              forwarder.runCommand("GET", cluster.findKey("small", 0));
+              owner.runCommand("GET", cluster.findKey("small", 0));
             }
             return !owner.getInfo().get("audit_counted_reads").equals("0");
           });
+    }
+  }
+
+  @Test
+  void forwardedAnswerThatNoClientReadsRenewsNoErrorBudget(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 2, Map.of("hold_tokenless_reads", "false"));
+        TestClient owner = cluster.startAllNodes().connectTo("a0")) {
+      String key = cluster.findKey("small", 0);
+
+      TestCluster.waitUntil(
+          "the forwarded reads are answered",
+          () -> {
+            for (int index = 0; index < 64; index++) {
+              try (TestClient closing = cluster.connectTo("a1")) {
+                closing.runCommand("PING");
+                closing.sendCommand("GET", key);
+              }
+            }
+            return countAnswers(owner) >= SMALL_ITEM_COUNT;
+          });
+
+      assertThat(owner.getInfo()).containsEntry("audit_counted_reads", "0");
     }
   }
 

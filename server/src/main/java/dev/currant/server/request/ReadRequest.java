@@ -69,11 +69,6 @@ public final class ReadRequest extends KeyRequest {
   }
 
   @Override
-  boolean isSingleKeyRead() {
-    return format != ReadFormat.CMGET && settings.options.renewsErrorBudget;
-  }
-
-  @Override
   boolean isPlainSet() {
     return false;
   }

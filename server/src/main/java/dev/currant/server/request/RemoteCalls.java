@@ -178,7 +178,6 @@ final class RemoteCalls {
     }
   }
 
-  /** Only a read without {@code MAXVALUE} renews its target's error budget. */
   private int computeMaxValueBytes(Operation read) {
     if (!read.request.needsValues()) {
       return 0;
@@ -186,18 +185,16 @@ final class RemoteCalls {
     if (read.request.operations.size() == 1
         && read.request.isOnlyRequest()
         && unansweredCount < MAX_UNLIMITED_READ_COUNT) {
-      return read.request.isSingleKeyRead() ? RequestSettings.NO_MAX_VALUE : Limits.MAX_VALUE_BYTES;
+      return Limits.MAX_VALUE_BYTES;
     }
     return Math.clamp(2L * read.preallocatedBytes, MAX_EAGER_VALUE_BYTES, Limits.MAX_VALUE_BYTES);
   }
 
   private void addReadOptions(Operation read) {
     RequestSettings settings = read.request.settings;
-    int maxValueBytes = Math.min(settings.maxReplyValueBytes, computeMaxValueBytes(read));
-    if (maxValueBytes != RequestSettings.NO_MAX_VALUE) {
-      addArgument("MAXVALUE");
-      addArgument(maxValueBytes);
-    }
+    // A read with MAXVALUE renews no error budget: its target cannot know that a client gets it.
+    addArgument("MAXVALUE");
+    addArgument(Math.min(settings.maxReplyValueBytes, computeMaxValueBytes(read)));
     addArgument("CONFIDENCE");
     writer.writeConfidence(settings.confidenceBillionths);
     argumentCount++;
