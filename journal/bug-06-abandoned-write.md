@@ -35,6 +35,7 @@ So an untagged write is now refused once it has waited for 100 ms in its socket 
 
 The model tester of the fix showed that a `QUIT`, or another caller's command, just before the close made it look like a half-close. After a pause of 100 ms, every close now counts as a timeout.
 Another lost 9 of 10 queued writes so, without a pause. `QUIT` now counts as part of the close: the 20 ms run from the command before it.
+Any other command before the close hid the timeout too, in 5 of 5 trials (`queued_write_outlives_its_client.py --shared`). A close now abandons the writes that 20 ms of the client's silence followed, and 0 of 5 are lost.
 
 ## What remains
 
@@ -44,16 +45,16 @@ The write still wins in these cases:
 - With TLS, the timeout and the close both fall in a pause of under 55 ms, which the thread cannot tell from idleness.
 - The network delays both the write and the close.
 - It [waits in a queue](bug-241-queued-write-outlives-its-client.md), and is stamped before the news of the close gets there.
-- It waits in a queue, and its client sends a command other than `QUIT` within 20 ms before the close (the expected failure `queued_write_outlives_its_client.py --shared`). A client that half-closes after its last command sends the same bytes, and must get its writes.
+- It waits in a queue, and its client keeps sending until the close, or backpressure hides the silence (the expected failure `queued_write_outlives_its_client.py --busy`). A client that streams a pipeline and half-closes sends the same bytes, and must get its writes.
 
 The general case has no fix. Take two runs: in one, `SET k 1` is delayed in the network while its client writes 2 elsewhere; in the other, it is sent after that write was acknowledged.
 Every node receives the same bytes at the same times. The second run requires that 1 wins, so it wins in the first. Only the client knows the difference, and `BEFORE` is how it says so.
 
 ## Test
 
-`NodeFaultTest.writeWhoseClientTimedOutAndClosedIsDropped` and `writeOfAConnectedClientIsRefusedAfterAShortStall`; `ClientTlsTest.writeWhoseClientTimedOutAndSentCloseNotifyIsRefused`; `QueuedWriteTest` for `QUIT`.
+`NodeFaultTest.writeWhoseClientTimedOutAndClosedIsDropped` and `writeOfAConnectedClientIsRefusedAfterAShortStall`; `ClientTlsTest.writeWhoseClientTimedOutAndSentCloseNotifyIsRefused`; `QueuedWriteTest` for `QUIT` and other commands. Its half-close case needs ten pipelines without an error, and excuses a refusal only after a measured pause of 10 ms.
 
 ## Cost
 
-By reasoning, at most one `getsockopt` per 0.1 ms for a connection that writes without `BEFORE`. A client that half-closes late gets `UNAVAILABLE` for writes that still wait.
+By reasoning, at most one `getsockopt` per 0.1 ms for a connection that writes without `BEFORE`. A client that half-closes late gets `UNAVAILABLE` for writes that still wait, and one that was silent for 20 ms gets it for such writes from before the silence.
 On two shared cores, the bound costs at most the 0.08% of writes in the table.

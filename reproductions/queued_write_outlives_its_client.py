@@ -2,6 +2,7 @@
 
 Its client times out, closes the connection, and writes the key through a0. --control leaves out the backlog.
 --forwarded sends the SET to c1, which forwards it. Bug 6: --quit sends QUIT, and --shared a GET, directly before the close.
+--busy sends a GET every 2 ms until the close.
 """
 import sys
 import time
@@ -9,6 +10,7 @@ import time
 from history_script import execute_until_success, run_script
 
 TRIAL_COUNT = 5
+MAX_BUSY_TRIAL_COUNT = 20
 BACKLOG_CONNECTION_COUNT = 40
 BACKLOG_VALUE = "x" * 100_000
 CLIENT_TIMEOUT_SECONDS = 0.06
@@ -25,7 +27,11 @@ def run_trial(cluster, key, is_control):
         other.send_command("SET", f"{SHARD_0_HASH_TAG}image:{index}", BACKLOG_VALUE)
     time.sleep(0.02)
     first.send_command("SET", key, "abandoned" + BACKLOG_VALUE)
-    time.sleep(CLIENT_TIMEOUT_SECONDS)
+    timeout_time = time.monotonic() + CLIENT_TIMEOUT_SECONDS
+    while time.monotonic() < timeout_time:
+        time.sleep(0.002)
+        if "--busy" in sys.argv:
+            first.send_command("GET", f"{SHARD_0_HASH_TAG}other")
     if "--quit" in sys.argv:
         first.send_command("QUIT")
     elif "--shared" in sys.argv:
@@ -40,6 +46,10 @@ def run_trial(cluster, key, is_control):
 
 def run_trials(cluster, is_control):
     cluster.set_links(["ca", "cb"], bandwidth_mbit=100)
+    if "--busy" in sys.argv:
+        # A pause of 20 ms on a busy host looks like the client's silence, and the node then refuses the write.
+        return int(any(run_trial(cluster, f"{SHARD_0_HASH_TAG}page:{index}", is_control)
+                       for index in range(MAX_BUSY_TRIAL_COUNT))), 1
     keys = [f"{SHARD_0_HASH_TAG}page:{index}" for index in range(TRIAL_COUNT)]
     return sum(run_trial(cluster, key, is_control) for key in keys), TRIAL_COUNT
 

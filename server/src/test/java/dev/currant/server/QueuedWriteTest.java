@@ -3,12 +3,15 @@ package dev.currant.server;
 import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.protocol.ErrorDetails;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,41 +20,76 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueuedWriteTest {
   private static final int CLIENT_TIMEOUT_MILLIS = 50;
 
+  /** With a tick of the kernel's clock, such a pause can make a half-close look like a timeout. */
+  private static final long MIN_PAUSE_NANOS = 10_000_000;
+
   @Test
   void pipelineThatEndsWithQuitAndAHalfCloseKeepsItsWrites(@TempDir Path directory)
       throws Exception {
     try (TestCluster cluster =
         new TestCluster(directory, List.of("a"), 1, Map.of()).startAllNodes()) {
-      for (int attemptIndex = 0; attemptIndex < 10; attemptIndex++) {
+      AtomicLong longestPauseNanos = measurePauses(cluster);
+      int successCount = 0;
+      for (int attemptIndex = 0; attemptIndex < 200 && successCount < 10; attemptIndex++) {
         try (TestClient client = cluster.connectTo("a0")) {
+          longestPauseNanos.set(0);
           client.runCommand("PING");
           Thread.sleep(CLIENT_TIMEOUT_MILLIS);
+          long sendNanos = System.nanoTime();
           // Each SET waits for the GET before it.
           client.sendText("SET key value\r\nGET key\r\n".repeat(20) + "QUIT\r\n");
           client.shutDownOutput();
-          if (client.readReplies(41).stream()
-              .noneMatch(reply -> String.valueOf(reply).startsWith("-"))) {
-            return;
+          longestPauseNanos.accumulateAndGet(System.nanoTime() - sendNanos, Math::max);
+          List<String> errors =
+              client.readReplies(41).stream()
+                  .map(String::valueOf)
+                  .filter(reply -> reply.startsWith("-"))
+                  .toList();
+          // Lets the timers record a pause that has just ended.
+          for (var thread : cluster.getNode("a0").getIoThreads()) {
+            thread.getEventLoop().schedule(() -> {}, 2, TimeUnit.MILLISECONDS).get();
+          }
+          if (errors.isEmpty()) {
+            successCount++;
+          } else if (longestPauseNanos.get() < MIN_PAUSE_NANOS) {
+            assertThat(errors).noneMatch(error -> error.contains(ErrorDetails.ABANDONED_WRITE));
           }
         }
       }
-      // A pause of a busy host may fail one attempt.
-      throw new AssertionError("all 10 pipelines had a refused write");
+      assertThat(successCount).as("pipelines without an error").isEqualTo(10);
     }
+  }
+
+  /** Returns the longest interval in which an I/O thread of a0 did not run its timer. */
+  private static AtomicLong measurePauses(TestCluster cluster) {
+    AtomicLong longestPauseNanos = new AtomicLong();
+    for (var thread : cluster.getNode("a0").getIoThreads()) {
+      AtomicLong lastRunNanos = new AtomicLong(System.nanoTime());
+      Runnable timer =
+          () -> {
+            long nowNanos = System.nanoTime();
+            longestPauseNanos.accumulateAndGet(
+                nowNanos - lastRunNanos.getAndSet(nowNanos), Math::max);
+          };
+      var _ = thread.getEventLoop().scheduleWithFixedDelay(timer, 0, 1, TimeUnit.MILLISECONDS);
+    }
+    return longestPauseNanos;
   }
 
   /** On a busy host, the stall may be so long that the replica refuses the write in any case. */
   @ParameterizedTest
   @CsvSource({
-    "a0, false, false",
-    "a0, true, false",
-    "a1, false, false",
-    "a1, true, false",
-    "a0, false, true",
-    "a1, false, true"
+    "a0, false, ''",
+    "a0, true, ''",
+    "a1, false, ''",
+    "a1, true, ''",
+    "a0, false, QUIT",
+    "a1, false, QUIT",
+    "a0, false, GET other",
+    "a1, false, GET other"
   })
   void writeThatWaitsInTheReplicaIsDroppedOnceItsClientHasClosed(
-      String nodeId, boolean resetsConnection, boolean sendsQuit, @TempDir Path directory)
+      String nodeId, boolean resetsConnection, String lastCommand, @TempDir Path directory)
       throws Exception {
     try (TestCluster cluster =
             new TestCluster(directory, List.of("a"), 2, Map.of()).startAllNodes();
@@ -76,8 +114,8 @@ class QueuedWriteTest {
           stallStart.join();
           timedOut.sendCommand("SET", key, "abandoned");
           Thread.sleep(CLIENT_TIMEOUT_MILLIS);
-          if (sendsQuit) {
-            timedOut.sendCommand("QUIT");
+          if (!lastCommand.isEmpty()) {
+            timedOut.sendCommand(lastCommand.split(" ", -1));
           }
         }
         awaitCancellation(cluster, nodeId, client, key);

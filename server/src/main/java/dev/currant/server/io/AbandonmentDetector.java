@@ -41,7 +41,19 @@ public final class AbandonmentDetector {
   private boolean encrypted;
   private boolean inputEnded;
   private boolean quitReceived;
+  private long lastDataNanos;
+
+  /** Numbers the reads of command bytes. */
+  private long inputSequence = 1;
+
+  /** The last read that ended with a whole command and that the client's silence followed. */
+  private long silenceSequence;
+
+  private long silenceStartNanos;
   private volatile boolean abandoned;
+
+  /** The client no longer waits for the commands of the reads up to this one. */
+  private volatile long abandonedSequence;
 
   AbandonmentDetector(Channel channel) {
     this.channel = channel;
@@ -51,8 +63,19 @@ public final class AbandonmentDetector {
     encrypted = true;
   }
 
-  /** Notes a read of command bytes, which followed {@code gapNanos} without a poll. */
-  void observeInput(long nowNanos, long gapNanos) {
+  /**
+   * Notes a read of command bytes, which followed {@code gapNanos} without a poll. {@code wasIdle}
+   * means that all earlier input was executed, without backpressure.
+   */
+  void observeInput(long nowNanos, long gapNanos, boolean wasIdle) {
+    if (wasIdle
+        && TimeUnit.NANOSECONDS.toMillis(Math.min(nowNanos - inputNanos, nowNanos - resumeNanos))
+            >= MIN_CLIENT_TIMEOUT_MILLIS) {
+      silenceSequence = inputSequence;
+      silenceStartNanos = inputNanos;
+      checkCloseAfterSilence();
+    }
+    inputSequence++;
     inputNanos = nowNanos;
     awaitsFirstReply = true;
     gapBeforeInputNanos = gapNanos;
@@ -62,6 +85,23 @@ public final class AbandonmentDetector {
             && channel instanceof EpollSocketChannel socket
             && TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
                 >= MAX_PAUSED_WAIT_NANOS;
+  }
+
+  /** Returns the argument of {@link #wasAbandoned} for the current command. */
+  public long getInputSequence() {
+    return inputSequence;
+  }
+
+  /**
+   * Commands between a timeout and the close must not hide it. The kernel's time of the last data
+   * tells the client's silence from a late read.
+   */
+  private void checkCloseAfterSilence() {
+    if (inputEnded
+        && TimeUnit.NANOSECONDS.toMillis(lastDataNanos - silenceStartNanos)
+            >= MIN_CLIENT_TIMEOUT_MILLIS) {
+      abandonedSequence = silenceSequence;
+    }
   }
 
   /** Notes that a command was executed. All of it had arrived by the last read. */
@@ -98,18 +138,18 @@ public final class AbandonmentDetector {
     return inputDelayed;
   }
 
-  /** Returns whether the client no longer waits for its replies. */
-  public boolean isAbandoned(long nowNanos) {
+  /** Returns whether the client no longer waits for the commands of the read {@code sequence}. */
+  public boolean isAbandoned(long sequence, long nowNanos) {
     if (nowNanos - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
       lastCheckNanos = nowNanos;
       checkSocket();
     }
-    return wasAbandoned();
+    return wasAbandoned(sequence);
   }
 
   /** As {@link #isAbandoned}, from the events that the I/O thread has handled. Thread-safe. */
-  public boolean wasAbandoned() {
-    return abandoned || !channel.isActive();
+  public boolean wasAbandoned(long sequence) {
+    return abandoned || sequence <= abandonedSequence || !channel.isActive();
   }
 
   /**
@@ -137,7 +177,9 @@ public final class AbandonmentDetector {
             measureSilenceMillis(info) >= MIN_CLIENT_TIMEOUT_MILLIS
                 || gapBeforeInputNanos >= MAX_PAUSED_WAIT_NANOS;
         finNanos = queryNanos - TimeUnit.MILLISECONDS.toNanos(info.lastAckRecv());
+        lastDataNanos = queryNanos - TimeUnit.MILLISECONDS.toNanos(info.lastDataRecv());
         checkCloseAfterQuit();
+        checkCloseAfterSilence();
       }
     }
   }

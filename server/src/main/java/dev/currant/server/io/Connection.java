@@ -252,7 +252,8 @@ public final class Connection {
     receivedBytes += length;
     StallDetector stallDetector = thread.getStallDetector();
     stallDetector.countStalls(lastReadNanos);
-    abandonmentDetector.observeInput(lastReadNanos, stallDetector.getRecentGapNanos());
+    abandonmentDetector.observeInput(
+        lastReadNanos, stallDetector.getRecentGapNanos(), backlog.isEmpty() && !paused);
     quantum.beginQuantum();
     if (backlog.isEmpty()) {
       int position = executeCommands(thread.inputBuffer, 0, length, lastReadNanos);

@@ -18,6 +18,7 @@ abstract class KeyRequest extends PendingReply {
 
   final RequestSettings settings;
   private final AbandonmentDetector abandonmentDetector;
+  private final long inputSequence;
   final List<Operation> operations = new ArrayList<>(1);
 
   private final Dispatcher dispatcher;
@@ -31,6 +32,7 @@ abstract class KeyRequest extends PendingReply {
     this.dispatcher = dispatcher;
     this.settings = settings.copySettings();
     this.abandonmentDetector = order.abandonmentDetector;
+    this.inputSequence = abandonmentDetector.getInputSequence();
     this.connectionOrder = settings.tagged ? null : order;
     this.requestsByWriteId = order.requestsByWriteId;
   }
@@ -42,22 +44,18 @@ abstract class KeyRequest extends PendingReply {
 
   /** Returns whether the client may have written the keys again elsewhere. Thread-safe. */
   final boolean wasAbandoned() {
-    return cancelled || (!hasBeforeClock() && abandonmentDetector.wasAbandoned());
+    return cancelled || (!hasBeforeClock() && abandonmentDetector.wasAbandoned(inputSequence));
   }
 
   /** As {@link #wasAbandoned}, but also asks the kernel. */
   final boolean isAbandoned(long nowNanos) {
-    return cancelled || (!hasBeforeClock() && abandonmentDetector.isAbandoned(nowNanos));
+    return cancelled
+        || (!hasBeforeClock() && abandonmentDetector.isAbandoned(inputSequence, nowNanos));
   }
 
   /** With {@code BEFORE}, the client itself orders its later writes after this one. */
   private boolean hasBeforeClock() {
     return settings.options.beforeClock != WriteFence.NO_BEFORE_CLOCK;
-  }
-
-  /** Returns true for a read whose answer no other key of the command can cause to be discarded. */
-  boolean isSingleKeyRead() {
-    return false;
   }
 
   /** Returns true if all operations are writes whose versions the reply does not show. */
