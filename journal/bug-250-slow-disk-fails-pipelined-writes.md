@@ -11,4 +11,4 @@ The writes that overlap at the first refusal [still fail](bug-80-slow-disk-fails
 
 **Cost,** by reasoning. Meanwhile such a pipeline is as slow as a forwarded one.
 
-**Test.** `KnownIssuesEndToEndTest` runs `reproductions/pipelined_writes_fail_on_stalled_disk.py`, also with `--recovered`.
+**Test.** `KnownIssuesEndToEndTest` runs `reproductions/pipelined_writes_fail_on_stalled_disk.py`, also with `--recovered`. `--first-refusal` is the expected failure: 20 of 20 writes get `UNAVAILABLE`.

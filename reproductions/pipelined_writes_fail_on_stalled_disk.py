@@ -1,11 +1,13 @@
 """Bug 250: a node with a stalled disk refuses pipelined writes of one key instead of forwarding them.
 
 --control gives each write its own key. --recovered checks that they overlap again after a stall, on disks that take 60 ms.
+--first-refusal sends the pipeline before the node has refused any write.
 """
 import sys
 import time
 
 import gate_cluster
+from harness import encode_command
 from history_script import execute_until_success
 
 WRITE_COUNT = 20
@@ -16,9 +18,10 @@ def check_pipeline(base_port, directory, is_control):
         connection = cluster.connect_node("a0")
         cluster.get_faults("a0").update_state(fsync_delay_micros=60_000_000)
         time.sleep(1)
-        execute_until_success(connection, "SET", "key", "forwarded")
-        for index in range(WRITE_COUNT):
-            connection.send_command("SET", f"key{index}" if is_control else "key", index)
+        if "--first-refusal" not in sys.argv:
+            execute_until_success(connection, "SET", "key", "forwarded")
+        connection.socket.sendall(b"".join(
+            encode_command("SET", f"key{index}" if is_control else "key", index) for index in range(WRITE_COUNT)))
         refusal_count = sum(connection.read_reply().startswith("UNAVAILABLE the disk") for _ in range(WRITE_COUNT))
         print(f"{refusal_count} of {WRITE_COUNT} writes were refused")
         return refusal_count > 0
