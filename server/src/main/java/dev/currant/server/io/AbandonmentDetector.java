@@ -55,7 +55,7 @@ public final class AbandonmentDetector {
   /** The client no longer waits for the commands of the reads up to this one. */
   private volatile long abandonedSequence;
 
-  AbandonmentDetector(Channel channel) {
+  public AbandonmentDetector(Channel channel) {
     this.channel = channel;
   }
 

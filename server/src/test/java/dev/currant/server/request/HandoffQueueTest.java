@@ -3,6 +3,7 @@ package dev.currant.server.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.protocol.SessionToken;
+import dev.currant.server.io.AbandonmentDetector;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
@@ -126,7 +127,7 @@ final class HandoffQueueTest {
     RequestSettings settings = new RequestSettings(new SessionToken("cluster", 3));
     settings.local = true;
     KeyRequest request =
-        new KeyRequest(null, null, new KeyOrder(null, null), settings) {
+        new KeyRequest(null, null, new KeyOrder(null, new AbandonmentDetector(channel)), settings) {
           @Override
           boolean isPlainSet() {
             return false;
