@@ -28,8 +28,19 @@ final class PipelineEdgeTest {
       writer.getList("CSET", "key", "short", "DEADLINE", "20000");
       reader.getList("CGET", "key", "QUORUM", "DEADLINE", "20000");
       CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
-      cluster.getNode("c0").getSupervisor().getReplicaThread().execute(pauseEnd::join);
+      CompletableFuture<Void> pauseStart = new CompletableFuture<>();
+      cluster
+          .getNode("c0")
+          .getSupervisor()
+          .getReplicaThread()
+          .execute(
+              () -> {
+                pauseStart.complete(null);
+                pauseEnd.join();
+              });
       try {
+        // Otherwise the thread may take the quorum read first.
+        pauseStart.join();
         reader.sendCommand("CGET", "key", "QUORUM", "DEADLINE", "20000");
         reader.sendText(encodeRepeatedRead(40) + encodeCommand("TAG", "1", "ECHO", "executed"));
         reader.readReply();
