@@ -38,6 +38,7 @@ The model tester of the fix found five faults in it, and the simulation two more
 
 - **Estimates and confidence 0.** Such a read is allowed to miss an acknowledged write. The node receives the same bytes whether or not its client has seen that write, so only giving up estimates and ungated reads would prevent it. Both are promised.
 - **A cut where W exceeds N-W+1.** The coordinator's write may have committed elsewhere. It can return the old row, or fail that key until the cut heals. Reads are promised to go on there, so it returns the row once it has missed a voter for 0.5 s.
+  The model tester of recorded histories showed that with four regions split two and two, in 5 of 5 trials.
 - From reading: a hold that grows while every path from its voter is cut; an own entry that two peers commit from a quorum reply while the local disk and their streams stall; `CHANGES` and purge bounds, which do not wait.
 
 ## Test

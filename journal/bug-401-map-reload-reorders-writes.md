@@ -1,0 +1,13 @@
+# Bug 401: a reload of the slot map reorders a cluster client's outstanding writes (open)
+
+**Found by** the model tester of clients.
+
+**How it showed.** ioredis 6.2 with a periodic refresh sent three writes of each key without waiting. All got `OK`. After a reshard, 4 of 7,300 keys ended with the second value, and 14 of 11,500 after six pauses of a voter with a read replica. Without the refresh none did, nor with Lettuce 7.7.
+
+**Cause.** The former owner forwards a key's writes one at a time. After the reload, the client sends the next one to the owner, on another connection, where it overtakes them.
+
+**No complete fix exists in the nodes.** That write may reach the owner while the earlier one is still in the client's other socket, and neither names its client. The owner gets the same bytes as from two clients.
+Refusing forwarded writes would break the promise that a reshard fails no request, and a client would then resend them, as in [bug 1](bug-01-redirect-order.md). Forwarding a key's writes without waiting would shorten the window from a commit to one hop; that was not built.
+The Java client fences its writes across such a change.
+
+**Test.** `reproductions/map_reload_reorders_writes.py` sends the same commands on two connections, and is the expected failure: 5 of 5 trials, and 0 of 5 on one connection.
