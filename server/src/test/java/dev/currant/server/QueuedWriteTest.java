@@ -91,6 +91,57 @@ class QueuedWriteTest {
   void writeThatWaitsInTheReplicaIsDroppedOnceItsClientHasClosed(
       String nodeId, boolean resetsConnection, String lastCommand, @TempDir Path directory)
       throws Exception {
+    assertWriteIsDropped(
+        nodeId,
+        resetsConnection,
+        directory,
+        (client, key) -> sendTimedOutWrite(client, key, "abandoned", lastCommand));
+  }
+
+  @Test
+  void quitThatBackpressureLeavesUnexecutedKeepsNoTimedOutWrite(@TempDir Path directory)
+      throws Exception {
+    assertWriteIsDropped(
+        "a0",
+        false,
+        directory,
+        (client, key) -> sendTimedOutWrite(client, key, "x".repeat(600_000), "QUIT"));
+  }
+
+  @Test
+  void writeOfAForwarderThatEndsDirectlyAfterItIsDropped(@TempDir Path directory) throws Exception {
+    assertWriteIsDropped(
+        "a0",
+        false,
+        directory,
+        (client, key) ->
+            client.sendCommand(
+                "CSET",
+                key,
+                "abandoned",
+                "WRITEID",
+                "1",
+                "BEFORE",
+                Long.toString(Long.MAX_VALUE / 2)));
+  }
+
+  private static void sendTimedOutWrite(
+      TestClient client, String key, String value, String lastCommand) throws Exception {
+    client.sendCommand("SET", key, value);
+    Thread.sleep(CLIENT_TIMEOUT_MILLIS);
+    if (!lastCommand.isEmpty()) {
+      client.sendCommand(lastCommand.split(" ", -1));
+    }
+  }
+
+  private interface WriteSender {
+    void sendWrite(TestClient client, String key) throws Exception;
+  }
+
+  /** Runs {@code sender} and closes its connection while the replica thread of a0 is stalled. */
+  private static void assertWriteIsDropped(
+      String nodeId, boolean resetsConnection, Path directory, WriteSender sender)
+      throws Exception {
     try (TestCluster cluster =
             new TestCluster(directory, List.of("a"), 2, Map.of()).startAllNodes();
         TestClient client = cluster.connectTo(nodeId)) {
@@ -112,11 +163,7 @@ class QueuedWriteTest {
                     stallEnd.join();
                   });
           stallStart.join();
-          timedOut.sendCommand("SET", key, "abandoned");
-          Thread.sleep(CLIENT_TIMEOUT_MILLIS);
-          if (!lastCommand.isEmpty()) {
-            timedOut.sendCommand(lastCommand.split(" ", -1));
-          }
+          sender.sendWrite(timedOut, key);
         }
         awaitCancellation(cluster, nodeId, client, key);
       } finally {

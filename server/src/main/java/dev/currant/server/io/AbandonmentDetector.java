@@ -29,6 +29,9 @@ public final class AbandonmentDetector {
   /** After a faster reply, the event of a half-close is handled well within a client's timeout. */
   private static final long SLOW_REPLY_NANOS = 5_000_000;
 
+  /** Fits in one segment, so the kernel's time of the last data is also that of the first. */
+  private static final int MAX_SHORT_INPUT_BYTES = 512;
+
   private final Channel channel;
   private long lastCheckNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
   private long inputNanos;
@@ -39,7 +42,7 @@ public final class AbandonmentDetector {
   private boolean inputDelayed;
   private boolean awaitsFirstReply;
   private boolean encrypted;
-  private boolean inputEnded;
+  private volatile boolean inputEnded;
   private boolean quitReceived;
   private long lastDataNanos;
 
@@ -85,6 +88,21 @@ public final class AbandonmentDetector {
             && channel instanceof EpollSocketChannel socket
             && TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
                 >= MAX_PAUSED_WAIT_NANOS;
+  }
+
+  /**
+   * Call it before {@link #observeInput} under backpressure. The socket is then read only at its
+   * end, so a short last input that came late is a part of the close, such as {@code QUIT}.
+   */
+  void observeInputUnderBackpressure(int byteCount) {
+    if (byteCount <= MAX_SHORT_INPUT_BYTES) {
+      checkSocket();
+      if (inputEnded
+          && TimeUnit.NANOSECONDS.toMillis(lastDataNanos - inputNanos)
+              >= MIN_CLIENT_TIMEOUT_MILLIS) {
+        abandoned = true;
+      }
+    }
   }
 
   /** Returns the argument of {@link #wasAbandoned} for the current command. */
@@ -150,6 +168,11 @@ public final class AbandonmentDetector {
   /** As {@link #isAbandoned}, from the events that the I/O thread has handled. Thread-safe. */
   public boolean wasAbandoned(long sequence) {
     return abandoned || sequence <= abandonedSequence || !channel.isActive();
+  }
+
+  /** Returns whether the client has closed or half-closed the connection. Thread-safe. */
+  public boolean hasInputEnded() {
+    return inputEnded;
   }
 
   /**

@@ -252,6 +252,9 @@ public final class Connection {
     receivedBytes += length;
     StallDetector stallDetector = thread.getStallDetector();
     stallDetector.countStalls(lastReadNanos);
+    if (paused) {
+      abandonmentDetector.observeInputUnderBackpressure(length);
+    }
     abandonmentDetector.observeInput(
         lastReadNanos, stallDetector.getRecentGapNanos(), backlog.isEmpty() && !paused);
     quantum.beginQuantum();

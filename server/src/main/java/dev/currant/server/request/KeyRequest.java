@@ -44,13 +44,21 @@ abstract class KeyRequest extends PendingReply {
 
   /** Returns whether the client may have written the keys again elsewhere. Thread-safe. */
   final boolean wasAbandoned() {
-    return cancelled || (!hasBeforeClock() && abandonmentDetector.wasAbandoned(inputSequence));
+    return cancelled
+        || (canBeAbandoned()
+            && (abandonmentDetector.wasAbandoned(inputSequence) || hasLostForwarder()));
   }
 
   /** As {@link #wasAbandoned}, but also asks the kernel. */
   final boolean isAbandoned(long nowNanos) {
     return cancelled
-        || (!hasBeforeClock() && abandonmentDetector.isAbandoned(inputSequence, nowNanos));
+        || (canBeAbandoned()
+            && (abandonmentDetector.isAbandoned(inputSequence, nowNanos) || hasLostForwarder()));
+  }
+
+  /** A forwarding node never half-closes, and its {@code BEFORE} ends with its process. */
+  private boolean hasLostForwarder() {
+    return settings.writeId != RequestSettings.NO_WRITE_ID && abandonmentDetector.hasInputEnded();
   }
 
   /** With {@code BEFORE}, the client itself orders its later writes after this one. */
