@@ -16,7 +16,7 @@ That is about their floor of 16 MB/s. The former case of 150 MB/s lies above `Bu
 Bulk writes get a third of the link's rate, and a queue cuts that rate back to about the capacity. With two thirds while there are no reads, they reached 98, 104 and 102% at 16, 32 and 64 packets per millisecond.
 That change was left out, since its effect on ordinary writes beside an import was not measured.
 
-**Open: `ReadReplicaTest`'s median under heavy loss.** With 70% loss at the read replicas, the median write must take under 90 ms. Seed 1 passed by chance: a model tester measured that 3 of 8 seeds miss it, and seed 1 took 90.3 ms after a later change.
-The limit now applies to those 8 seeds pooled, which is less strict. That the worst seed takes 90 to 92 ms is asserted as an expected failure.
-The loss at the read replicas is not the main cause: seed 1 takes 88.8 ms without it. Under this load, the far read replica asks for 51 ms instead of 44, and the coordinator adds 35 for the relay and 3 for a batch.
-Limiting a read replica's queueing allowance to 15 ms instead of 20 changed nothing, and was undone. A shorter hold would make reads wait.
+**`ReadReplicaTest`'s median.** With impaired read replicas, the median write must take under 90 ms. Over 20 seeds it was 90.0 ms on average, so each change of the protocol decided the test by chance.
+The far read replica asks for 51 ms under this load, and the coordinator added 35 for the relay and a whole batch interval. While every voter is reachable it now adds half an interval, the mean wait, and ten seeds take 87.6 to 89.6 ms.
+The limit applies to each seed again. Reads in the flash sales were no slower. Beside a dead voter the change cut leases below 5 ms, so the whole interval stays there.
+Limiting a read replica's queueing allowance to 15 ms instead of 20 changed nothing, and was undone.

@@ -89,10 +89,7 @@ class ReadReplicaTest {
   @EnumSource(
       names = {"EMPTY_DISK", "FREEZE", "OVERLOADED_ROW_STORE", "THROTTLED_DISK", "HEAVY_LOSS"})
   void impairedReadReplicasDelayNoWriteBeyondTheHold(FaultKind kind) {
-    // Under loss, one seed's median varies by more than its distance from the limit.
     int seedCount = kind == FaultKind.HEAVY_LOSS ? 8 : 1;
-    List<Long> pooledLatencyNanos = new ArrayList<>();
-    long worstMedianNanos = 0;
     for (int seed = 1; seed <= seedCount; seed++) {
       scenario.faults.clear();
       writeLatencyNanos.clear();
@@ -100,17 +97,9 @@ class ReadReplicaTest {
       runSaleWithImpairedReadReplicas(kind);
       assertThat(getQuantile(writeLatencyNanos, 0.98))
           .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 40 * MILLISECOND);
-      pooledLatencyNanos.addAll(writeLatencyNanos);
-      worstMedianNanos = Math.max(worstMedianNanos, getQuantile(writeLatencyNanos, 0.5));
+      assertThat(getQuantile(writeLatencyNanos, 0.5))
+          .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 20 * MILLISECOND);
     }
-    if (seedCount > 1) {
-      assertThat(worstMedianNanos - FARTHEST_ROUND_TRIP_NANOS)
-          .as("an expected failure: see journal/bug-83-weakened-timing-tests.md")
-          .isBetween(20 * MILLISECOND, 22 * MILLISECOND);
-    }
-
-    assertThat(getQuantile(pooledLatencyNanos, 0.5))
-        .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 20 * MILLISECOND);
   }
 
   private void runSaleWithImpairedReadReplicas(FaultKind kind) {

@@ -100,9 +100,11 @@ public final class ReadReplicaHold {
             Math.max(relayNanos, peer.getRoundTripNanos() / 2 + status.readReplicaDelayNanos());
       }
     }
-    // The read replica's delay includes a heartbeat, which covers the peer's flush.
+    // The read replica's delay includes a heartbeat, which covers the peer's flush. An entry waits
+    // half an interval for that on average. Beside an unreachable voter, leases need the rest.
+    long batchWaitNanos = local.batchIntervalNanos / (isDegraded(nowNanos) ? 1 : 2);
     return relayNanos == Times.DISTANT_PAST
         ? Times.DISTANT_PAST
-        : nowNanos + Math.min(local.config.maxHoldNanos(), relayNanos + local.batchIntervalNanos);
+        : nowNanos + Math.min(local.config.maxHoldNanos(), relayNanos + batchWaitNanos);
   }
 }
