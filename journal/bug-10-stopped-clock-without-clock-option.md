@@ -39,7 +39,7 @@ request arrived. That is `QUORUM`, which the 10 ms budget rules out as a default
 
 `CLOCK` makes the inputs differ, and `QUORUM` needs no clock. The stale answers end at the first fresh packet, or when the horizon passes.
 
-For writes, these cases are left by reasoning. Two voters are suspended one right after the other, and [both stops are short](bug-126-second-suspend.md).
+For writes, these cases are left by reasoning. Two voters are suspended one right after the other, and [both stops are short](bug-300-successive-short-suspends.md).
 And after a short stop that [a growing delay hides](bug-127-version-order-across-keys.md), version order holds only per key.
 
 ## Tests

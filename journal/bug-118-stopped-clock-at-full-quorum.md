@@ -17,6 +17,7 @@ The two cannot tell that run from one without a suspend, so only c0 could preven
 
 **Tried:** `CommitWait` released a write only once W-1 peers' packets showed a clock within 8 ms of its stamp. That ended the simulated case. But two scripted fault runs then failed 1.1 and 1.6% of the requests to a healthy quorum,
 and write p50 beside read replicas rose to between 107 and 117 ms, against a limit of 90. It was undone: failures after an ordinary restart are worse than this case, in which the released promise already excepts a coordinator whose clock lags.
+[Stamp limits](bug-220-slew-confirms-low-stamp.md) do not help: the two voters' clocks agree, so they need no proof from c0. Requiring it would fail every write in the 500 ms after a kill.
 `ClockKnownIssuesTest` has the expected failure.
 
 ## Test

@@ -62,4 +62,4 @@ Settling 60,000 rows took 13 to 14 s after the wait of 20 s, on a shared machine
 
 **What remains.** A write that was stamped before the resend, has reached no voter of the read's quorum a second later, and is still acknowledged. That takes a longer deadline than the default and a fault
 at its coordinator. The resend's coordinator cannot tell that voter from a dead one, so it would have to wait out the longest deadline, 60 s, which is also the limit of its own.
-Such a write never follows a read of the imported row, since the check would find that row. `ConditionalWriteTest.expectedFailureReplacesALowerVersionThatIsDelayedPastTheCheck` shows it.
+Such a write never follows a read of the imported row, since the check would find that row. `ConditionalWriteTest.expectedFailureReplacesALowerVersionThatIsDelayedPastTheCheck` shows it with a slow disk. Over links that turn as slow, that write [gets `UNKNOWN`](bug-220-slew-confirms-low-stamp.md).

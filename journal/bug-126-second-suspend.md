@@ -9,4 +9,4 @@ Test: `VersionOrderTest.laterStopOfAPeerDoesNotConfirmALowStamp`. Cost, reasoned
 That left the write lost if neither voter heard the third afterwards, as a second model tester showed in 3 of 3 trials. With [bug 220's fix](bug-220-slew-confirms-low-stamp.md), 3 of 3 get `UNKNOWN`.
 Test: `HiddenClockFaultTest.successiveSuspendsBehindACutLoseNoWrite`.
 
-**What remains,** by reasoning: two stops that leave no gap of 75 ms between the peer's packets. Before that fix, the simulation showed it with `ack_hold=off` and a first stop of 25 ms.
+Shorter stops are [bug 300](bug-300-successive-short-suspends.md).

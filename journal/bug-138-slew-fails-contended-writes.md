@@ -9,7 +9,7 @@
 **Fix.** A fourth proof, which needs no clock. Each status carries the highest stamp that its sender had answered as a coordinator when the echoed packet arrived. If that is lower at every peer, for a packet sent after the stamp, no higher version was answered before the write.
 The hold makes it so, since it delays an acknowledgement by more than a one-way delay. In six scripted slews with 1,000 writes each, 62 writes failed before, and none after. On real processes, none of 6,673 failed in six slews.
 
-**What remains.** The proof fails while a voter is down, or if writes are acknowledged within a one-way delay, as under `ack_hold=off`. Two ways to pass those writes were rejected by reasoning, since each allows a false `OK`:
+**What remains.** The proof fails beside a silent voter whose [stamp limit](bug-220-slew-confirms-low-stamp.md) has not expired, or if writes are acknowledged within a one-way delay, as under `ack_hold=off`. Two ways to pass those writes were rejected by reasoning, since each allows a false `OK`:
 
 | Option | Counterexample |
 | --- | --- |

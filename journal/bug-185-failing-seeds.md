@@ -13,8 +13,8 @@
 | 8034868 | Failed requests | The checker accepted a refused backfill only once a disk showed the purge, but a voter must refuse from its seal on. It now also accepts a seal in that voter's next log batch, within a second. |
 | 8050490 | Failed requests | The simulator dropped TCP requests past 20,000 in a socket buffer. It now drops none. |
 | 8048115 | An exception | The simulator's `RequestHandler.scanKey` used a reader from the loader's thread. |
-| 9129084 | An acknowledged write lost to an earlier one | Successive suspends behind cuts, as in [126](bug-126-second-suspend.md). **Its scenario was not run after that fix.** |
-| 9011555, 9102879, 9137308 | 1 to 3.5% of requests failed | **Open.** The first two begin with an unconfirmed stamp, as in [138](bug-138-slew-fails-contended-writes.md). |
+| 9129084 | An acknowledged write lost to an earlier one | Successive suspends behind cuts, as in [126](bug-126-second-suspend.md). Its scenario passes; see [300](bug-300-successive-short-suspends.md). |
+| 9011555, 9102879, 9137308 | 1 to 3.5% of requests failed | **Open.** The first two begin with an unconfirmed stamp, as in [138](bug-138-slew-fails-contended-writes.md). In the third, each restart of a voter steps the shard's clock by about 0.8 s, and the [wait after a step](bug-05-unknown-write-order.md) plus a round trip of 235 ms exceeds the deadline. It fails 15 or 16 of about 1,850 requests, so it passes by chance. |
 
 **Test.** `RecordedScenarioTest` has most of the first ten. The open ones have none of their own.
 

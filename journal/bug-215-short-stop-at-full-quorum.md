@@ -18,7 +18,10 @@
 | The stream's proof as at other quorums: void after a stop, and none for a batch | Over 200 writes of the seed got `UNKNOWN`, though 1,500 other seeds passed. All keys of a batch are now watched. |
 | A round trip before every stamp | It would double the write latency. Not built. |
 
-**What remains,** by reasoning: the peer stops for as long as the coordinator did, within a one-way delay of the stamp, both stops are under 30 ms plus that delay, and its earlier packets are lost.
+**Second fix.** A scripted simulation lost the write when the peer stopped next, for as long as the coordinator had, and their earlier packets were lost. At a round trip of 70 ms, stops of 15 to 60 ms did that.
+Lost packets now void the third proof, as in [bug 300](bug-300-successive-short-suspends.md). Test: `SuccessiveSuspendsTest.suspendsAtFullQuorumLoseNoWriteToAnUnknownOne`.
+
+**What remains,** for that bug's reason: such stops that leave a gap of under 35 ms. `ClockKnownIssuesTest.successiveSuspendsOf20MillisAtFullQuorumLoseAWriteToAnUnknownOne` is the expected failure.
 
 **Test.** `VersionOrderTest.stopWithoutAClockStepLosesNoWriteAtFullQuorum`, and the seed in `RecordedScenarioTest`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** b's stream [proved the stamp](bug-10-stopped-clock-without-clock-option.md), but no stream could hold a's write. Only a step of the shard's clock voided that proof, and a stop of under 20 ms plus a one-way delay makes none.
 
-**Fix.** That of [bug 127](bug-127-version-order-across-keys.md): a stop that both directions of a link show voids the proof too. The same remainder applies.
+**Fix.** That of [bug 127](bug-127-version-order-across-keys.md): a stop that both directions of a link show voids the proof too. Any other stop of over 50 ms needs [a proof from every peer](bug-220-slew-confirms-low-stamp.md). Shorter ones that a delay hides remain, and have that bug's expected failure.
 
 **Test.** `VersionOrderTest.resumedNodeAcknowledgesNoWriteBelowAnIsolatedPeersUnknownOne`
 

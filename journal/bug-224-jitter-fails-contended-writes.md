@@ -8,6 +8,6 @@
 
 **Fix and cost.** Those of [bug 138](bug-138-slew-fails-contended-writes.md), whose remainder applies. With it, none of 9,212 writes failed in four phases of the tester's script.
 
-**What remains.** Beside a dead voter, the model tester of the clock fixes got `UNKNOWN` for 2 to 6% of such writes. The dead voter cannot report what it has answered. No fix was tried.
+**What remains.** Beside a dead voter, the model tester of the clock fixes got `UNKNOWN` for 2 to 6% of such writes. The dead voter cannot report what it has answered. Its [stamp limit](bug-220-slew-confirms-low-stamp.md) now stands in for that report, except in the first 500 ms, or while another voter hears it.
 
 **Test.** `VersionOrderTest.jitterFailsNoWriteOfAContendedKey`. `ClockKnownIssuesTest.slowerLinkFailsWriteOfAContendedKey` is the expected failure.

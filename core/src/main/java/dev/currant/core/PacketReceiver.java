@@ -170,7 +170,7 @@ final class PacketReceiver {
     }
     local.observeVoterClock(header.clock);
     parts.peers.recordIncarnations(peer, header.incarnations);
-    parts.replicator.stampVerifier.recordPacket(peer, nowNanos);
+    parts.replicator.stampVerifier.recordPacket(peer, header.sendNanos, nowNanos);
     boolean wasReachable = peer.isReachable(nowNanos);
     long lostNanos = peer.recordPacket(header, nowNanos);
     if (lostNanos > 0) {
@@ -195,6 +195,7 @@ final class PacketReceiver {
         peer.recordStatus(header, status, nowNanos);
         wallClockLead.updateLead(nowNanos);
         if (!peer.isReadReplica()) {
+          parts.replicator.stampLimits.recordStatus(peer, status, nowNanos);
           parts.replicator.stampVerifier.verifyRecentStamps(peer, nowNanos);
         }
       }

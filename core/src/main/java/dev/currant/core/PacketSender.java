@@ -134,7 +134,8 @@ final class PacketSender {
                 HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
                 local.config.holdMarginNanos() + local.leases.getLeaseNanos(nowNanos)),
             parts.replicator.getAckDelayNanos(),
-            parts.hold.readReplicas.computeDelayNanos(nowNanos))
+            parts.hold.readReplicas.computeDelayNanos(nowNanos),
+            parts.replicator.stampLimits.createGrantedLimits(peer, nowNanos))
         .writeTo(peer.writer);
     parts.purgeAgreement.writeStep(peer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);

@@ -27,6 +27,7 @@ class RecordedScenarioTest {
     "8044288, 8044288, 1",
     "8049939, 8049939, 1",
     "8047875, 8047875, 1",
+    "9129084, 9129084, 1",
     "9400981, 9400981, 1"
   })
   void scenarioKeepsEveryPromise(long recordedSeed, long firstRunSeed, int runCount) {

@@ -225,7 +225,8 @@ public final class Peer {
       long answeredStampAtEcho,
       long holdMarginNanos,
       long ackDelayNanos,
-      long readReplicaDelayNanos) {
+      long readReplicaDelayNanos,
+      PeerStatus.GrantedLimits grantedLimits) {
     return new PeerStatus(
         local.isVoting(),
         heartbeatMode,
@@ -245,7 +246,8 @@ public final class Peer {
         local.config.isReadReplica()
             ? watermarkAge.getQuantile()
                 + Math.min(local.config.holdMarginNanos(), MAX_READ_REPLICA_MARGIN_NANOS)
-            : readReplicaDelayNanos);
+            : readReplicaDelayNanos,
+        grantedLimits);
   }
 
   public @Nullable PeerStatus getStatus() {
@@ -283,6 +285,11 @@ public final class Peer {
 
   public long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** Returns the time since the last packet arrived. */
+  public long getSilenceNanos(long nowNanos) {
+    return nowNanos - lastContactNanos;
   }
 
   public boolean isReachable(long nowNanos) {

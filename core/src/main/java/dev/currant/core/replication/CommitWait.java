@@ -165,6 +165,9 @@ public final class CommitWait {
 
   /** A coordinator stamps above its own clock, and above what N-W of its peers have announced. */
   private long computeReleaseNanos(long stamp, long nowNanos) {
+    if (stamp > replicator.stampLimits.getLocalLimit()) {
+      return Times.DISTANT_FUTURE;
+    }
     long allPassedNanos = Times.DISTANT_PAST;
     for (Peer peer : peers) {
       if (peer.getHighestPacketClock() < (stamp & ~Versions.REPLICA_INDEX_MASK)) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replicator {
   private static final long ACK_DELAY_WINDOW_NANOS = Times.SECOND;
 
+  public final StampLimits stampLimits;
   public final StampVerifier stampVerifier;
   public final LossAgreement lossAgreement;
 
@@ -58,7 +59,8 @@ public final class Replicator {
       VotePublisher publisher,
       RowStore.HistoryUpdater historyUpdater,
       LongSupplier horizonSupplier) {
-    this.stampVerifier = new StampVerifier(local, peers);
+    this.stampLimits = new StampLimits(local, peers);
+    this.stampVerifier = new StampVerifier(local, peers, stampLimits);
     this.lossAgreement = new LossAgreement(local, peers, commit);
     this.local = local;
     this.peers = peers;
@@ -266,6 +268,7 @@ public final class Replicator {
   void startVoting() {
     // An earlier incarnation may have answered any write up to the recovered clock.
     stampVerifier.recordAnswer(local.clock.getLastClock() | Versions.REPLICA_INDEX_MASK);
+    stampLimits.raiseAllLimits(local.getNowNanos());
     peers.getAllPeers().forEach(peer -> peer.outgoing.closeStream());
     table.listPendingEntries().forEach(commit::enqueueEntry);
     commit.requestBatch();
@@ -275,6 +278,9 @@ public final class Replicator {
     InFlightEntry inFlight = table.addOwnPending(payload, nowNanos);
     long highestStamp = Versions.getStamp(payload.getHighestVersion());
     request.answerRecorder = () -> stampVerifier.recordAnswer(highestStamp);
+    if (request.unverifiedStamp != null) {
+      request.unverifiedStamp.inFlight = inFlight;
+    }
     inFlight.write =
         new PendingWrite(request, local.config.replicaCount(), local.config.writeQuorum());
     commit.enqueueEntry(inFlight);

@@ -14,14 +14,15 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies, before its acknowledgement, a stamp that rests on the local clock, which may have stood
  * still. Each of N-W peers must show that it voted for no higher version of the key that was
  * acknowledged before the stamp: by its clock, or by its stream. It also suffices that no peer had
- * answered a write of a higher version. At W = N every peer must give a proof, for its writes that
- * got {@code UNKNOWN}. Owned by the replica thread. See
- * journal/bug-10-stopped-clock-without-clock-option.md.
+ * answered a write of a higher version. Unless N-W clocks exclude a long stop, and always at W = N,
+ * every peer must give a proof, for its writes that got {@code UNKNOWN}. Owned by the replica
+ * thread. See journal/bug-10-stopped-clock-without-clock-option.md.
  */
 public final class StampVerifier {
   /** Keeps the scans of a long queue to a small share of the thread's time. */
@@ -29,6 +30,12 @@ public final class StampVerifier {
 
   /** A stop of a peer's clock can hide as much lost time as lies between a stamp and its echo. */
   private static final long MAX_PROMPT_ECHO_NANOS = 30 * Times.MILLISECOND;
+
+  /**
+   * Echoes that allow a longer stop need a proof from every peer. With a lower value, ordinary
+   * pauses and jitter would fail the writes beside a silent voter.
+   */
+  private static final long MAX_HIDDEN_STOP_NANOS = 50 * Times.MILLISECOND;
 
   /** A larger step of a shard offset is no slew, and may make up for a stop of that clock. */
   private static final long MAX_OFFSET_RISE_NANOS = 20 * Times.MILLISECOND;
@@ -60,7 +67,13 @@ public final class StampVerifier {
     /** One bit per peer whose clock or offset has proven the stamp. */
     private int provenPeerMask;
 
-    /** One bit per peer that had answered no higher version when a later packet reached it. */
+    /** One bit per peer whose clock excludes a stop of over {@link #MAX_HIDDEN_STOP_NANOS}. */
+    private int boundedPeerMask;
+
+    /** Null until the write is replicated. */
+    @Nullable InFlightEntry inFlight;
+
+    /** One bit per peer that had answered no higher version, by its status or its stamp limit. */
     private int orderedPeerMask;
 
     /** Whether a link has shown a stop of the local clock that may precede the stamp. */
@@ -99,6 +112,7 @@ public final class StampVerifier {
 
   private final LocalReplica local;
   private final PeerSet peers;
+  private final StampLimits stampLimits;
   private final Long2ObjectOpenHashMap<WatchedKey> keysByHash = new Long2ObjectOpenHashMap<>();
 
   /** By replica index. */
@@ -107,8 +121,11 @@ public final class StampVerifier {
   /** By member id: {@link #answeredStamp} at the arrival of its last packet. */
   private final long[] answeredStampsAtEcho = new long[Limits.MAX_MEMBER_COUNT];
 
-  /** By member id: the last arrival of a packet while it was suspected, as each first one is. */
+  /** By member id: the last arrival of a packet after a gap, or while it was not voting. */
   private final long[] packetGapEndNanos = new long[Limits.MAX_MEMBER_COUNT];
+
+  /** By member id: the last arrival of a packet whose send time is long after the previous one. */
+  private final long[] sendGapEndNanos = new long[Limits.MAX_MEMBER_COUNT];
 
   /** See {@link PeerStatus#answeredStampAtEcho}. */
   private long answeredStamp;
@@ -119,9 +136,10 @@ public final class StampVerifier {
   private long clockProofRequiredUntilNanos = Times.DISTANT_PAST;
   private long nextScanNanos = Times.DISTANT_PAST;
 
-  StampVerifier(LocalReplica local, PeerSet peers) {
+  StampVerifier(LocalReplica local, PeerSet peers, StampLimits stampLimits) {
     this.local = local;
     this.peers = peers;
+    this.stampLimits = stampLimits;
     this.echoQueues = Stream.generate(EchoQueue::new).limit(local.config.replicaCount()).toList();
   }
 
@@ -137,9 +155,14 @@ public final class StampVerifier {
   }
 
   /** Call it for every packet from a voter, before {@link Peer#recordPacket}. */
-  public void recordPacket(Peer peer, long nowNanos) {
-    if (peer.isSuspectedVoter(nowNanos)) {
+  public void recordPacket(Peer peer, long sendNanos, long nowNanos) {
+    long extensionNanos = peer.isIdle() ? local.config.getIdleExtensionNanos() : 0;
+    long maxGapNanos = MAX_PROMPT_ECHO_NANOS + local.config.heartbeatNanos() + extensionNanos;
+    if (peer.isSuspectedVoter(nowNanos) || peer.getSilenceNanos(nowNanos) > maxGapNanos) {
       packetGapEndNanos[peer.index] = nowNanos;
+    }
+    if (sendNanos > peer.getNewestSendNanos() + maxGapNanos) {
+      sendGapEndNanos[peer.index] = nowNanos;
     }
     answeredStampsAtEcho[peer.index] = local.isVoting() ? answeredStamp : Long.MAX_VALUE;
   }
@@ -254,12 +277,25 @@ public final class StampVerifier {
     if (hasClockSteppedSince(stamp)) {
       return false;
     }
-    // After a stop, another key or a silent coordinator may have a version that no stream shows.
+    // After a stop, another key may have a higher version.
     return includesAllPeers(stamp.orderedPeerMask)
         || (Integer.bitCount(stamp.provenPeerMask | findAppliedStreams(stamp)) >= requiredCount
+            && coversUnknownWrites(stamp)
             && stamp.stampNanos > clockProofRequiredUntilNanos
             && !stamp.followsStop
             && !stamp.hasHigherVersion());
+  }
+
+  /**
+   * A write that got UNKNOWN may be known only to its coordinator, and reaches that peer's stream
+   * only after a flush. The peer's vote for this write follows that flush.
+   */
+  private boolean coversUnknownWrites(UnverifiedStamp stamp) {
+    int voterMask = stamp.inFlight == null ? 0 : stamp.inFlight.voterMask;
+    return Integer.bitCount(stamp.provenPeerMask | stamp.boundedPeerMask)
+            >= local.config.getRequiredPeerCount()
+        || includesAllPeers(
+            stamp.provenPeerMask | stamp.orderedPeerMask | (findAppliedStreams(stamp) & voterMask));
   }
 
   /** Every acknowledged write had this replica's vote, but one that got UNKNOWN need not. */
@@ -278,20 +314,28 @@ public final class StampVerifier {
   }
 
   private void recordProofs(UnverifiedStamp stamp, Peer peer, long nowNanos) {
+    if (stampLimits.isLimitedBelow(peer, Versions.getStamp(stamp.version), stamp.stampNanos)) {
+      stamp.orderedPeerMask |= 1 << peer.index;
+    }
     PeerStatus status = peer.getStatus();
     if (status == null || status.echoNanos() <= stamp.stampNanos) {
       return;
     }
     stamp.followsStop |= peer.clock.showsLocalStop(stamp.stampNanos, status.echoSample());
+    long maxStopNanos = computeMaxStopNanos(stamp, peer, status, nowNanos);
     // At W = N no stamp rests on a peer's shard time, and there may be no third voter.
     boolean proven =
         local.config.getRequiredPeerCount() == 0
             ? isPromptEcho(stamp, status) && isProvenByOffset(stamp, peer, status, nowNanos)
             : isUsableEcho(stamp, peer, status)
-                && (isProvenByClock(stamp, peer, status, nowNanos)
+                && (maxStopNanos <= local.config.clockErrorNanos()
                     || isProvenByOffset(stamp, peer, status, nowNanos));
-    if (proven) {
+    // Lost packets can hide a stop of the local clock, until an equal one of the peer cancels it.
+    if (proven && sendGapEndNanos[peer.index] < stamp.stampNanos) {
       stamp.provenPeerMask |= 1 << peer.index;
+    }
+    if (maxStopNanos <= MAX_HIDDEN_STOP_NANOS) {
+      stamp.boundedPeerMask |= 1 << peer.index;
     }
     if (status.answeredStampAtEcho() < Versions.getStamp(stamp.version)) {
       stamp.orderedPeerMask |= 1 << peer.index;
@@ -330,34 +374,44 @@ public final class StampVerifier {
 
   /**
    * A late echo measures a later offset than the stamp's. While no packet arrives, a slew, or a
-   * stop or restart of the peer, can cancel a stop of the local clock undetected.
+   * stop or restart of the peer, can cancel a stop of the local clock undetected. With packets, a
+   * slew can, since it looks like a change of the links' delays.
    */
   private boolean isUsableEcho(UnverifiedStamp stamp, Peer peer, PeerStatus status) {
     return isPromptEcho(stamp, status)
-        || (!stamp.followsStop && packetGapEndNanos[peer.index] < stamp.stampNanos);
+        || (!stamp.followsStop
+            && packetGapEndNanos[peer.index] < stamp.stampNanos
+            && computeMaxSlewNanos(stamp, status) <= MAX_HIDDEN_STOP_NANOS);
+  }
+
+  /** Returns how far both clocks can have slewed between a prompt echo and this one. */
+  private static long computeMaxSlewNanos(UnverifiedStamp stamp, PeerStatus status) {
+    long lateNanos = Math.max(0, status.echoNanos() - stamp.stampNanos - MAX_PROMPT_ECHO_NANOS);
+    return 2 * Times.computeMaxSlew(lateNanos);
   }
 
   private static boolean isPromptEcho(UnverifiedStamp stamp, PeerStatus status) {
     return status.echoNanos() - stamp.stampNanos <= MAX_PROMPT_ECHO_NANOS;
   }
 
-  /** A later packet's arrival shows that the peer's shard time had not passed the stamp. */
-  private boolean isProvenByClock(
+  /**
+   * Returns how far the peer's shard time can have passed the stamp, by a later packet's arrival.
+   */
+  private static long computeMaxStopNanos(
       UnverifiedStamp stamp, Peer peer, PeerStatus status, long nowNanos) {
     if (!status.voting()) {
-      return false;
+      return Long.MAX_VALUE;
     }
     // No vote has matured ahead of the lowest offset, and a step after the stamp does not move it.
     long shardOffsetNanos =
         status.lowestShardOffsetNanos() == PeerStatus.UNKNOWN_OFFSET || !isPromptEcho(stamp, status)
             ? status.shardOffsetNanos()
             : status.lowestShardOffsetNanos();
-    long lateNanos = Math.max(0, status.echoNanos() - stamp.stampNanos - MAX_PROMPT_ECHO_NANOS);
     long highestShardTime =
         stamp.stampNanos
             + peer.clock.getHighestOffsetAtEcho(status.echoSample(), nowNanos)
-            + 2 * Times.computeMaxSlew(lateNanos)
+            + computeMaxSlewNanos(stamp, status)
             + shardOffsetNanos;
-    return highestShardTime - local.config.clockErrorNanos() <= Versions.getStamp(stamp.version);
+    return highestShardTime - Versions.getStamp(stamp.version);
   }
 }

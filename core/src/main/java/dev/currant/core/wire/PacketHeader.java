@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 /** The start of every packet. Mutable for reuse. */
 public final class PacketHeader {
   /** Changes with the peer protocol. Nodes with different values do not form a shard. */
-  private static final byte FORMAT_VERSION = 7;
+  private static final byte FORMAT_VERSION = 8;
 
   /** In the year 2225. A higher clock could overflow at the receiver, and so go backwards. */
   private static final long MAX_CLOCK = 7L << 60;

@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
  * @param ackDelayNanos the shortest recent delay from stamp to acknowledgement at the sender
  * @param readReplicaDelayNanos the time within which a record is applied at a read replica: at the
  *     sender if it is one, else at the sender's slowest; 0 without any
+ * @param grantedLimits the stamps up to which the sender lets its peers replicate their writes
  */
 public record PeerStatus(
     boolean voting,
@@ -41,8 +42,24 @@ public record PeerStatus(
     long receivedPacketCount,
     long requestedHoldNanos,
     long ackDelayNanos,
-    long readReplicaDelayNanos)
+    long readReplicaDelayNanos,
+    GrantedLimits grantedLimits)
     implements PacketSection {
+  /**
+   * See {@code StampLimits}.
+   *
+   * @param receiverLimit the sender's limit for the receiver's stamps
+   * @param expiredVoterMask one bit per other voter whose limit the sender's clock has passed
+   * @param highestExpiredLimit the highest limit of the voters in {@code expiredVoterMask}
+   */
+  public record GrantedLimits(long receiverLimit, int expiredVoterMask, long highestExpiredLimit) {
+    public static final GrantedLimits NONE = new GrantedLimits(0, 0, 0);
+
+    public boolean isLimitedBelow(int voterIndex, long stamp) {
+      return (expiredVoterMask & (1 << voterIndex)) != 0 && highestExpiredLimit < stamp;
+    }
+  }
+
   public static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
 
   private static final int VOTING = 1;
@@ -61,7 +78,7 @@ public record PeerStatus(
             | (isIdle() ? IDLE : 0)
             | (heartbeatMode == HeartbeatMode.URGENT ? URGENT : 0);
     writer
-        .beginSection(Section.STATUS, 1 + 12 * Long.BYTES)
+        .beginSection(Section.STATUS, 2 + 14 * Long.BYTES)
         .put((byte) (state | (hasReads ? HAS_READS : 0) | (pausesBulk ? PAUSES_BULK : 0)))
         .putLong(shardOffsetNanos)
         .putLong(causalOffsetNanos)
@@ -74,7 +91,10 @@ public record PeerStatus(
         .putLong(receivedPacketCount)
         .putLong(requestedHoldNanos)
         .putLong(ackDelayNanos)
-        .putLong(readReplicaDelayNanos);
+        .putLong(readReplicaDelayNanos)
+        .putLong(grantedLimits.receiverLimit)
+        .put((byte) grantedLimits.expiredVoterMask)
+        .putLong(grantedLimits.highestExpiredLimit);
   }
 
   public static PeerStatus decodeFrom(ByteBuffer buffer) {
@@ -97,6 +117,7 @@ public record PeerStatus(
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),
-        buffer.getLong());
+        buffer.getLong(),
+        new GrantedLimits(buffer.getLong(), buffer.get(), buffer.getLong()));
   }
 }

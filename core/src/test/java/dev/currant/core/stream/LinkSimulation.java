@@ -152,7 +152,8 @@ final class LinkSimulation {
             receivedCount,
             0,
             0,
-            0);
+            0,
+            PeerStatus.GrantedLimits.NONE);
     replies.add(
         new Reply(nowNanos, receiverClock.getReport(nowNanos), status, receiver.createAck()));
   }

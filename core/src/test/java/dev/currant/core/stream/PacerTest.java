@@ -39,7 +39,8 @@ class PacerTest {
               millis,
               0,
               0,
-              0);
+              0,
+              PeerStatus.GrantedLimits.NONE);
       pacer.recordDelivery(status, 30 * MILLISECOND, millis * MILLISECOND);
     }
     assertThat(pacer.getBytesPerSecond()).isEqualTo(expectedRate);

@@ -75,7 +75,8 @@ class StreamTest {
               0,
               0,
               0,
-              0),
+              0,
+              PeerStatus.GrantedLimits.NONE),
           MILLISECOND,
           nowNanos);
       sender.sendSegments(writer, nowNanos);

@@ -9,6 +9,8 @@ import dev.currant.core.spi.Entry;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Expected failures: each test asserts that a known issue of the README still shows. */
 class ClockKnownIssuesTest {
@@ -112,16 +114,86 @@ class ClockKnownIssuesTest {
     assertContendedWriteFails(shard);
   }
 
-  /** Bug 224, beside a dead voter. */
+  /** Bug 224, beside a voter whose stamp limit has not expired yet. */
   @Test
   void slowerLinkFailsWriteOfAContendedKey() {
     ScriptedShard shard = startShard();
     shard.killNode(1, 60_000);
-    shard.runFor(2000);
+    shard.runFor(100);
     shard.getLink(FAR_NODE, 0).extraDelayNanos = 30 * MILLISECOND;
     CompletableFuture<Long> write = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
     shard.runFor(20);
     shard.writeKey(0, VALUE);
+    shard.runUntil(write::isDone);
+
+    assertThat(write.exceptionNow()).hasMessageContaining("did not confirm the clock");
+  }
+
+  /** Bug 220. The echoes look as they do after ordinary jitter. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 83_333})
+  void writeAfterAShortStopThatADelayHidesLosesToAnUnknownOne(int slewPpm) {
+    ScriptedShard shard = startShard();
+    CompletableFuture<Long> write =
+        SilentVoterTest.startWriteAfterHiddenStop(shard, /* stopMillis= */ 25, slewPpm);
+    long version = shard.awaitSuccess(write);
+    shard.changeLinksFrom(0, link -> link.cutCount--);
+
+    assertThat(isReplaced(shard, version)).isTrue();
+  }
+
+  /** Bug 361. The echoes look as they do after a stop of 100 ms. */
+  @Test
+  void muchSlowerLinkInAPartialPartitionFailsAnUncontendedWrite() {
+    ScriptedShard shard = startShard();
+    CompletableFuture<Long> write =
+        SilentVoterTest.startWriteInPartialPartition(shard, /* extraDelayMillis= */ 100);
+    shard.runUntil(write::isDone);
+
+    assertThat(write.exceptionNow()).hasMessageContaining("did not confirm the clock");
+  }
+
+  /** Bug 300. The lost packets leave a gap of under 35 ms. */
+  @Test
+  void successiveSuspendsOf20MillisLoseAnAcknowledgedWrite() {
+    assertThat(
+            SuccessiveSuspendsTest.losesAcknowledgedWrite(
+                AckHold.OFF, /* roundTripMillis= */ 4, /* stopMillis= */ 20))
+        .isTrue();
+  }
+
+  /** Bug 215, for the same reason. */
+  @Test
+  void successiveSuspendsOf20MillisAtFullQuorumLoseAWriteToAnUnknownOne() {
+    assertThat(
+            SuccessiveSuspendsTest.losesWriteAtFullQuorum(
+                /* roundTripMillis= */ 4, /* stopMillis= */ 20))
+        .isTrue();
+  }
+
+  /** Bug 301. The cut drops every packet whose echo would be prompt. */
+  @Test
+  void shortCutFailsWriteOfAContendedKey() {
+    ScriptedShard shard = startShard();
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount++);
+    CompletableFuture<Long> write = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    shard.runFor(20);
+    shard.writeKey(0, VALUE);
+    shard.runFor(60);
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount--);
+    shard.runUntil(write::isDone);
+
+    assertThat(write.exceptionNow()).hasMessageContaining("did not confirm the clock");
+  }
+
+  /** Bug 301, as in seed 9102879. */
+  @Test
+  void timeoutAtAPeerFailsWriteOverASlowerLinkAtFullQuorum() {
+    ScriptedShard shard = VersionOrderTest.startShardOfTwo();
+    shard.getLink(1, 0).extraDelayNanos = 5 * MILLISECOND;
+    CompletableFuture<Long> write = shard.startWrite(1, 0, VALUE, new RequestOptions());
+    shard.runFor(10);
+    VersionOrderTest.runWriteUntilUnknown(shard);
     shard.runUntil(write::isDone);
 
     assertThat(write.exceptionNow()).hasMessageContaining("did not confirm the clock");

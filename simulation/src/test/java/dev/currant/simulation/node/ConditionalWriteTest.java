@@ -9,6 +9,7 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,26 +68,34 @@ class ConditionalWriteTest {
   @Test
   void waitsForALowerVersionThatOnlyItsCoordinatorHolds() {
     ScriptedShard shard = startShard(3, 2);
-    assertDelayedWriteIsKept(shard, 700);
+    assertDelayedWriteIsKept(shard, delayMillis -> setLinkDelays(shard, delayMillis), 700);
   }
 
   /** Known issue: see journal/bug-12-import-resends-committed-row.md. */
   @Test
   void expectedFailureReplacesALowerVersionThatIsDelayedPastTheCheck() {
     ScriptedShard shard = startShard(3, 2);
-    assertThatThrownBy(() -> assertDelayedWriteIsKept(shard, 2000))
+    LongConsumer flushDelaySetter =
+        delayMillis ->
+            shard.getNode(2).getDiskConditions().throttleNanos = delayMillis * MILLISECOND;
+    assertThatThrownBy(() -> assertDelayedWriteIsKept(shard, flushDelaySetter, 2000))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("version of the key");
   }
 
-  private static void assertDelayedWriteIsKept(ScriptedShard shard, long delayMillis) {
-    long version = shard.writeKey(0, VALUE);
+  private static void setLinkDelays(ScriptedShard shard, long delayMillis) {
     shard.changeLinksFrom(2, link -> link.extraDelayNanos = delayMillis * MILLISECOND);
+  }
+
+  private static void assertDelayedWriteIsKept(
+      ScriptedShard shard, LongConsumer delaySetter, long delayMillis) {
+    long version = shard.writeKey(0, VALUE);
+    delaySetter.accept(delayMillis);
     CompletableFuture<Long> live = shard.startWrite(2, 0, null, createLongDeadlineOptions());
     shard.runFor(50);
     CompletableFuture<Long> attempt = startConditionalWrite(shard, version);
     shard.runUntil(attempt::isDone);
-    shard.changeLinksFrom(2, link -> link.extraDelayNanos = 0);
+    delaySetter.accept(0);
     long liveVersion = shard.awaitSuccess(live);
 
     assertThat(getSettledVersion(shard)).as("version of the key").isEqualTo(liveVersion);

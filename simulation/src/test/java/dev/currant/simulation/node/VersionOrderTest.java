@@ -27,17 +27,17 @@ class VersionOrderTest {
     return scenario;
   }
 
-  private static ScriptedShard startShard() {
+  static ScriptedShard startShard() {
     return startShard(createScenario());
   }
 
-  private static ScriptedShard startShardOfTwo() {
+  static ScriptedShard startShardOfTwo() {
     Scenario scenario = new Scenario(1, 2, 2);
     scenario.setRoundTripsMillis(70);
     return startShard(scenario);
   }
 
-  private static ScriptedShard startShard(Scenario scenario) {
+  static ScriptedShard startShard(Scenario scenario) {
     ScriptedShard shard = new ScriptedShard(scenario);
     shard.runFor(2000);
     return shard;
@@ -382,7 +382,7 @@ class VersionOrderTest {
   }
 
   /** Writes through node 0, and takes 10 ms. */
-  private static void runWriteUntilUnknown(ScriptedShard shard) {
+  static void runWriteUntilUnknown(ScriptedShard shard) {
     RequestOptions options = new RequestOptions();
     options.timeoutNanos = 9 * MILLISECOND;
     CompletableFuture<Long> write = shard.startWrite(0, 0, VALUE, options);
@@ -390,7 +390,7 @@ class VersionOrderTest {
     assertThat(write.exceptionNow()).hasMessageStartingWith("UNKNOWN");
   }
 
-  private static void assertWinsIfAcknowledged(ScriptedShard shard, CompletableFuture<Long> write) {
+  static void assertWinsIfAcknowledged(ScriptedShard shard, CompletableFuture<Long> write) {
     shard.runFor(4000);
     assertThat(
             shard.getProcess(0).getStorage().getRowStore().getVisibleRows().getRow(0).getVersion())
