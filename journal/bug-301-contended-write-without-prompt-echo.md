@@ -7,3 +7,6 @@
 **No fix was built.** Accepting late echoes lost writes in bugs [215](bug-215-short-stop-at-full-quorum.md) and [220](bug-220-slew-confirms-low-stamp.md).
 
 **Test.** `ClockKnownIssuesTest.shortCutFailsWriteOfAContendedKey` and `timeoutAtAPeerFailsWriteOverASlowerLinkAtFullQuorum` are the expected failures.
+
+**More often since [bug 215's second fix](bug-215-short-stop-at-full-quorum.md),** which voids a prompt echo after lost packets. Seed 12004576, at 3 of 3, fails 37 requests in 24 run seeds, against 9 before.
+It and seed 12004010, which failed before too, are the two of 10,000 seeds from 12000000 that miss the availability limit.
