@@ -52,7 +52,7 @@ class RestartedVoterGateTest {
     source.killNode(RESTARTED_VOTER, 0);
     changeCuts(List.of(RESTARTED_VOTER), List.of(READER, CLOSED_VOTER), -1);
     changeCuts(List.of(READER, CLOSED_VOTER), List.of(RESTARTED_VOTER), -1);
-    source.runFor(10);
+    source.runUntil(() -> source.getNode(RESTARTED_VOTER).getProcess() != null);
     source.runUntil(() -> source.getReplica(RESTARTED_VOTER).getState() != ReplicaState.RECOVERING);
     // Without a write quorum of disks, the slots cannot reopen.
     for (int index : List.of(CLOSED_VOTER, OTHER_VOTER, COORDINATOR)) {
@@ -82,10 +82,14 @@ class RestartedVoterGateTest {
 
   /** Only the coordinator and the other voter learn that the write is committed. */
   private long writeKeyDuringClosing() {
-    source.changeLinksFrom(COORDINATOR, link -> link.cutCount++);
+    // The slow flush withholds the entry while the peers confirm its stamp.
+    source.getNode(COORDINATOR).getDiskConditions().throttleNanos += 60 * MILLISECOND;
     RequestOptions options = new RequestOptions();
     options.timeoutNanos = 10 * SECOND;
     CompletableFuture<Long> write = source.startWrite(COORDINATOR, KEY, VALUE, options);
+    source.runFor(30);
+    source.getNode(COORDINATOR).getDiskConditions().throttleNanos -= 60 * MILLISECOND;
+    source.changeLinksFrom(COORDINATOR, link -> link.cutCount++);
     source.runUntil(() -> getPhase(READER) == MovePhase.CLOSED);
     Shard destination = source.getCluster().getShard(1);
     for (Node voter : destination.getVoters()) {
