@@ -20,4 +20,4 @@ The successors could also keep calling the former addresses, as [bug 192's](bug-
 
 **Cost.** To reset a shard on purpose, every voter's two copies must be deleted too.
 
-A model tester showed one more cost. If a voter is erased before its new shard has ever formed, the shard waits until the operator deletes that start record, as `PING` says.
+A model tester showed one more cost. If a voter is erased before its new shard has ever formed, the shard waits until the operator deletes that start record, as `PING` says. That no longer holds for [a shard without slots](bug-351-wiped-voter-blocks-added-shard.md).

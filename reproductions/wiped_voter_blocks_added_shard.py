@@ -1,12 +1,10 @@
-"""Bug 351: a voter of an added shard loses its data directory before that shard first serves, and the shard never starts.
+"""Bug 351: a voter of an added shard loses its data directory before that shard first serves, and the shard must still start.
 
---control keeps the directory. --remedy then deletes the start records that PING names, and restarts the voter.
+--control keeps the directory.
 """
 import os
-import re
 import shutil
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -54,12 +52,6 @@ def run_trial(base_port, directory, is_control):
                 shutil.rmtree(cluster.get_node("b1")["data_directory"])
             cluster.set_links(LINKS)
             cluster.run_cluster_command("start-node", "b1")
-            if "--remedy" in sys.argv:
-                wait_until(lambda: WAIT_REASON in send_ping(cluster, "b1"), "wait reason of b1")
-                for record_file in re.search(r"delete \[(.*)]", send_ping(cluster, "b1"))[1].split(", "):
-                    Path(record_file).unlink(missing_ok=True)
-                kill_voter(cluster)
-                cluster.run_cluster_command("start-node", "b1")
             try:
                 reshard.wait(BLOCKED_SECONDS)
             except subprocess.TimeoutExpired:

@@ -30,6 +30,7 @@ final class KnownIssuesEndToEndTest {
         "late_write_beside_lagging_wall_clock.py",
         "shard_scan_misses_moved_keys.py",
         "scan_fails_on_stalled_disk.py",
+        "wiped_voter_blocks_added_shard.py",
         "pipelined_writes_fail_on_stalled_disk.py",
         "pipelined_writes_fail_on_stalled_disk.py --recovered"
       })

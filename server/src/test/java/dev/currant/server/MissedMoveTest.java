@@ -101,6 +101,37 @@ final class MissedMoveTest {
   }
 
   @Test
+  void erasedVotersFormAShardOnlyWhileItHasNoSlots() throws Exception {
+    String[] nodeIds = {"a0", "b0", "a1", "b1"};
+    List<String> erasedNodeIds = List.of("a1", "b1");
+    cluster = new TestCluster(directory, List.of("a", "b"), 2, settings);
+    cluster.enableTopologySync();
+    cluster.startAllNodes();
+    moveSlots(1, 0, nodeIds);
+    Topology withoutSlots = cluster.getTopology();
+    wipeRecordedNodes(erasedNodeIds);
+    cluster.startNode("a1");
+    startServingNode("b1");
+
+    moveSlots(0, 1, nodeIds);
+    wipeRecordedNodes(erasedNodeIds);
+    // Only shard 0 still knows that the slots have returned.
+    cluster.setTopology(withoutSlots);
+    for (String nodeId : erasedNodeIds) {
+      Files.delete(directory.resolve("." + nodeId + ".started.json"));
+      Files.deleteIfExists(directory.resolve(".started/" + nodeId + ".json"));
+      cluster.startNode(nodeId);
+    }
+
+    String oldVersion = Long.toString(withoutSlots.topologyVersion());
+    waitUntil("b1 hears of the move", () -> !oldVersion.equals(getField("b1", "topology_version")));
+    // Covers several exchanges with shard 0.
+    Thread.sleep(1500);
+    assertThat(getText("b1", "PING")).contains("has kept its data");
+    assertThat(directory.resolve("b1/identity")).doesNotExist();
+  }
+
+  @Test
   void emptiedShardWithItsFirstTopologyDoesNotClaimMovedSlots() throws Exception {
     startCluster(List.of("a"));
     Topology initial = cluster.getTopology();
@@ -586,6 +617,15 @@ final class MissedMoveTest {
       cluster.stopNode("a0");
     }
     cluster.setTopology(topology);
+  }
+
+  private void wipeRecordedNodes(List<String> nodeIds) throws Exception {
+    for (String nodeId : nodeIds) {
+      waitUntil(
+          "the start is recorded",
+          () -> Files.exists(directory.resolve("." + nodeId + ".started")));
+      wipeNode(nodeId);
+    }
   }
 
   private Object readLocalValue(String nodeId) throws Exception {

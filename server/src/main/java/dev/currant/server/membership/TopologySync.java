@@ -3,6 +3,7 @@ package dev.currant.server.membership;
 import dev.currant.core.replication.Recovery;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.security.PeerTls;
@@ -131,7 +132,7 @@ public final class TopologySync implements AutoCloseable {
     int shardIndex = membership.getConfig().getNode().shard();
     if (needsPeerWithData) {
       exchangeUntil(
-          this::exchangeWithVoterWithData,
+          () -> exchangeWithVoterWithData() || confirmShardIsUnused(),
           "a voter that has kept its data, since this node has run before; to start the shard empty, delete %s and the other voters' records, and restart"
               .formatted(startRecord.files));
     }
@@ -166,6 +167,27 @@ public final class TopologySync implements AutoCloseable {
   private boolean exchangeWithVoterWithData() {
     return exchangeWithVoters(membership.getConfig().getNode().shard())
         .anyMatch(state -> state == TargetState.RECOVERING || state == TargetState.SERVING);
+  }
+
+  /** A shard without slots has no data to lose, and may be unable to form without this node. */
+  private boolean confirmShardIsUnused() {
+    int voterCount = membership.getConfig().getTopology().regions().size();
+    return isShardUnused()
+        && exchangeWithServingVoters(0, Math.ceilDiv(voterCount, 2))
+        && isShardUnused();
+  }
+
+  /** Half of shard 0 may know a chosen step only as a proposal. */
+  private boolean isShardUnused() {
+    NodeConfig config = membership.getConfig();
+    Topology topology = config.getTopology();
+    int shardIndex = config.getNode().shard();
+    ReshardStep proposal = topology.resharding().proposal();
+    return shardIndex != 0
+        && !topology.hasSlots(shardIndex)
+        && topology.findActiveMove(shardIndex) == null
+        && (proposal == null
+            || proposal.moves().stream().noneMatch(move -> move.destinationShard() == shardIndex));
   }
 
   private boolean exchangeWithServingVoters(int shardIndex, int requiredCount) {
