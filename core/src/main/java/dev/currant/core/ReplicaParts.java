@@ -89,7 +89,6 @@ final class ReplicaParts {
             estimator,
             gate::getCausalHorizonNanos);
     purgeGossip = new PurgeGossip(local, peers, replicator);
-    purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
     reads =
@@ -107,6 +106,7 @@ final class ReplicaParts {
             replicator,
             bulkPacer,
             readers.createReader(local::executeUnlessStopped));
+    purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip, writes);
     heartbeats = new HeartbeatPolicy(local, peers, readers, bulkPacer);
   }
 

@@ -131,6 +131,13 @@ public final class CommitWait {
     return local.slots.refusesWrite(payload) || local.slots.hasObsoleteRow(payload);
   }
 
+  /** Returns the lowest stamp of a write in its commit wait, or {@link Long#MAX_VALUE}. */
+  long getLowestWaitingStamp() {
+    return writes.isEmpty()
+        ? Long.MAX_VALUE
+        : Versions.getStamp(writes.element().payload.getVersion());
+  }
+
   void refuseAllWrites(String reason) {
     conditionalWrites.refuseAllWrites(reason);
     writes.forEach(write -> write.request.reportFailure(ErrorCode.UNAVAILABLE, reason));

@@ -40,6 +40,7 @@ public final class PurgeAgreement {
   private final EntryTable table;
   private final GroupCommit commit;
   private final PurgeGossip gossip;
+  private final WriteCoordinator writes;
   private final PurgeBound purgeBound;
   private final PurgePolicy policy;
   private final boolean isProposer;
@@ -71,12 +72,18 @@ public final class PurgeAgreement {
   private long deferralEndNanos = Times.DISTANT_FUTURE;
 
   public PurgeAgreement(
-      LocalReplica local, PeerSet peers, EntryTable table, GroupCommit commit, PurgeGossip gossip) {
+      LocalReplica local,
+      PeerSet peers,
+      EntryTable table,
+      GroupCommit commit,
+      PurgeGossip gossip,
+      WriteCoordinator writes) {
     this.local = local;
     this.peers = peers;
     this.table = table;
     this.commit = commit;
     this.gossip = gossip;
+    this.writes = writes;
     this.purgeBound = local.purgeBound;
     this.policy = local.config.purgePolicy();
     this.retentionNanosByVoter = new long[local.config.replicaCount()];
@@ -285,6 +292,7 @@ public final class PurgeAgreement {
     if (step.phase() == PurgeStep.Phase.SEAL
         && !purgeBound.isSealed(candidate)
         && table.getLowestPendingStamp() > candidate
+        && writes.getLowestWaitingStamp() > candidate
         && findBlockingReason(candidate, nowNanos) == null
         && !isCandidateFromClockStep(candidate)
         && !table.hasPendingBackfill()) {

@@ -184,6 +184,11 @@ public final class WriteCoordinator {
     }
   }
 
+  /** See {@link CommitWait#getLowestWaitingStamp}. */
+  long getLowestWaitingStamp() {
+    return commitWait.getLowestWaitingStamp();
+  }
+
   /** Call once the replica has stopped. */
   public void refuseUnstampedWrites(String reason) {
     inbox.deliverRequests(local.getNowNanos());

@@ -244,6 +244,27 @@ class PurgeFaultTest {
     assertThat(shard.listHoldersAfterRecovery(KEY)).isEmpty();
   }
 
+  /** While a peer is down, the commit wait includes the clock uncertainty of the slow link. */
+  @Test
+  void purgeDoesNotPassAWriteInItsCommitWait() {
+    startShard(5, 10, 1);
+    shard.getLink(4, 1).extraDelayNanos = 380 * MILLISECOND;
+    shard.getLink(1, 4).extraDelayNanos = 380 * MILLISECOND;
+    shard.runFor(1300);
+    shard.killNode(1, 0);
+
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = 5000 * MILLISECOND;
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      writes.add(shard.startWrite(count % 2 * 4, count, null, options));
+      shard.runFor(10);
+    }
+
+    writes.forEach(shard::awaitSuccess);
+    awaitPurge(writes.getLast().join());
+  }
+
   @Test
   void stalledStreamRevivesNoRow() {
     startShard(3, 10, 4);
