@@ -1,4 +1,4 @@
-# Bug 372: a read replica's packet revealed no stop of a voter's clock (open)
+# Bug 372: a read replica's packet revealed no stop of a voter's clock
 
 **Found by** simulation seed 12002373.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `PacketReceiver.applyHeader` measured the lost time for a read replica's packet too, but ignored it.
 
-**Test.** `StopBesideReadReplicaTest`, an expected failure.
+**Fix.** The voter withdraws its horizon if that time exceeds the link's round trip, so a faster link to a read replica still affects no voter.
+
+**Test.** `StopBesideReadReplicaTest`.
+
+**Cost** (reasoned). A read replica whose clock is slewed forward can make the voters measure their offsets again, as another voter can.

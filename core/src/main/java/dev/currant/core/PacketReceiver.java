@@ -165,7 +165,11 @@ final class PacketReceiver {
 
   private void applyHeader(Peer peer, long nowNanos) {
     if (peer.isReadReplica()) {
-      peer.recordPacket(header, nowNanos);
+      // A link cannot become faster by more than its round trip.
+      if (peer.recordPacket(header, nowNanos) > peer.getRoundTripNanos()) {
+        LOGGER.info("Read replica {} shows that the local clock lost time", peer.index);
+        parts.gate.discardHorizon();
+      }
       return;
     }
     local.observeVoterClock(header.clock);

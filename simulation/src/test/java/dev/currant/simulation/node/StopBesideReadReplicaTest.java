@@ -17,10 +17,9 @@ class StopBesideReadReplicaTest {
   private static final int READ_REPLICA = 3;
   private static final byte[] VALUE = {1};
 
-  /** Known issue: see journal/bug-372-read-replica-reveals-no-stop.md. */
   @Test
-  void expectedFailurePacketOfAReadReplicaRevealsNoStop() {
-    assertThat(isReadStaleAfterPacketsFrom(READ_REPLICA)).isTrue();
+  void packetOfAReadReplicaRevealsTheStop() {
+    assertThat(isReadStaleAfterPacketsFrom(READ_REPLICA)).isFalse();
   }
 
   @Test
