@@ -25,7 +25,7 @@ Of 50,000 seeds from 11000000, none lost a write or gave a wrong answer. Five mi
 
 ## With the fixes of bugs 340 to 345
 
-11007510 was [bug 341](bug-341-read-waits-for-a-withheld-vote.md), and 11031041 bug 340. 11033714 and 9137308 passed, for no known reason.
+11007510 was [bug 341](bug-341-read-waits-for-a-withheld-vote.md), and 11031041 [bug 340](bug-340-purge-passes-a-waiting-write.md). 11033714 and 9137308 passed, for no known reason.
 11004665, 11049589, 9011555 and 9102879 failed with unconfirmed stamps. In 11049589 and 9011555, the first counted write was sent within 100 ms before a one-way slow link became fast again. They were not traced further, and have no test of their own.
 
 Of 4,000 seeds from 12000000, one gave a stale read: [bug 372](bug-372-read-replica-reveals-no-stop.md).
