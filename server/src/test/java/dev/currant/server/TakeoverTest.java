@@ -4,12 +4,15 @@ import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.protocol.SessionToken;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -78,6 +81,20 @@ final class TakeoverTest {
           .asString()
           .startsWith("-UNAVAILABLE");
     }
+  }
+
+  /** Bug 382. A read replica can fetch a row that the voter has flushed but not yet installed. */
+  @Test
+  void onlyVoterChecksTheTokenOfItsReadReplica() throws Exception {
+    SessionToken token = new SessionToken("test", 1);
+    token.mergeClock(
+        /* memberId= */ 1,
+        TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) + TimeUnit.HOURS.toNanos(1));
+    String text = new String(token.encodeText(), StandardCharsets.US_ASCII);
+
+    assertThat(voter.runCommand("TAG", "1", "CGET", "key", "SESSION", text, "DEADLINE", "20000"))
+        .asString()
+        .contains("quorum");
   }
 
   private List<Object> readKey() throws IOException {

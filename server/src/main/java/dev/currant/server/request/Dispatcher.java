@@ -196,8 +196,9 @@ public final class Dispatcher {
   /** Sets the session clock of {@code settings} from its token, and returns its options. */
   public RequestOptions prepareOptions(RequestSettings settings) {
     // A read replica has no entry of its own, but need not wait for its own earlier replies.
+    // With one region, its replies raise only the voter's entry.
     settings.options.sessionClock =
-        isReadReplica
+        isReadReplica || (isOnlyVoter && handbackFence.isEnabled())
             ? settings.token.getHighestRemoteClock()
             : settings.token.getHighestForeignClock(memberId);
     return settings.options;

@@ -255,7 +255,7 @@ final class CachingClient {
       options.confidence = confidence;
       options.quorum = false;
       options.timeoutNanos = Call.DEFAULT_TIMEOUT_NANOS;
-      options.sessionClock = token.getHighestForeignClock(nodeIndex);
+      options.sessionClock = clients.getSessionClock(token, nodeIndex);
     }
 
     @Override

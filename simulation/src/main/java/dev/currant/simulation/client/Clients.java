@@ -5,6 +5,7 @@ import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ReadPath;
+import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.check.TokenlessOrderCheck;
@@ -120,7 +121,7 @@ public final class Clients {
             ? MachineClock.EPOCH_NANOS + call.sentNanos + clockSkewNanos[call.regionIndex]
             : Request.NO_CLIENT_CLOCK;
     if (call.session != null) {
-      call.foreignSessionClock = call.session.token().getHighestForeignClock(call.nodeIndex);
+      call.foreignSessionClock = getSessionClock(call.session.token(), call.nodeIndex);
     }
     if (call.isWrite) {
       call.writeId = writtenValues.createWrite(call.keyIndex);
@@ -306,5 +307,12 @@ public final class Clients {
 
   public long getAcknowledgedWriteCount() {
     return acknowledgedWriteCount;
+  }
+
+  /** As the server: with one region, a read replica's replies raise only the voter's entry. */
+  long getSessionClock(SessionToken token, int nodeIndex) {
+    return shard.getScenario().replicaCount == 1 && shard.getNodes().size() > 1
+        ? token.getHighestClock()
+        : token.getHighestForeignClock(nodeIndex);
   }
 }
