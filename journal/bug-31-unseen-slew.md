@@ -24,8 +24,16 @@ which has no votes to time, no longer shortens its leases for its own fast clock
 ## What remains
 A slew also hides behind a delay that grows just as fast, until the peer's report shows it: after a round trip and up to 100 ms.
 **Open.** In the simulation, b slews by 83,333 ppm, the delay between b and c grows as fast in both directions, and a-c is cut. Of 300 reads at confidence 1 that directly followed an acknowledgement, 143 were stale.
-Either fault alone gives none. It was not tried on real processes, and no fix was tried. By reasoning, one must charge the slew since the last echo, which adds at least a twelfth of a round trip to every hold.
+Either fault alone gives none. It was not tried on real processes.
 `HiddenClockFaultTest.knownIssueSlewBehindAGrowingDelayGivesStaleReads` is the expected failure.
+
+Three fixes were built and run in the simulation, with either or both clocks slewing on round trips of 62 and 200 ms. Each missed a limit of an existing test, and none was kept.
+
+| attempt | stale reads | missed limit |
+| --- | --- | --- |
+| Shorten promises by the fall of the newest echo samples, as far as slews explain it | None with one slew at 62 ms. Some with the reader's slew at 200 ms, or with two opposite slews. | Two lower limits that show that a scenario bites: 4 stale estimates against 5 in `TrafficScenarioTest`, and no `UNKNOWN` in `ScriptedFaultTest` |
+| Also charge voters the larger of the peer's unseen gain and a twelfth of the round trip | At voters, only with two opposite slews | Write p50 beside read replicas was 90.3 ms against 90. |
+| Charge voters the sum of both | None at voters | `TrafficScenarioTest`'s burst at a stall met no stale estimate, and leases were 4.9 ms against 5. |
 
 ## Test
 `ClockSlewTest.slewThatNoPacketShowsGivesNoStaleRead`. The tester's script has 0 stale reads of 62,479, and 0 of 63,094 on a 200 ms link.
