@@ -1,6 +1,7 @@
 package dev.currant.core.api;
 
 import java.util.function.DoubleConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,20 @@ public final class DeferredAnswers {
   private @Nullable DoubleConsumer counter;
   private double confidence;
   private int answerCount;
+  private @Nullable LongSupplier staleCounter;
+  private long initialStaleCount;
+  private boolean waiting;
+
+  /**
+   * Call it if the command's reply must wait. A stale read that {@code staleCounter} counts
+   * meanwhile may have been sent later, so these answers must not move it out of the window. It is
+   * null if no replica serves.
+   */
+  public void beginWait(@Nullable LongSupplier staleCounter) {
+    waiting = true;
+    this.staleCounter = staleCounter;
+    initialStaleCount = staleCounter == null ? 0 : staleCounter.getAsLong();
+  }
 
   /** {@code counter} takes one answer's confidence, and changes when the replica reopens. */
   public void addAnswer(DoubleConsumer counter, double confidence) {
@@ -23,6 +38,9 @@ public final class DeferredAnswers {
   }
 
   public void commitAnswers() {
+    if (waiting && (staleCounter == null || staleCounter.getAsLong() != initialStaleCount)) {
+      discardAnswers();
+    }
     for (; counter != null && answerCount > 0; answerCount--) {
       counter.accept(confidence);
     }

@@ -69,6 +69,9 @@ public interface ReplicaReader {
 
   ClientClockTracker createClientClockTracker();
 
+  /** Returns how many of this replica's estimates have failed the audit. */
+  long getStaleEstimateCount();
+
   /** Returns how far a majority of the voters show the local wall clock to be ahead, or 0. */
   long getWallLeadNanos();
 

@@ -159,6 +159,11 @@ final class GatedReader implements ReplicaReader {
   }
 
   @Override
+  public long getStaleEstimateCount() {
+    return context.shared.estimator.getErrorBudget().getTotalStaleCount();
+  }
+
+  @Override
   public long getWallLagNanos() {
     return local.clock.getWallLagNanos();
   }

@@ -116,6 +116,9 @@ final class ReadCommands {
       format.writeTrailer(writer, itemTotal, settings.token);
       batchAnswers.commitAnswers();
     } else {
+      LocalReplicaView servingView = dispatcher.getServingView();
+      batchAnswers.beginWait(
+          servingView == null ? null : servingView.reader()::getStaleEstimateCount);
       batchAnswers = new DeferredAnswers();
       request.setEncodedItems(writer.removeBytes(start), itemTotal, settings);
     }

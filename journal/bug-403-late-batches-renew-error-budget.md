@@ -1,0 +1,15 @@
+# Bug 403: batches whose replies left late renewed the error budget
+
+**Found by** the model tester of recorded histories.
+
+**How it showed.** Under `ack_hold=off`, 240 batches of 10,000 keys waited for up to 56 s behind their connections' writes. Of 90,205 reads that were sent after them, 124 were stale, where 100 are allowed. The control had 29.
+
+**Cause.** A command's answers count when its reply leaves. They then moved stale reads out of the window, although they had been sent before those.
+
+**Fix.** A command that waited counts its answers only if the node has found no stale estimate since the command began.
+
+**What remains,** by reading: the count is that of the replica at the command's start, so a reopening of the replica during the wait hides later stale reads.
+
+**Test.** `DeferredAnswersTest` covers the rule, but not its use by `ReadCommands`. The tester's script, which depends on timing, had 28 stale reads in one run with the fix.
+
+**Cost.** By reasoning, a spent share returns later while many reads wait and estimates still fail.
