@@ -39,8 +39,7 @@ public final class DeployedShardHosts implements ShardHosts {
               .formatted(hostsByRegion.keySet(), topology.regions()));
     }
     if (shardCount <= topology.shards().size()) {
-      hostsByRegion.forEach(
-          (region, hosts) -> hosts.forEach(host -> requireKnownHost(topology, region, host)));
+      hostsByRegion.forEach((region, hosts) -> requireKnownHosts(topology, region, hosts));
       return List.of();
     }
     Set<Address> usedAddresses = Deployment.collectAddresses(topology.listAllNodes());
@@ -103,15 +102,32 @@ public final class DeployedShardHosts implements ShardHosts {
         : nodeId;
   }
 
-  /** A repeated command names the hosts that it has already added. */
-  private static void requireKnownHost(Topology topology, String region, String hostText) {
-    if (topology.listAllNodes().stream()
-        .filter(node -> node.region().equals(region))
-        .map(node -> node.getAddress(region))
-        .noneMatch(address -> address.equals(Deployment.parseHost(hostText, address.port())))) {
+  /** A repeated command names the hosts that it has added, some of which may have been replaced. */
+  private static void requireKnownHosts(Topology topology, String region, List<String> hosts) {
+    List<Topology.Node> nodes =
+        topology.listAllNodes().stream().filter(node -> node.region().equals(region)).toList();
+    int lastAddedStep = topology.shards().getLast().addedStep();
+    long replacedCount =
+        nodes.stream()
+            .filter(
+                node ->
+                    lastAddedStep > 0
+                        && topology.shards().get(node.shard()).addedStep() == lastAddedStep
+                        && node.joinedVersion() > 0)
+            .count();
+    List<String> unknownHosts =
+        hosts.stream()
+            .filter(
+                host ->
+                    nodes.stream()
+                        .map(node -> node.getAddress(region))
+                        .noneMatch(
+                            address -> address.equals(Deployment.parseHost(host, address.port()))))
+            .toList();
+    if (unknownHosts.size() > replacedCount) {
       throw new IllegalArgumentException(
           "--region names the host %s, but no shard is to be added: the cluster has %d. To change the hosts of a shard without slots, first remove it with a lower --shards"
-              .formatted(hostText, topology.shards().size()));
+              .formatted(unknownHosts.getFirst(), topology.shards().size()));
     }
   }
 }

@@ -1,9 +1,12 @@
 package dev.currant.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.cluster.status.ClientCredentials;
+import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeSettings;
+import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
@@ -103,6 +106,32 @@ final class NodeReplacementTest {
                   .getText(Setting.METRICS_HOST))
           .isEqualTo(expected.getValue());
     }
+  }
+
+  @Test
+  void repeatedGrowthMayNameAHostWhoseNodeWasReplaced() {
+    Path file = directory.resolve("topology.json");
+    Topology initial = TopologyFile.readTopology(file);
+    DeployedShardHosts hosts =
+        new DeployedShardHosts(
+            file, Map.of("east", List.of("192.0.2.1"), "west", List.of("192.0.2.2")));
+    int shardCount = SHARD_COUNT + 1;
+    Topology grown =
+        initial.applyStep(
+            new ReshardStep(1, 1, shardCount, hosts.planNodes(initial, shardCount), List.of()));
+    Topology replaced =
+        grown.putNode(
+            Deployment.createNode(
+                "west-4.v9",
+                grown.getReplica(SHARD_COUNT, "west").getPosition(),
+                new Address("192.0.2.3", FIRST_PORT),
+                9));
+
+    assertThat(hosts.planNodes(replaced, shardCount)).isEmpty();
+    DeployedShardHosts otherHosts =
+        new DeployedShardHosts(file, Map.of("east", List.of("192.0.2.4")));
+    assertThatThrownBy(() -> otherHosts.planNodes(replaced, shardCount))
+        .hasMessageContaining("192.0.2.4");
   }
 
   private Topology.Node replaceNode(int shardIndex) throws IOException {
