@@ -42,10 +42,10 @@ class TrafficScenarioTest {
     return result;
   }
 
-  /** Returns the worst window of each of three seeds, in ascending order. */
+  /** Returns the worst window of each of seeds 1 to {@code seedCount}, in ascending order. */
   private static double[] listBudgetShares(
-      TrafficScenario scenario, AckHold ackHold, int warmUpSeconds) {
-    return LongStream.rangeClosed(1, 3)
+      TrafficScenario scenario, AckHold ackHold, int warmUpSeconds, int seedCount) {
+    return LongStream.rangeClosed(1, seedCount)
         .mapToObj(seed -> runAndCheck(scenario, ackHold, warmUpSeconds, seed))
         .mapToDouble(result -> result.report().findWorstBudgetShare())
         .sorted()
@@ -70,18 +70,20 @@ class TrafficScenarioTest {
     assertThat(Math.max(result.writeP50Millis(), result.farWriteP50Millis())).isLessThan(90);
   }
 
-  /** The lower limit shows that the followers meet estimates, in at least two of the seeds. */
+  /** The lower limit shows that the followers meet estimates, in a majority of the seeds. */
   @Test
   void suddenFollowersStopEstimatesWithinTheBudget() {
-    assertThat(listBudgetShares(TrafficScenario.FOLLOWERS_1000, AckHold.OFF, 10)[1])
-        .isBetween(0.05, 1.0);
+    double[] budgetShares = listBudgetShares(TrafficScenario.FOLLOWERS_1000, AckHold.OFF, 10, 12);
+
+    assertThat(budgetShares[5]).isGreaterThanOrEqualTo(0.05);
+    assertThat(budgetShares[11]).isLessThanOrEqualTo(1.0);
   }
 
   /** No news of the burst can arrive in time. The far node has a third of the budget. */
   @Test
   void burstJustPastTheHorizonSpendsAtMostOneShare() {
     double worstBudgetShare =
-        listBudgetShares(TrafficScenario.BURST_AT_STALL, AckHold.ALWAYS, 20)[2];
+        listBudgetShares(TrafficScenario.BURST_AT_STALL, AckHold.ALWAYS, 20, 3)[2];
 
     assertThat(worstBudgetShare).isBetween(0.1, 1 / 3.0);
   }
