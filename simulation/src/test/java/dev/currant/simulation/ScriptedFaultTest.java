@@ -194,21 +194,40 @@ class ScriptedFaultTest {
   /** Node 0 gets 100 writes/s. Only those sent before its first slow flush ends may time out. */
   @Test
   void slowDiskRefusesWritesThatWouldMissTheirDeadline() {
+    runAndCheck(createSlowDiskScenario());
+
+    assertThat(listTimedOutSendMillis()).noneMatch(millis -> millis > 2710 && millis < 12_000);
+    assertThat(trace)
+        .anyMatch(line -> line.contains("to node 0") && line.contains("the disk is too slow"));
+  }
+
+  /** The partition causes timeouts, which shows that the trace filter matches them. */
+  @Test
+  void writesTimeOutInAPartitionButNotOnASlowDisk() {
+    Scenario scenario = createSlowDiskScenario();
+    scenario.faults.add(
+        new Fault(FaultKind.PARTITION, 12_500 * MILLISECOND, 2 * SECOND, 0, 0, 0b001));
+
+    runAndCheck(scenario);
+
+    assertThat(listTimedOutSendMillis())
+        .isNotEmpty()
+        .noneMatch(millis -> millis > 2710 && millis < 12_000);
+  }
+
+  private static Scenario createSlowDiskScenario() {
     Scenario scenario = createThreeRegionScenario();
     addTraffic(scenario, 13, 500, 300);
     scenario.faults.add(
         new Fault(FaultKind.THROTTLED_DISK, 2 * SECOND, 10 * SECOND, 0, 0, 700 * MILLISECOND));
+    return scenario;
+  }
 
-    runAndCheck(scenario);
-
-    List<Double> timedOutSendMillis =
-        trace.stream()
-            .filter(line -> line.contains("to node 0") && line.contains("UNKNOWN"))
-            .map(line -> Double.valueOf(line.replaceFirst(".*sent at ([0-9.]+) ms.*", "$1")))
-            .toList();
-    assertThat(timedOutSendMillis)
-        .isNotEmpty()
-        .noneMatch(millis -> millis > 2710 && millis < 12_000);
+  private List<Double> listTimedOutSendMillis() {
+    return trace.stream()
+        .filter(line -> line.contains("to node 0") && line.contains("UNKNOWN"))
+        .map(line -> Double.valueOf(line.replaceFirst(".*sent at ([0-9.]+) ms.*", "$1")))
+        .toList();
   }
 
   /**
