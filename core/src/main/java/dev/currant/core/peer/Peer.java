@@ -368,9 +368,19 @@ public final class Peer {
         watermark == null ? newestSendNanos : Math.min(newestSendNanos, watermark.sendNanos());
     long endNanos =
         convertToEarliest(peerNanos, nowNanos)
+            - computeHiddenRiseNanos(nowNanos)
             - clock.computeUnseenSlewNanos(peerNanos - sendNanos, nowNanos);
     long arrivalNanos = sendNanos - newestSample;
     return endNanos - Times.computeMaxSlew(Math.max(0, endNanos - arrivalNanos));
+  }
+
+  /**
+   * The hold's margin covers this rise, which is small on a healthy link. A read replica has a
+   * tolerance, since its sparse heartbeats would shorten every lease.
+   */
+  private long computeHiddenRiseNanos(long nowNanos) {
+    long toleranceNanos = local.config.isReadReplica() ? local.config.clockErrorNanos() / 2 : 0;
+    return Math.max(0, clock.computeHiddenRiseNanos(nowNanos) - toleranceNanos);
   }
 
   /** Returns the latest local time that {@code peerNanos} can be. */

@@ -60,6 +60,14 @@ public final class PeerClock {
 
   private long reportBeforeJump;
 
+  /** The newest echo sample, as far as slews of both clocks explain its fall. */
+  private long slewedEchoSample = Times.DISTANT_PAST;
+
+  /** The peer's time at the arrival of the newest packet that it has echoed. */
+  private long echoArrivalPeerNanos = Times.DISTANT_PAST;
+
+  private long newestSendPeerNanos = Times.DISTANT_PAST;
+
   private long gainedNanos;
   private long confirmedNanos = Times.DISTANT_PAST;
 
@@ -78,6 +86,7 @@ public final class PeerClock {
    */
   public long recordPacket(long sendNanos, long report, long nowNanos) {
     long sample = sendNanos - nowNanos;
+    newestSendPeerNanos = Math.max(newestSendPeerNanos, sendNanos);
     recentSamples.addSample(sample, nowNanos);
     detectJump(sample, nowNanos);
     if (!hasOffset(nowNanos)) {
@@ -145,6 +154,7 @@ public final class PeerClock {
   public void recordEcho(long echoNanos, long echoSample, long report, long nowNanos) {
     if (report != WindowedMaximum.EMPTY) {
       reportedNanos = Math.max(reportedNanos, echoNanos - 2 * periodNanos);
+      updateSlewedEchoSample(echoNanos - echoSample, echoSample, report);
     }
     if (matchesAdoptedReport(echoSample, nowNanos)) {
       confirmedNanos = echoNanos;
@@ -282,6 +292,32 @@ public final class PeerClock {
             - clockErrorNanos / 2;
     long slewNanos = Times.computeMaxGain(peerElapsedNanos);
     return Math.max(0, slewNanos - Math.max(0, spareNanos));
+  }
+
+  /**
+   * Returns the rise of the offset beyond {@link #getHighestPromiseOffset} that a growing delay may
+   * hide in the arriving packets. The echo samples fall with it, up to two periods before the
+   * report does. They show no slew after the newest echo's arrival at the peer.
+   */
+  public long computeHiddenRiseNanos(long nowNanos) {
+    long riseNanos =
+        adoptedReport
+            - slewedEchoSample
+            + Times.computeMaxGain(newestSendPeerNanos - echoArrivalPeerNanos);
+    long chargedNanos =
+        highestSampleSinceAdoption
+            - adoptedSample
+            + getHighestPromiseOffset(nowNanos)
+            - getHighestOffset(nowNanos);
+    return Math.max(0, riseNanos - chargedNanos);
+  }
+
+  /** A faster fall is a late packet or a stop, which {@code report} covers. */
+  private void updateSlewedEchoSample(long arrivalPeerNanos, long echoSample, long report) {
+    long floorSample =
+        slewedEchoSample - 2 * Times.computeMaxSlew(arrivalPeerNanos - echoArrivalPeerNanos);
+    slewedEchoSample = Math.min(report, Math.max(echoSample, floorSample));
+    echoArrivalPeerNanos = arrivalPeerNanos;
   }
 
   private void detectJump(long sample, long nowNanos) {

@@ -21,16 +21,24 @@ class HiddenClockFaultTest {
   private static final int MAX_SLEW_PPM = 83_333;
   private static final byte[] VALUE = {1};
 
+  /** Bug 31. */
+  @Test
+  void slewBehindAGrowingDelayGivesNoStaleRead() {
+    assertThat(countStaleReads(MAX_SLEW_PPM, /* readerSlewPpm= */ 0, MAX_SLEW_PPM)).isZero();
+    assertThat(countStaleReads(/* slewPpm= */ 0, -MAX_SLEW_PPM, MAX_SLEW_PPM)).isZero();
+  }
+
   /** An expected failure: see journal/bug-31-unseen-slew.md. */
   @Test
-  void knownIssueSlewBehindAGrowingDelayGivesStaleReads() {
-    assertThat(countStaleReads(MAX_SLEW_PPM, /* delayGrowthPpm= */ MAX_SLEW_PPM)).isPositive();
+  void knownIssueOppositeSlewsBehindAGrowingDelayGiveStaleReads() {
+    assertThat(countStaleReads(MAX_SLEW_PPM, -MAX_SLEW_PPM, 2 * MAX_SLEW_PPM)).isPositive();
   }
 
   @Test
   void slewOrGrowingDelayAloneGivesNoStaleRead() {
-    assertThat(countStaleReads(MAX_SLEW_PPM, /* delayGrowthPpm= */ 0)).isZero();
-    assertThat(countStaleReads(/* slewPpm= */ 0, /* delayGrowthPpm= */ MAX_SLEW_PPM)).isZero();
+    assertThat(countStaleReads(MAX_SLEW_PPM, 0, /* delayGrowthPpm= */ 0)).isZero();
+    assertThat(countStaleReads(MAX_SLEW_PPM, -MAX_SLEW_PPM, /* delayGrowthPpm= */ 0)).isZero();
+    assertThat(countStaleReads(/* slewPpm= */ 0, 0, /* delayGrowthPpm= */ MAX_SLEW_PPM)).isZero();
   }
 
   /** Bug 126. */
@@ -44,13 +52,16 @@ class HiddenClockFaultTest {
     assertThat(losesAcknowledgedWrite(/* suspendsSecondVoter= */ false)).isFalse();
   }
 
-  /** The far node hears only node 1, whose clock slews. Their link stays symmetric. */
-  private static long countStaleReads(int slewPpm, int delayGrowthPpm) {
+  /**
+   * The far node hears only node 1, whose clock has {@code slewPpm}. Their link stays symmetric.
+   */
+  private static long countStaleReads(int slewPpm, int readerSlewPpm, int delayGrowthPpm) {
     ScriptedShard shard = startShard();
     shard.getLink(0, FAR_NODE).cutCount++;
     shard.getLink(FAR_NODE, 0).cutCount++;
     shard.runFor(2000);
     shard.getNode(1).getClock().changeSlew(slewPpm);
+    shard.getNode(FAR_NODE).getClock().changeSlew(readerSlewPpm);
     long growthNanos = MILLISECOND * delayGrowthPpm / 1_000_000;
     List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
     while (reads.size() < KEY_COUNT) {
