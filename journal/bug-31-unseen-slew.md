@@ -21,22 +21,41 @@ Watermarks, leases and a read replica's firm times all use it. The hold grows by
 Three margins paid for the rest. A coordinator's firm time counted one heartbeat twice. While a voter is down, leases add 5 instead of 6 ms to the hold. And a read replica,
 which has no votes to time, no longer shortens its leases for its own fast clock.
 
-## What remains
+## A slew behind a growing delay
 A slew also hides behind a delay that grows just as fast, until the peer's report shows it: after a round trip and up to 100 ms.
-**Open.** In the simulation, b slews by 83,333 ppm, the delay between b and c grows as fast in both directions, and a-c is cut. Of 300 reads at confidence 1 that directly followed an acknowledgement, 143 were stale.
+In the simulation, b slews by 83,333 ppm, the delay between b and c grows as fast in both directions, and a-c is cut. Of 300 reads at confidence 1 that directly followed an acknowledgement, 143 were stale.
 Either fault alone gives none. It was not tried on real processes.
-`HiddenClockFaultTest.knownIssueSlewBehindAGrowingDelayGivesStaleReads` is the expected failure.
 
-Three fixes were built and run in the simulation, with either or both clocks slewing on round trips of 62 and 200 ms. Each missed a limit of an existing test, and none was kept.
+The echo samples fall before the report does. `PeerClock.computeHiddenRiseNanos` now shortens promises by that fall, as far as slews explain it. Holds are unchanged.
+
+## What remains
+**Open.** The table has the stale reads of 600 at a voter, in the worst of four simulated runs per cell. The delay grows as fast as the clocks drift apart.
+
+| slewing clock | 62 ms round trip, before | after | 200 ms round trip, before | after |
+| --- | --- | --- | --- | --- |
+| The peer's | 125 | 0 | 135 | 0 |
+| The reader's | 199 | 0 | 257 | 46 |
+| Both, in opposite directions | 204 | 135 | 332 | 283 |
+
+`HiddenClockFaultTest.knownIssueOppositeSlewsBehindAGrowingDelayGiveStaleReads` is the expected failure.
+Two further fixes were built and run in the simulation. Each missed a limit of an existing test, and neither was kept.
 
 | attempt | stale reads | missed limit |
 | --- | --- | --- |
-| Shorten promises by the fall of the newest echo samples, as far as slews explain it | None with one slew at 62 ms. Some with the reader's slew at 200 ms, or with two opposite slews. | Two lower limits that show that a scenario bites: 4 stale estimates against 5 in `TrafficScenarioTest`, and no `UNKNOWN` in `ScriptedFaultTest` |
 | Also charge voters the larger of the peer's unseen gain and a twelfth of the round trip | At voters, only with two opposite slews | Write p50 beside read replicas was 90.3 ms against 90. |
 | Charge voters the sum of both | None at voters | `TrafficScenarioTest`'s burst at a stall met no stale estimate, and leases were 4.9 ms against 5. |
 
 ## Test
 `ClockSlewTest.slewThatNoPacketShowsGivesNoStaleRead`. The tester's script has 0 stale reads of 62,479, and 0 of 63,094 on a 200 ms link.
+`HiddenClockFaultTest.slewBehindAGrowingDelayGivesNoStaleRead` covers the growing delay.
+
+The charge for a growing delay failed two lower limits that show that a scenario has an effect. Both depended on the seed, also without it, and were replaced.
+
+| test | seeds that missed the limit, without and with the charge | replacement |
+| --- | --- | --- |
+| `TrafficScenarioTest.suddenFollowersStopEstimatesWithinTheBudget` | 3 and 4 of 12 | The same lower limit in a majority of 12 seeds instead of 3, and the upper limit in all |
+| `ScriptedFaultTest.slowDiskRefusesWritesThatWouldMissTheirDeadline` | 12 and 14 of 24 | The same run must show a refusal. A second run, with a partition, must show a timeout. Both have the upper limit. |
 
 ## Cost
 Measured once in the simulated sale (`simulate-traffic --scenario sale`): write p50 rose from 54.4 to 57.0 ms, and with a dead voter from 78.3 to 80.0 ms. The share of slow reads stayed at 0.00%.
+The charge for a growing delay can end promises earlier while a link slows. Its effect on latency was not measured beyond the limits of the tests.
