@@ -6,7 +6,8 @@
 
 **Cause.** Every other unknown outcome waits for the write's `BEFORE`. `closeShard` skipped that wait, and also ended the wait of writes that were in it. A node ignores the close of a connection for a write with `BEFORE`.
 
-**Fix.** Such a write's future completes at its expiry, on the common pool. The same run then lost 0 of 5 writes.
+**Fix.** Such a write's future completes at its expiry, on a thread of the client. The same run then lost 0 of 5 writes.
+The first version used the common pool. The model tester of the fix hung it with a parallel stream, and with a callback executor that was shut down and had `CallerRunsPolicy`.
 Blocking in `close()` was rejected: with a long deadline, it would hang on a healthy cluster.
 
 **Test.** `ClientCloseTest`. `BulkWriterTest.reportsRowsAfterTheClientIsClosed` now compares errors by row, since the sent row fails last.

@@ -220,8 +220,6 @@ class BulkWriterTest {
         node.takeCommand();
         client.close();
         writer.writeRow(new byte[] {2}, new byte[1]);
-        writer.flushRows();
-        assertThat(writer.getFailedRowCount()).isEqualTo(2);
       }
       assertThat(codes).containsExactly(ErrorCode.UNKNOWN, ErrorCode.UNAVAILABLE);
     }

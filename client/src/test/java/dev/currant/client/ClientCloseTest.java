@@ -8,6 +8,9 @@ import dev.currant.client.FakeNode.Command;
 import dev.currant.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +42,29 @@ final class ClientCloseTest {
 
     assertThat(awaitErrorCode(write)).isEqualTo(ErrorCode.UNKNOWN);
     assertThat(failureClock.get()).isGreaterThan(Long.parseLong(command.getOption("BEFORE")));
+  }
+
+  @Test
+  void sentWriteFailsWithoutTheCommonPoolOrARunningCallbackExecutor() throws Exception {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new ThreadPoolExecutor.CallerRunsPolicy());
+    CurrantClient executorClient =
+        cluster.connectClient(cluster.createConfig().setCallbackExecutor(executor));
+    CompletableFuture<Thread> completingThread =
+        executorClient
+            .setAsync("key", "value", RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(4)))
+            .handle((result, error) -> Thread.currentThread());
+    node.takeCommand();
+    executor.shutdown();
+    executorClient.close();
+
+    assertThat(completingThread.get(30, TimeUnit.SECONDS).getName()).startsWith("currant-client-");
   }
 
   @Test

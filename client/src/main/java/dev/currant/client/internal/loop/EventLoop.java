@@ -16,8 +16,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,6 +45,11 @@ public final class EventLoop extends Thread {
   private final UsageCounter usage;
   private final AtomicBoolean needsWakeup = new AtomicBoolean();
   private final IterationPacer pacer;
+
+  /** Starts its thread only if a sent write outlives this loop. */
+  private final ScheduledExecutorService expiryExecutor =
+      Executors.newSingleThreadScheduledExecutor(EventLoop::createExpiryThread);
+
   private volatile boolean stopping;
 
   public EventLoop(ClientContext context, int loopIndex) throws IOException {
@@ -55,6 +62,12 @@ public final class EventLoop extends Thread {
             context.settings.coalescingInterval().toNanos(), context.clock.getNanos());
     this.usage = new UsageCounter(context.settings.maxInFlightRequests());
     this.selector = Selector.open();
+  }
+
+  private static Thread createExpiryThread(Runnable task) {
+    Thread thread = new Thread(task, "currant-client-expiry");
+    thread.setDaemon(true);
+    return thread;
   }
 
   public static CurrantException createClosedError(Request request) {
@@ -120,8 +133,9 @@ public final class EventLoop extends Thread {
     if (stopping && request.abandoned) {
       // The timers end with this thread, but a node can stamp the write until its expiry.
       long delayNanos = request.expiryNanos - context.clock.getNanos();
-      CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS)
-          .execute(() -> request.completeCall(error));
+      Future<?> unused =
+          expiryExecutor.schedule(
+              () -> request.completeCall(error), delayNanos, TimeUnit.NANOSECONDS);
     } else {
       request.completeCall(error);
     }
@@ -144,6 +158,8 @@ public final class EventLoop extends Thread {
       } finally {
         stopping = true;
         routers.forEach(ShardRouter::closeShard);
+        // Its delayed tasks still run.
+        expiryExecutor.shutdown();
         failSubmissions();
       }
     } catch (IOException exception) {

@@ -4,6 +4,7 @@ import dev.currant.client.internal.loop.Blocking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -41,7 +42,10 @@ public final class CallFuture<T> extends CompletableFuture<T> {
 
   /** Runs {@code completion}, which completes this future, on the executor if there is one. */
   void dispatchCompletion(Runnable completion) {
-    if (executor == null || waiterAction == null) {
+    // After a shutdown, CallerRunsPolicy discards a task without an exception.
+    if (executor == null
+        || waiterAction == null
+        || (executor instanceof ExecutorService service && service.isShutdown())) {
       completion.run();
       return;
     }
