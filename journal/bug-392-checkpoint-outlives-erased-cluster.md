@@ -7,11 +7,12 @@
 **Cause.** A checkpoint is named after the `cluster_id` and the file. Nothing compared it with the cluster's contents.
 
 **Fix.** Before it sends a row, a rerun reads the first confirmed key of each slot (`ConfirmedRowCheck`). It stops if one was never written.
-After a purge, a missing key may have been deleted by a client. The rerun then stops only if that shard's slot range has kept none of its sampled rows; `--purged-keys=skip` overrides this.
+After a purge, a missing key may have been deleted by a client. The rerun then stops only if that shard's slot range has kept none of its sampled rows; either value of `--purged-keys` overrides this.
+At first only `skip` did. The model tester of the fix met that stop with one deleted key under a hash tag, and `skip` then left out the unsent rows.
 Starting over by itself was rejected, since that overwrites live writes.
 
 **Tests.** `ImporterTest.rerunStopsIfAShardHasLostItsConfirmedRows` and `rerunKeepsPurgedDeletesOfConfirmedRows`; `reproductions/resume_skips_erased_rows.py`.
 
 **Cost.** Up to 16,384 quorum reads per rerun.
 
-**Limits,** by reasoning. The check misses a shard whose sampled keys were all written again, and one that has purged and holds one sampled row again. A forced recovery loses the newest rows, not the first ones.
+**Limits,** by reasoning. The check misses a shard whose sampled keys were all written again, and one that has purged, if it holds one sampled row again or `--purged-keys` is given. A forced recovery loses the newest rows, not the first ones.

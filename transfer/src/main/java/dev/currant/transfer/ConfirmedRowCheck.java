@@ -55,7 +55,7 @@ final class ConfirmedRowCheck {
   /** Throws {@link IllegalStateException} if a shard has, or may have, lost the added rows. */
   void finishCheck() throws IOException, InterruptedException {
     readRows();
-    if (purgedKeysBySlot.isEmpty() || purgedKeyPolicy == PurgedKeyPolicy.SKIP) {
+    if (purgedKeysBySlot.isEmpty() || purgedKeyPolicy != PurgedKeyPolicy.FAIL) {
       return;
     }
     // A purged key may have been deleted by a client, if its shard has kept another row.
@@ -64,7 +64,7 @@ final class ConfirmedRowCheck {
       var purged = purgedKeysBySlot.subMap(firstSlot, true, endSlot, false).firstEntry();
       if (purged != null && intactSlots.get(firstSlot, endSlot).isEmpty()) {
         throw new IllegalStateException(
-            "the checkpoint confirms the key %s, but its shard holds neither it nor any other sampled row of the interrupted run. If the shard was erased, pass --restart, which starts at the first row and overwrites later writes. If clients deleted these keys, pass --purged-keys=skip"
+            "the checkpoint confirms the key %s, but its shard holds neither it nor any other sampled row of the interrupted run. If the shard was erased, pass --restart, which starts at the first row and overwrites later writes. If clients deleted these keys, pass --purged-keys=write or skip, which applies only to the unconfirmed rows"
                 .formatted(Cells.quoteBytes(purged.getValue())));
       }
       endSlot = firstSlot;

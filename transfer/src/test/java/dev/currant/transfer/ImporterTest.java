@@ -126,7 +126,6 @@ class ImporterTest {
       throws Exception {
     connectToTwoShards(1);
     mode = writeMode;
-    purgedKeyPolicy = PurgedKeyPolicy.WRITE;
     confirmRows("\0", "a1", "b1");
     node.eraseKey("a");
     node.setValue("b", "live");
@@ -144,7 +143,7 @@ class ImporterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FAIL,false", "SKIP,true"})
+  @CsvSource({"FAIL,false", "SKIP,true", "WRITE,true"})
   void rerunKeepsPurgedDeletesOfConfirmedRows(PurgedKeyPolicy policy, boolean deletesAllRows)
       throws Exception {
     purgedKeyPolicy = policy;
