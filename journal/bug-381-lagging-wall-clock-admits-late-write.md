@@ -7,6 +7,7 @@
 **Cause.** A connection's first writes are [aged by the node's wall clock](abandoned-writes.md#senders-of-clock-alone), which was corrected only for a lead.
 
 **Fix.** The node adds the lag that a majority of its shard's voters prove (`WallClockLead`).
+The model tester of that fix let two wall clocks lead by an hour. The correct node then took every age for a clock offset, and accepted a late write, 3 of 3 times. Beyond 20 minutes it now adds no lag; the script's case `leading` shows that.
 
 **What remains.** As in [bug 219](bug-219-leading-wall-clock-refuses-writes.md), nothing is corrected where no majority contradicts the node, or while it is not serving. It then cannot tell the late write from a timely one.
 

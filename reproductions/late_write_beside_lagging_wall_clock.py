@@ -1,7 +1,8 @@
 """Bugs 380 and 381: a late write that carries CLOCK replaces a later one while wall clocks lag.
 
 The write is the first of its connection to c0, and arrives 3 s after its CLOCK, with a DEADLINE of 2 s. In case
-"peers" the wall clocks of a0 and b0 lag by 30 s, and in case "local" that of c0 does. --control leaves them right.
+"peers" the wall clocks of a0 and b0 lag by 30 s, and in case "local" that of c0 does.
+In case "leading" those of a0 and b0 lead by an hour. --control leaves them right.
 --matching-lag shows what remains: the peers lag by as much as the write is late.
 """
 import sys
@@ -31,7 +32,7 @@ def replaces_later_write(cluster, key, lagging_ids, lag_seconds):
 
 
 def check_writes(base_port, directory, is_control):
-    cases = [("peers", ("a0", "b0"), LAG_SECONDS), ("local", ("c0",), LAG_SECONDS)]
+    cases = [("peers", ("a0", "b0"), LAG_SECONDS), ("local", ("c0",), LAG_SECONDS), ("leading", ("a0", "b0"), -3600)]
     if "--matching-lag" in sys.argv:
         cases = [("peers", ("a0", "b0"), DELAY_SECONDS)]
     with gate_cluster.FaultCluster(base_port, directory) as cluster:

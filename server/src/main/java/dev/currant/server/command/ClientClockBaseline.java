@@ -15,7 +15,7 @@ final class ClientClockBaseline {
   private static final long WINDOW_NANOS = 5_000_000_000L;
 
   /** TCP retransmits for about 15 minutes, so a longer apparent delay is a clock's offset. */
-  private static final long MAX_NETWORK_DELAY_NANOS = 20 * 60 * Times.SECOND;
+  static final long MAX_NETWORK_DELAY_NANOS = 20 * 60 * Times.SECOND;
 
   private static final long NO_REFERENCE = -1;
 

@@ -214,6 +214,10 @@ final class OptionParser {
     }
     long majorityNanos =
         wallNanos - replica.reader().getWallLeadNanos() + replica.reader().getWallLagNanos();
+    // Such an age is taken for a clock offset, which must not hide the age by the local clock.
+    if (majorityNanos - clientClockNanos > ClientClockBaseline.MAX_NETWORK_DELAY_NANOS) {
+      return Math.min(wallNanos, majorityNanos);
+    }
     return clientClockNanos - majorityNanos > settings.options.timeoutNanos / 2
         ? Math.max(wallNanos, majorityNanos)
         : majorityNanos;
