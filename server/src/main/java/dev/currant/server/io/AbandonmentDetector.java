@@ -53,6 +53,10 @@ public final class AbandonmentDetector {
   private long silenceSequence;
 
   private long silenceStartNanos;
+
+  /** From the handshake, since delayed acknowledgements inflate the kernel's later estimates. */
+  private long roundTripMicros;
+
   private volatile boolean abandoned;
 
   /** The client no longer waits for the commands of the reads up to this one. */
@@ -71,6 +75,9 @@ public final class AbandonmentDetector {
    * means that all earlier input was executed, without backpressure.
    */
   void observeInput(long nowNanos, long gapNanos, boolean wasIdle) {
+    if (inputSequence == 1 && channel.isActive() && channel instanceof EpollSocketChannel socket) {
+      roundTripMicros = socket.tcpInfo().rtt();
+    }
     if (wasIdle
         && TimeUnit.NANOSECONDS.toMillis(Math.min(nowNanos - inputNanos, nowNanos - resumeNanos))
             >= MIN_CLIENT_TIMEOUT_MILLIS) {
@@ -97,9 +104,7 @@ public final class AbandonmentDetector {
   void observeInputUnderBackpressure(int byteCount) {
     if (byteCount <= MAX_SHORT_INPUT_BYTES) {
       checkSocket();
-      if (inputEnded
-          && TimeUnit.NANOSECONDS.toMillis(lastDataNanos - inputNanos)
-              >= MIN_CLIENT_TIMEOUT_MILLIS) {
+      if (hasClosedAfterSilence(inputNanos)) {
         abandoned = true;
       }
     }
@@ -115,11 +120,15 @@ public final class AbandonmentDetector {
    * tells the client's silence from a late read.
    */
   private void checkCloseAfterSilence() {
-    if (inputEnded
-        && TimeUnit.NANOSECONDS.toMillis(lastDataNanos - silenceStartNanos)
-            >= MIN_CLIENT_TIMEOUT_MILLIS) {
+    if (hasClosedAfterSilence(silenceStartNanos)) {
       abandonedSequence = silenceSequence;
     }
+  }
+
+  /** A sender whose TCP window is full is silent for one round trip. */
+  private boolean hasClosedAfterSilence(long startNanos) {
+    long silenceNanos = lastDataNanos - startNanos - TimeUnit.MICROSECONDS.toNanos(roundTripMicros);
+    return inputEnded && TimeUnit.NANOSECONDS.toMillis(silenceNanos) >= MIN_CLIENT_TIMEOUT_MILLIS;
   }
 
   /** Notes that a command was executed. All of it had arrived by the last read. */
