@@ -70,12 +70,12 @@ class TrafficScenarioTest {
     assertThat(Math.max(result.writeP50Millis(), result.farWriteP50Millis())).isLessThan(90);
   }
 
-  /** The lower limit shows that the followers meet estimates, in a majority of the seeds. */
+  /** The lower limit shows that the followers meet estimates, in two thirds of the seeds. */
   @Test
   void suddenFollowersStopEstimatesWithinTheBudget() {
     double[] budgetShares = listBudgetShares(TrafficScenario.FOLLOWERS_1000, AckHold.OFF, 10, 12);
 
-    assertThat(budgetShares[5]).isGreaterThanOrEqualTo(0.05);
+    assertThat(budgetShares[4]).isGreaterThanOrEqualTo(0.05);
     assertThat(budgetShares[11]).isLessThanOrEqualTo(1.0);
   }
 
