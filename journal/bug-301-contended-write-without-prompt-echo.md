@@ -10,3 +10,5 @@
 
 **More often since [bug 215's second fix](bug-215-short-stop-at-full-quorum.md),** which voids a prompt echo after lost packets. Seed 12004576, at 3 of 3, fails 37 requests in 24 run seeds, against 9 before.
 It and seed 12004010, which failed before too, are the two of 10,000 seeds from 12000000 that miss the availability limit.
+
+The model tester of that fix measured it on real processes, with 18 writers of one key and the link a-c cut. With 2% loss in bursts, 38 of 2,684 writes failed, and with six pauses of 60 ms, 19 of 504. None did before the fix, nor for distinct keys or without the cut. The fix stays, since it prevents lost writes.

@@ -26,7 +26,6 @@ public final class PurgeAgreement {
   private static final int PROPOSER_INDEX = 0;
   private static final int ROUNDS_PER_RETENTION = 4;
   private static final int READER_CLOCK_TOLERANCES_PER_RETENTION = 32;
-  private static final int MAX_OVERDUE_RETENTION_COUNT = 2;
   private static final long MAX_ROUND_INTERVAL_NANOS = 300 * Times.SECOND;
   private static final long MAX_STEP_TIMEOUT_NANOS = 10 * Times.SECOND;
 
@@ -345,15 +344,12 @@ public final class PurgeAgreement {
 
   /**
    * Voters know no commit times from before their start or last fetch. If that is recent for all of
-   * them, so is the reader clock, which would expire cursors early. Waits at most one retention. A
-   * restart resets that timer, so the age of the oldest tombstone also ends the wait.
+   * them, so is the reader clock, which would expire cursors early. Waits at most one retention.
    */
   private boolean deferRoundIfTooRecent(long nowNanos) {
     long retentionNanos = getLongestRetentionNanos();
     deferralEndNanos = Math.min(deferralEndNanos, nowNanos + retentionNanos);
-    if (readerClock <= computeCandidate() + getToleranceNanos()
-        || nowNanos >= deferralEndNanos
-        || getOverdueNanos() / MAX_OVERDUE_RETENTION_COUNT > retentionNanos) {
+    if (readerClock <= computeCandidate() + getToleranceNanos() || nowNanos >= deferralEndNanos) {
       deferralEndNanos = Times.DISTANT_FUTURE;
       return false;
     }
