@@ -78,13 +78,32 @@ Each had four to six cores of its own.
 By review, the backfill check is stricter, and `MissedMoveTest` would now pass a temporary wrong refusal of `FORCERECOVERY`. The new half-close case of `QueuedWriteTest` needs only one of ten attempts.
 At 0a956824, all 157 planted bugs of the simulation were caught.
 
+Their leads became bugs 390 to 393 and 345, and remainders of 6 and 205. These are untried:
+
+- The failover of 263 may come after a read's deadline.
+- Seen once: `UNKNOWN` for contended writes in a steady cut with read replicas, and `DEADLINE` for `CHANGES` beside two slow disks.
+
+## Testers of a3e4ef63, and of the fixes that followed
+
+The load average was 50 to 150, so none judged latency or 99% availability.
+
+| Area | Found | Tried without a find | Not run |
+| --- | --- | --- | --- |
+| Recorded histories | 403, 405; a new trigger of 35 | 14 runs with 3.1 million reads and 740,000 writes: one to four regions, peer TLS, reshards, power loss | Five regions; suspends |
+| Clients | 401, 402; a remainder of 6 | Five stock clients, YCSB, TLS and roles; 300,000 pipelined replies; 74 disk stalls (263) | Own certificates |
+| Operator's tools | 400, 404 | About 50 reshards under faults, nine forced recoveries, certificate changes, 207 | Swaps of `outdated/` and `*.damaged` |
+| 6, 280, 390 to 393, 400, 402 | Faults in the fixes of 6, 390 and 392 | Resumes of four tools; 40,171 keys across forwarder restarts | 391 and 393 were only read; 280's counts |
+| 279, 340 to 345, 350, 351, 370 to 372, 380, 381 | Faults in the fixes of 342 and 381 | Directories of 9bc03b84 in six phases of a move; 97,161 plain reads | The triggers of 340, 341, 343 to 345, 370 and 371 |
+| 215, 220, 224, 300, 360 | More of 301 | Three recorded runs with 196,000 writes; paired runs with a3e4ef63 | Suspends and slews |
+
+By review, `BulkWriterTest.reportsRowsAfterTheClientIsClosed` no longer checks the order of reports. `QueuedWriteTest`'s half-close case needs 10 clean pipelines of 200, and fails on a refusal without a measured pause.
+The promise check no longer compares a plain nil with purge bounds (86). Bug 31's fix replaced two lower limits that depended on the seed; the reviewer raised one to its former two thirds of the seeds.
+
 These testers' leads are untried:
 
-- `close()` may report `UNKNOWN` before a write's `BEFORE` expires. Bulk rows may miss a fence after two slot-map changes. `CallFuture.get(timeout)` may block an I/O thread.
-- Under backpressure, `QUIT` may still keep a queued write (6). The failover of 263 may come after a read's deadline.
-- Two partial copies with different loss sequences may lose rows (208). A `metrics_host` given as an address may be copied to a new node (205).
-- Seen once: `UNKNOWN` for contended writes in a steady cut with read replicas, and `DEADLINE` for `CHANGES` beside two slow disks.
-- For 31, `PeerClock` could charge the fall of `min(latestReport, echoSample)`.
+- `SourceCopy.restartCopy` keeps `finalAttempt`, so on a nearly full disk a lagging donor's snapshot may be marked final.
+- A node with only its outgoing links cut fails its requests, but may report `READY`.
+- A killed forwarder's FIN may wait behind unread data (402). Two connections were lost after a recovery, for no known reason.
 
 ## Runs by the developers on the merged code
 
@@ -119,13 +138,11 @@ The last reviewer found 84, 85 and 88 restored, 87 up to open bug 10, and 86 but
 
 ## Untried leads
 
-All come from reading, unless a run is named. [Storage](storage-leads.md) and [import](bug-import-leads.md) have the results of those that were tried.
+All come from reading, unless a run is named. [Storage](storage-leads.md) and [import](bug-import-leads.md) have the results of those that were tried, and others became bugs 280, 342 to 344, 350, 380, 392 and 394.
 
-- **Purging.** Restarts of all voters that recur within the retention may stop all purges. If a move's destination leads by more than the retention, cursors expire at the handoff. A read replica that reopens for over 5 s may still loop (266).
-- **Clocks.** Since 219's fix, two lagging wall clocks may make the correct node accept a late write with `CLOCK`.
-- **Reads.** With two regions, a pause may show 35's remainder without a cut. Replies to a closed client may renew the error budget. A cluster client's summed `DBSIZE` may be low after a growth. Any failed TLS handshake may close the handback fence.
+- **Reads.** Any failed TLS handshake may close the handback fence.
 - **Moves.** `repairIfMoved` and `CopyFetcher.deliverRows` do not defer their rows (263). A stopping node may redirect to an isolated copy.
-- **Tools.** A checkpoint outlives an erased cluster with the same id. `status --check` passed with alternating stalls of 1.5 s. In one overloaded run, the promise check took a plain nil after a purge bound for a session violation.
+- **Tools.** `status --check` passed with alternating stalls of 1.5 s.
 - **Seen once.** Bulk writes of 800 kB over 20 Mbit/s made every node answer `LOADING` for 45 to 93% of the time. With 200 ms per flush, an import failed 12% of other writes, and 8% at 9bc03b84. Catch-ups timed out at both donors for 10 s. A cursor expired at a retention of 40 s, at an unknown age. Overwrites failed on disks of 360 MiB that held 200 MB, with one voter stopped. Read p99 rose from 16 to 49 ms while an import resent rows.
 
 One lead was not reproduced: under `ack_hold=off`, far reads of hot keys took at most 84 ms. Only a pipeline that alternated `GET` and `SET` of the same keys queued for 8 s, as documented.
