@@ -38,3 +38,18 @@ Each whole run took 13 to 20 s longer, of which the import explains 2 to 3. The 
 | --- | --- | --- |
 | Worst goodput, percent of the peak | 88.4, 91.7, 58.5 | 88.2, 46.5, 88.8 |
 | CPU seconds of all processes | 956, 898, 906 | 987, 1,013, 997 |
+
+## With the fixes up to bug 405
+
+9bc03b84 and b651feeb ran the first two commands in the same way.
+
+| | 9bc03b84 | b651feeb |
+| --- | --- | --- |
+| Read p99 in the worst region, ms | 2.16, 2.03, 1.95 | 2.06, 1.98, 2.01 |
+| Write p50 in region a, ms | 54.0, 53.8, 53.5 | 58.1, 58.4, 58.4 |
+| Write p99 in the worst region, ms | 77.8, 77.8, 77.3 | 80.9, 80.9, 80.9 |
+| Server cores | 1.73, 1.71, 1.63 | 1.70, 1.74, 1.77 |
+| Failed requests | 0 | 0 |
+| Import, 1,000 rows/s | 464, 494, 522 | 389, 393, 381 |
+
+Writes take 3 to 5 ms longer at the median, and the import's median rate is 21% lower.
