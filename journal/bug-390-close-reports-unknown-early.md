@@ -8,6 +8,7 @@
 
 **Fix.** Such a write's future completes at its expiry, on a thread of the client. The same run then lost 0 of 5 writes.
 The first version used the common pool. The model tester of the fix hung it with a parallel stream, and with a callback executor that was shut down and had `CallerRunsPolicy`.
+The next model tester found two faults in the second version. Asking a Jakarta EE executor for `isShutdown()` threw, and ended the I/O thread at the first call. And an action that joined another write on the new thread never returned; it now throws, as on an I/O thread.
 Blocking in `close()` was rejected: with a long deadline, it would hang on a healthy cluster.
 
 **Test.** `ClientCloseTest`. `BulkWriterTest.reportsRowsAfterTheClientIsClosed` now compares errors by row, since the sent row fails last.

@@ -8,7 +8,9 @@ import dev.currant.client.FakeNode.Command;
 import dev.currant.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -65,6 +67,49 @@ final class ClientCloseTest {
     executorClient.close();
 
     assertThat(completingThread.get(30, TimeUnit.SECONDS).getName()).startsWith("currant-client-");
+  }
+
+  @Test
+  void callsCompleteOnAnExecutorThatRefusesLifecycleMethods() throws Exception {
+    ExecutorService executor =
+        new ScheduledThreadPoolExecutor(1, task -> new Thread(task, "managed")) {
+          @Override
+          public void execute(Runnable task) {
+            getThreadFactory().newThread(task).start();
+          }
+
+          @Override
+          public boolean isShutdown() {
+            throw new IllegalStateException("lifecycle operation not supported");
+          }
+        };
+    CurrantClient executorClient =
+        cluster.connectClient(cluster.createConfig().setCallbackExecutor(executor));
+    CompletableFuture<Thread> completingThread =
+        executorClient
+            .getAsync("key", LONG_DEADLINE)
+            .handle((result, error) -> Thread.currentThread());
+    node.takeCommand();
+    executorClient.close();
+
+    assertThat(completingThread.get(30, TimeUnit.SECONDS).getName()).isEqualTo("managed");
+  }
+
+  @Test
+  void actionOfAnExpiredWriteCannotBlockTheExpiryOfOthers() throws Exception {
+    CompletableFuture<WriteResult> laterWrite = client.setAsync("key", "a", LONG_DEADLINE);
+    CompletableFuture<WriteResult> action =
+        client
+            .setAsync("other", "b", RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(4)))
+            .handle((result, error) -> laterWrite.join());
+    node.takeCommand();
+    node.takeCommand();
+    client.close();
+
+    assertThat(action)
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableThat()
+        .withCauseInstanceOf(IllegalStateException.class);
   }
 
   @Test

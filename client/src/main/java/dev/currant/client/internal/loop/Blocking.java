@@ -11,7 +11,8 @@ public final class Blocking {
 
   /** Refuses to block an I/O thread, which would wait for a reply that only it can read. */
   public static void checkBlockingAllowed() {
-    if (Thread.currentThread() instanceof EventLoop) {
+    Thread thread = Thread.currentThread();
+    if (thread instanceof EventLoop || thread instanceof ExpiryThread) {
       throw new IllegalStateException(
           "blocking call on a client I/O thread; use an asynchronous call or setCallbackExecutor");
     }

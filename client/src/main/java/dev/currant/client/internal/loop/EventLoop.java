@@ -48,7 +48,7 @@ public final class EventLoop extends Thread {
 
   /** Starts its thread only if a sent write outlives this loop. */
   private final ScheduledExecutorService expiryExecutor =
-      Executors.newSingleThreadScheduledExecutor(EventLoop::createExpiryThread);
+      Executors.newSingleThreadScheduledExecutor(ExpiryThread::new);
 
   private volatile boolean stopping;
 
@@ -62,12 +62,6 @@ public final class EventLoop extends Thread {
             context.settings.coalescingInterval().toNanos(), context.clock.getNanos());
     this.usage = new UsageCounter(context.settings.maxInFlightRequests());
     this.selector = Selector.open();
-  }
-
-  private static Thread createExpiryThread(Runnable task) {
-    Thread thread = new Thread(task, "currant-client-expiry");
-    thread.setDaemon(true);
-    return thread;
   }
 
   public static CurrantException createClosedError(Request request) {

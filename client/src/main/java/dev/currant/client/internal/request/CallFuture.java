@@ -43,9 +43,7 @@ public final class CallFuture<T> extends CompletableFuture<T> {
   /** Runs {@code completion}, which completes this future, on the executor if there is one. */
   void dispatchCompletion(Runnable completion) {
     // After a shutdown, CallerRunsPolicy discards a task without an exception.
-    if (executor == null
-        || waiterAction == null
-        || (executor instanceof ExecutorService service && service.isShutdown())) {
+    if (executor == null || waiterAction == null || isExecutorShutDown()) {
       completion.run();
       return;
     }
@@ -85,6 +83,15 @@ public final class CallFuture<T> extends CompletableFuture<T> {
       completeOnWaiter(waiterAction.get(timeout, unit));
     }
     return super.get(timeout, unit);
+  }
+
+  private boolean isExecutorShutDown() {
+    try {
+      return executor instanceof ExecutorService service && service.isShutdown();
+    } catch (RuntimeException exception) {
+      // An application server's managed executor throws from its lifecycle methods.
+      return false;
+    }
   }
 
   private void beginWait() {
