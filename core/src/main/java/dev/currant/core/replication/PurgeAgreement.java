@@ -188,6 +188,11 @@ public final class PurgeAgreement {
     return !policy.enabled() || local.slots.blocksPurge();
   }
 
+  private boolean isVoterAbsent(long nowNanos) {
+    return local.getState() != ReplicaState.SERVING
+        || peers.countPeers(peer -> !peer.isReachableVoter(nowNanos)) > 0;
+  }
+
   private @Nullable String findBlockingReason(long candidate, long nowNanos) {
     if (isBlocked()) {
       return "suspension";
@@ -199,8 +204,7 @@ public final class PurgeAgreement {
     if (local.slots.hasHandoffAfter(candidate) || local.slots.hasOpeningAfter(candidate)) {
       return "move";
     }
-    if (local.getState() != ReplicaState.SERVING
-        || peers.countPeers(peer -> !peer.isReachableVoter(nowNanos)) > 0) {
+    if (isVoterAbsent(nowNanos)) {
       return "voter";
     }
     // The first purge ends all backfills, and the proposer knows only of those since its start.
@@ -252,6 +256,10 @@ public final class PurgeAgreement {
   }
 
   private void startRoundIfDue(long nowNanos) {
+    // An absent voter's entries commit at its return, which makes the reader clock recent again.
+    if (isVoterAbsent(nowNanos)) {
+      deferralEndNanos = Times.DISTANT_FUTURE;
+    }
     long candidate = computeCandidate();
     PurgeState state = purgeBound.getState();
     if (state.boundCommitted()
@@ -344,7 +352,8 @@ public final class PurgeAgreement {
 
   /**
    * Voters know no commit times from before their start or last fetch. If that is recent for all of
-   * them, so is the reader clock, which would expire cursors early. Waits at most one retention.
+   * them, so is the reader clock, which would expire cursors early. Waits for at most one retention
+   * in which no voter is absent.
    */
   private boolean deferRoundIfTooRecent(long nowNanos) {
     long retentionNanos = getLongestRetentionNanos();

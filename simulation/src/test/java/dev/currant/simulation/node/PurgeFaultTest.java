@@ -151,6 +151,29 @@ class PurgeFaultTest {
     assertThat(shard.getReplica(0).getShardClock() - readerClock).isGreaterThan(7000 * MILLISECOND);
   }
 
+  @Test
+  void readerClockIsARetentionOldAfterARestartAndALongCut() {
+    startShard(3, 8000, 4);
+    purgeKey(KEY);
+    long version = shard.writeKey(OTHER_KEY, null);
+    shard.runFor(6000);
+    IntStream.range(0, scenario.replicaCount).forEach(index -> shard.killNode(index, 0));
+    shard.runUntilServing();
+    shard.runUntil(
+        () -> "restart".equals(shard.getReplica(0).describeStatus().get("purge_waiting_for")));
+    shard.changeLinksTo(2, link -> link.cutCount++);
+    shard.changeLinksFrom(2, link -> link.cutCount++);
+    var _ = shard.startWrite(2, KEY, VALUE, new RequestOptions());
+    shard.runFor(12_000);
+    shard.changeLinksTo(2, link -> link.cutCount--);
+    shard.changeLinksFrom(2, link -> link.cutCount--);
+
+    awaitPurge(version);
+
+    long readerClock = shard.getNode(0).getDisk().getPurgeState().readerClock();
+    assertThat(shard.getReplica(0).getShardClock() - readerClock).isGreaterThan(7000 * MILLISECOND);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void strictestPolicyAmongTheVotersApplies(boolean enabled) {
