@@ -33,7 +33,7 @@ final class SourceCopy {
   private SlotMove copiedPart;
 
   /** The imported slots have every entry that the source had committed by this clock. */
-  private long sinceClock;
+  private long sinceClock = Long.MAX_VALUE;
 
   private long fetchStartNanos = Times.DISTANT_PAST;
   private long followingUntilNanos = Times.DISTANT_PAST;
@@ -54,10 +54,13 @@ final class SourceCopy {
     this.local = local;
     this.peers = peers;
     this.startNanos = local.getNowNanos();
-    restartCopy();
+    missingSlots.or(move.slots());
   }
 
+  /** The next snapshot may delete the final rows, and come from a donor that lacks them. */
   void restartCopy() {
+    hadFinalRows = hasFinalRows();
+    finalAttempt = 0;
     missingSlots.clear();
     missingSlots.or(copiedPart.slots());
     sinceClock = Long.MAX_VALUE;
@@ -88,7 +91,7 @@ final class SourceCopy {
    * A snapshot may delete an unfinished copy, so it waits for a flush that makes the copy final.
    */
   long getNextFetchNanos() {
-    return flushing && finalAttempt > 0 && !missingSlots.isEmpty()
+    return flushing && hadFinalRows && !missingSlots.isEmpty()
         ? Times.DISTANT_FUTURE
         : fetchStartNanos + FOLLOW_INTERVAL_NANOS;
   }
@@ -193,8 +196,6 @@ final class SourceCopy {
   }
 
   private void resetProgress() {
-    hadFinalRows = hasFinalRows();
-    finalAttempt = 0;
     followingUntilNanos = Times.DISTANT_PAST;
     flushEndNanos = Times.DISTANT_PAST;
     restartCopy();
