@@ -8,8 +8,8 @@
 
 **Fix.** Every record that excludes no voter takes its sequence from the shard's time in seconds.
 
-**Open,** as in bug 194. That time must have advanced by more seconds since the last such record than the survivor has missed records. It has not if the survivor's disk is older than that record and the wall clocks were set back: `ExcludedSurvivorTest.expectedFailureReadReplicaIgnoresASurvivorAfterARecordFromLeadingClocks`.
+**Remainder.** That was too low if the survivor's disk was older than the last such record and the wall clocks were set back. The second fix of bug 194 does not depend on the order of sequences.
 
-**Test.** `ExcludedSurvivorTest.readReplicaThatKnowsMoreRecordsThanTheSurvivorsIsRebuilt`.
+**Tests.** `ExcludedSurvivorTest.readReplicaThatKnowsMoreRecordsThanTheSurvivorsIsRebuilt` and `readReplicaIsRebuiltAfterASecondLossWithEarlierClocks`.
 
 **Cost** (reasoned). After the loss of W disks, a read replica that had left before the lost writes is rebuilt too.

@@ -9,7 +9,7 @@
 **Fix.**
 
 - A voting replica only restarts if no quorum has echoed its packets of the last 500 ms. Packets must then name its new incarnation, which proves a live donor.
-- Empty voters that know of a forced recovery that kept rows do not start the shard. The operator restores `*.damaged`, or sends `FORCERECOVERY`. An empty voter takes no such record from a read replica, so a shard can still be emptied on purpose.
+- Empty voters that know of a forced recovery that kept rows do not start the shard. The operator restores `*.damaged`, or sends `FORCERECOVERY`. A voter takes [no record from a read replica](bug-194-read-replica-outlives-emptied-shard.md), so a shard can still be emptied on purpose.
 
 **Failed attempt.** Restarting only if the sender had been silent passed in the simulation. On real processes, older queued packets made the sender reachable first.
 

@@ -5,7 +5,7 @@
 **Cause.** Nothing recorded that committed entries may be gone. The same happened without the command when two voters got empty disks.
 
 **Fix.** Such a recovery logs a `LossRecord` before it votes: a sequence number, the voters that it did not ask, and the clock up to which it kept everything. The record is part of the purge state,
-so every packet and every disk carries it. A read replica or [an unasked voter](bug-105-returned-voter.md) that has heard a later clock moves its rows and its log aside, and is rebuilt.
+so every packet and every disk carries it. A read replica, or [an unasked voter](bug-105-returned-voter.md) that has heard a later clock, moves its rows and its log aside, and is rebuilt.
 
 Without the command, a record is made only by a voter whose log has no batch from after a finished recovery. A power loss of the whole shard therefore rebuilds nobody.
 Two voters that both return with old copies look the same as that power loss, and are not detected; they exceed the assumption on disks.

@@ -17,6 +17,8 @@ import java.nio.ByteBuffer;
  *     tombstones up to it may be removed
  * @param loss like a purge, it makes some disks outdated
  * @param proposal the candidate for the next {@code loss}
+ * @param readReplicaEpoch raised when a read replica knows a {@code loss} that a write quorum
+ *     lacks. Between a voter and a read replica, the state with the lower epoch is ignored.
  */
 public record PurgeState(
     long sealedClock,
@@ -25,7 +27,8 @@ public record PurgeState(
     long bound,
     boolean boundCommitted,
     LossRecord loss,
-    LossProposal proposal) {
+    LossProposal proposal,
+    int readReplicaEpoch) {
   public static final PurgeState NONE = new PurgeState(0, 0, 0, 0, true);
 
   /** The size without {@link #loss}, as data directories of format 1 store it. */
@@ -33,10 +36,11 @@ public record PurgeState(
 
   /** The largest {@link #getEncodedBytes}. */
   public static final int ENCODED_BYTES =
-      SHORT_ENCODED_BYTES + LossRecord.ENCODED_BYTES + LossProposal.ENCODED_BYTES;
+      SHORT_ENCODED_BYTES + LossRecord.ENCODED_BYTES + LossProposal.ENCODED_BYTES + Integer.BYTES;
 
   private static final int BOUND_COMMITTED = 1;
   private static final int HAS_PROPOSAL = 2;
+  private static final int HAS_READ_REPLICA_EPOCH = 4;
   private static final int MAX_TOTAL_LOSS_SEQUENCE = 2_000_000_000;
 
   public PurgeState(
@@ -48,7 +52,8 @@ public record PurgeState(
         bound,
         boundCommitted,
         LossRecord.NONE,
-        LossProposal.NONE);
+        LossProposal.NONE,
+        /* readReplicaEpoch= */ 0);
   }
 
   public PurgeState mergeState(PurgeState other) {
@@ -63,17 +68,32 @@ public record PurgeState(
         (bound == highestBound && boundCommitted)
             || (other.bound == highestBound && other.boundCommitted),
         mergedProposal.isOpen() ? mergedLoss : mergedLoss.mergeRecord(mergedProposal.record()),
-        mergedProposal);
+        mergedProposal,
+        Math.max(readReplicaEpoch, other.readReplicaEpoch));
   }
 
   public PurgeState replaceBound(long newBound, boolean committed) {
     return new PurgeState(
-        sealedClock, voterClock, readerClock, newBound, committed, loss, proposal);
+        sealedClock,
+        voterClock,
+        readerClock,
+        newBound,
+        committed,
+        loss,
+        proposal,
+        readReplicaEpoch);
   }
 
   public PurgeState replaceLoss(LossRecord newLoss) {
     return new PurgeState(
-        sealedClock, voterClock, readerClock, bound, boundCommitted, newLoss, proposal);
+        sealedClock,
+        voterClock,
+        readerClock,
+        bound,
+        boundCommitted,
+        newLoss,
+        proposal,
+        readReplicaEpoch);
   }
 
   public int getNextLossSequence() {
@@ -99,7 +119,19 @@ public record PurgeState(
 
   public PurgeState replaceProposal(LossProposal newProposal) {
     return new PurgeState(
-        sealedClock, voterClock, readerClock, bound, boundCommitted, loss, newProposal);
+        sealedClock,
+        voterClock,
+        readerClock,
+        bound,
+        boundCommitted,
+        loss,
+        newProposal,
+        readReplicaEpoch);
+  }
+
+  public PurgeState replaceReadReplicaEpoch(int newEpoch) {
+    return new PurgeState(
+        sealedClock, voterClock, readerClock, bound, boundCommitted, loss, proposal, newEpoch);
   }
 
   /**
@@ -114,14 +146,20 @@ public record PurgeState(
   }
 
   public int getEncodedBytes() {
-    return ENCODED_BYTES - (hasProposal() ? 0 : LossProposal.ENCODED_BYTES);
+    return ENCODED_BYTES
+        - (hasProposal() ? 0 : LossProposal.ENCODED_BYTES)
+        - (readReplicaEpoch != 0 ? 0 : Integer.BYTES);
   }
 
   public ByteBuffer encodeTo(ByteBuffer buffer) {
     buffer.putLong(sealedClock).putLong(voterClock).putLong(readerClock).putLong(bound);
     int flags = (boundCommitted ? BOUND_COMMITTED : 0) | (hasProposal() ? HAS_PROPOSAL : 0);
+    flags |= readReplicaEpoch != 0 ? HAS_READ_REPLICA_EPOCH : 0;
     loss.encodeTo(buffer.put((byte) flags));
-    return hasProposal() ? proposal.encodeTo(buffer) : buffer;
+    if (hasProposal()) {
+      proposal.encodeTo(buffer);
+    }
+    return readReplicaEpoch != 0 ? buffer.putInt(readReplicaEpoch) : buffer;
   }
 
   public static PurgeState decodeFrom(ByteBuffer buffer) {
@@ -137,7 +175,8 @@ public record PurgeState(
         bound,
         (flags & BOUND_COMMITTED) != 0,
         buffer.hasRemaining() ? LossRecord.decodeFrom(buffer) : LossRecord.NONE,
-        (flags & HAS_PROPOSAL) != 0 ? LossProposal.decodeFrom(buffer) : LossProposal.NONE);
+        (flags & HAS_PROPOSAL) != 0 ? LossProposal.decodeFrom(buffer) : LossProposal.NONE,
+        (flags & HAS_READ_REPLICA_EPOCH) != 0 ? buffer.getInt() : 0);
   }
 
   private boolean hasProposal() {

@@ -66,7 +66,8 @@ public final class PacketHeader {
     boolean hasPurgeState =
         purgeState.sealedClock() != 0
             || purgeState.loss().sequence() != 0
-            || purgeState.proposal().number() != 0;
+            || purgeState.proposal().number() != 0
+            || purgeState.readReplicaEpoch() != 0;
     int flags = (serving ? SERVING : 0) | (votesForPurgeBound ? VOTES_FOR_PURGE_BOUND : 0);
     flags |= lacksKeptEntries ? LACKS_KEPT_ENTRIES : 0;
     if (hasPurgeState && buffer.remaining() <= purgeState.getEncodedBytes()) {

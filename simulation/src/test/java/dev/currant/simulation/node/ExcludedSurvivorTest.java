@@ -3,6 +3,7 @@ package dev.currant.simulation.node;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.PurgePolicy;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
 import java.util.List;
@@ -139,16 +140,99 @@ class ExcludedSurvivorTest {
     assertOnlyOldRowRemains();
   }
 
-  /** Known issue: see journal/bug-194-read-replica-outlives-emptied-shard.md. */
-  @Test
-  void expectedFailureReadReplicaOutlivesAShardThatIsEmptiedWithEarlierClocks() {
-    assertThat(listHoldersAfterTwoLosses(3, -60)).containsExactly(readReplicaIndex);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void readReplicaIsRebuiltAfterASecondLossWithEarlierClocks(int erasedCount) {
+    assertThat(listHoldersAfterTwoLosses(erasedCount, -60)).isEmpty();
+    assertWriteReachesAllMembers();
   }
 
-  /** Known issue: see journal/bug-261-read-replica-ignores-lower-loss-sequence.md. */
+  /** The forced recoveries before and after the loss of two disks reuse sequences. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "1, 1", "1, 2"})
+  void readReplicaIsRebuiltAfterForcedRecoveriesFromAnExcludedSurvivor(
+      int missedRecoveryCount, int laterRecoveryCount) {
+    startShard(3);
+    excludeVoters(missedRecoveryCount);
+    disconnectNode(readReplicaIndex);
+    disconnectNode(1);
+    eraseDisk(0);
+    reconnectNode(2);
+    for (int count = 0; count < laterRecoveryCount; count++) {
+      shard.getNode(0).rebootMachine();
+      forceRecovery();
+    }
+
+    eraseDisk(1);
+    reconnectNode(1);
+    reconnectNode(readReplicaIndex);
+
+    assertOnlyOldRowRemains();
+  }
+
+  /** The read replica hears both sides, and only voter 0 has the last record. */
   @Test
-  void expectedFailureReadReplicaIgnoresASurvivorAfterARecordFromLeadingClocks() {
-    assertThat(listHoldersAfterTwoLosses(2, -60)).containsExactly(readReplicaIndex);
+  void partitionedVotersWithDifferentRecordsDoNotRebuildAReadReplicaRepeatedly() {
+    startShard(3);
+    List<Disk> oldDisks =
+        IntStream.range(0, 3).mapToObj(index -> new Disk(shard.getNode(index).getDisk())).toList();
+    eraseVoters(2);
+    shard.runUntilServing();
+    shard.runFor(2000);
+    for (int index : List.of(1, 2)) {
+      shard.getLink(0, index).cutCount++;
+      shard.getLink(index, 0).cutCount++;
+    }
+    IntStream.of(1, 2).forEach(this::disconnectNode);
+    IntStream.of(1, 2).forEach(index -> shard.restartWithDisk(index, oldDisks.get(index)));
+    IntStream.of(1, 2).forEach(this::reconnectNode);
+    shard.runFor(2000);
+    int discardCount = shard.getNode(readReplicaIndex).getDiscardCount();
+
+    shard.getReplica(1).forceRecovery();
+    shard.runFor(2000);
+    shard.getReplica(2).forceRecovery();
+    shard.runFor(20_000);
+
+    assertThat(shard.getNode(readReplicaIndex).isServing()).isTrue();
+    assertThat(shard.getNode(readReplicaIndex).getDiscardCount()).isEqualTo(discardCount + 1);
+  }
+
+  @Test
+  void isolatedVoterThatMissedARecordDoesNotRebuildAReadReplica() {
+    startShard(3);
+    excludeVoters(1);
+    int discardCount = shard.getNode(readReplicaIndex).getDiscardCount();
+
+    shard.getLink(2, readReplicaIndex).cutCount--;
+    shard.getLink(readReplicaIndex, 2).cutCount--;
+    shard.runFor(10_000);
+
+    assertThat(shard.getNode(readReplicaIndex).isServing()).isTrue();
+    assertThat(shard.getNode(readReplicaIndex).getDiscardCount()).isEqualTo(discardCount);
+  }
+
+  /** The purge bound that the read replica knows is above the versions of the emptied shard. */
+  @Test
+  void rebuiltReadReplicaDropsAPurgeBoundFromLeadingClocks() {
+    startShard(3);
+    scenario.purgePolicy = new PurgePolicy(true, SECOND);
+    IntStream.range(0, 3)
+        .forEach(index -> shard.getNode(index).getClock().stepWallClock(600 * SECOND));
+    IntStream.range(0, 3).forEach(index -> shard.killNode(index, 0));
+    shard.runUntilServing();
+    long version = shard.writeKey(LOST_KEY, null);
+    shard.runUntil(() -> shard.getReplica(readReplicaIndex).getPurgeBound() >= version);
+    disconnectNode(readReplicaIndex);
+    IntStream.range(0, 3)
+        .forEach(index -> shard.getNode(index).getClock().stepWallClock(-600 * SECOND));
+    eraseVoters(3);
+    shard.runUntil(() -> shard.getNode(0).isServing());
+
+    reconnectNode(readReplicaIndex);
+
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).isEmpty();
+    assertWriteReachesAllMembers();
   }
 
   @ParameterizedTest
@@ -270,6 +354,11 @@ class ExcludedSurvivorTest {
 
   private IntStream listExcludedVoters() {
     return IntStream.range(scenario.writeQuorum, scenario.replicaCount);
+  }
+
+  private void assertWriteReachesAllMembers() {
+    shard.writeKey(LOST_KEY, VALUE);
+    assertThat(shard.listHoldersAfterRecovery(LOST_KEY)).hasSize(scenario.replicaCount + 1);
   }
 
   private void assertOnlyOldRowRemains() {
