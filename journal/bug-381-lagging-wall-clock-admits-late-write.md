@@ -9,8 +9,11 @@
 **Fix.** The node adds the lag that a majority of its shard's voters prove (`WallClockLead`).
 The model tester of that fix let two wall clocks lead by an hour. The correct node then took every age for a clock offset, and accepted a late write, 3 of 3 times. Beyond 20 minutes it now adds no lag; the script's case `leading` shows that.
 
-**What remains.** As in [bug 219](bug-219-leading-wall-clock-refuses-writes.md), nothing is corrected where no majority contradicts the node, or while it is not serving. It then cannot tell the late write from a timely one.
+The next model tester killed a voter, which left no majority. With c0's clock 30 s behind or an hour ahead, 9 of 9 late writes won. A lag, or a lead of over 20 minutes, now counts unless a majority rules it out.
 
-**Test.** `VersionClockTest.onlyAWallClockThatAMajorityContradictsHasALag`, and the case `local` of `reproductions/late_write_beside_lagging_wall_clock.py`.
+**What remains,** by reading. Nothing is corrected while the node is not serving, or hears no voter.
+
+**Test.** `VersionClockTest.onlyAWallClockThatAMajorityContradictsHasALag` and `…BesideADeadVoter`, and the cases `local` and `dead_voter_*` of `reproductions/late_write_beside_lagging_wall_clock.py`.
 
 **Cost.** By reasoning, if two of three wall clocks lead, the third node now refuses a connection's first writes too. A lagging node also refuses those of a client that shares its clock.
+With two regions or beside a dead voter, one leading clock now causes the refusals of [bug 219](bug-219-leading-wall-clock-refuses-writes.md) at both nodes.

@@ -2,7 +2,8 @@
 
 The write is the first of its connection to c0, and arrives 3 s after its CLOCK, with a DEADLINE of 2 s. In case
 "peers" the wall clocks of a0 and b0 lag by 30 s, and in case "local" that of c0 does.
-In case "leading" those of a0 and b0 lead by an hour. --control leaves them right.
+In case "leading" those of a0 and b0 lead by an hour. In the last two cases b0 is dead, and the wall clock of c0
+lags by 3 s or leads by an hour. --control leaves them right.
 --matching-lag shows what remains: the peers lag by as much as the write is late.
 """
 import sys
@@ -16,6 +17,8 @@ LAG_SECONDS = 30
 
 
 def replaces_later_write(cluster, key, lagging_ids, lag_seconds):
+    if key == "dead_voter_lag":
+        cluster.kill_node("b0")
     for node_id in ("a0", "b0", "c0"):
         cluster.get_faults(node_id).update_state(wall_offset=-lag_seconds * 10**9 if node_id in lagging_ids else 0)
     late_connection, connection = cluster.connect_node("c0"), cluster.connect_node("a0")
@@ -32,7 +35,8 @@ def replaces_later_write(cluster, key, lagging_ids, lag_seconds):
 
 
 def check_writes(base_port, directory, is_control):
-    cases = [("peers", ("a0", "b0"), LAG_SECONDS), ("local", ("c0",), LAG_SECONDS), ("leading", ("a0", "b0"), -3600)]
+    cases = [("peers", ("a0", "b0"), LAG_SECONDS), ("leading", ("a0", "b0"), -3600), ("local", ("c0",), LAG_SECONDS),
+             ("dead_voter_lag", ("c0",), DELAY_SECONDS), ("dead_voter_lead", ("c0",), -3600)]
     if "--matching-lag" in sys.argv:
         cases = [("peers", ("a0", "b0"), DELAY_SECONDS)]
     with gate_cluster.FaultCluster(base_port, directory) as cluster:

@@ -72,9 +72,9 @@ public interface ReplicaReader {
   /** Returns how many of this replica's estimates have failed the audit. */
   long getStaleEstimateCount();
 
-  /** Returns how far a majority of the voters show the local wall clock to be ahead, or 0. */
+  /** Returns how far the voters show the local wall clock to be ahead, or 0. */
   long getWallLeadNanos();
 
-  /** Returns how far a majority of the voters show the local wall clock to be behind, or 0. */
+  /** Returns how far the voters show the local wall clock to be behind, or 0. */
   long getWallLagNanos();
 }

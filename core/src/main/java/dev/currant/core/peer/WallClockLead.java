@@ -1,5 +1,6 @@
 package dev.currant.core.peer;
 
+import dev.currant.core.api.ClientClockTracker;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PeerStatus;
 import java.util.function.ToLongFunction;
@@ -28,22 +29,37 @@ public final class WallClockLead {
       wallOffsetNanos += stepNanos;
       wallStepNanos = nowNanos;
     }
-    local.clock.setWallLeadNanos(findMajorityNanos(peer -> computeLeadNanos(peer, nowNanos)));
-    local.clock.setWallLagNanos(findMajorityNanos(peer -> computeLagNanos(peer, nowNanos)));
+    int majorityCount = local.config.replicaCount() / 2 + 1;
+    // So many peers, together with the absent ones, leave the local wall clock without a majority.
+    int dissenterCount =
+        Math.max(
+            1,
+            local.config.replicaCount()
+                - majorityCount
+                + 1
+                - peers.countPeers(peer -> !peer.isReachable(nowNanos)));
+    ToLongFunction<Peer> leadFunction = peer -> computeLeadNanos(peer, nowNanos);
+    // A lag hides a late write's age, and so does a lead that is taken for the client's offset.
+    long possibleLeadNanos = findRankedNanos(leadFunction, dissenterCount);
+    local.clock.setWallLeadNanos(
+        possibleLeadNanos > ClientClockTracker.MAX_NETWORK_DELAY_NANOS
+            ? possibleLeadNanos
+            : findRankedNanos(leadFunction, majorityCount));
+    local.clock.setWallLagNanos(
+        findRankedNanos(peer -> computeLagNanos(peer, nowNanos), dissenterCount));
   }
 
-  /** Returns the highest positive value that a majority of the voters reach, or 0. */
-  private long findMajorityNanos(ToLongFunction<Peer> valueFunction) {
-    int majorityCount = local.config.replicaCount() / 2 + 1;
-    return peers.countPeers(peer -> valueFunction.applyAsLong(peer) > 0) < majorityCount
+  /** Returns the highest positive value that {@code peerCount} peers reach, or 0. */
+  private long findRankedNanos(ToLongFunction<Peer> valueFunction, int peerCount) {
+    return peers.countPeers(peer -> valueFunction.applyAsLong(peer) > 0) < peerCount
         ? 0
-        : peers.getRankedValue(valueFunction, majorityCount);
+        : peers.getRankedValue(valueFunction, peerCount);
   }
 
   /** The peer's wall clock has reached at least the time at which it sent its newest status. */
   private long computeLagNanos(Peer peer, long nowNanos) {
     PeerStatus status = peer.getStatus();
-    return status == null
+    return status == null || !peer.isReachable(nowNanos)
         ? 0
         : peer.getStatusSendNanos()
             + status.wallOffsetNanos()

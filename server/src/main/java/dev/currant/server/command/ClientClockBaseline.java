@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.core.api.ClientClockTracker;
 import dev.currant.core.time.Times;
 import java.util.OptionalLong;
 
@@ -13,9 +14,6 @@ import java.util.OptionalLong;
 final class ClientClockBaseline {
   /** The baseline covers one to two windows, so it follows drift and a stepped client clock. */
   private static final long WINDOW_NANOS = 5_000_000_000L;
-
-  /** TCP retransmits for about 15 minutes, so a longer apparent delay is a clock's offset. */
-  static final long MAX_NETWORK_DELAY_NANOS = 20 * 60 * Times.SECOND;
 
   private static final long NO_REFERENCE = -1;
 
@@ -69,7 +67,8 @@ final class ClientClockBaseline {
    */
   long measureInitialAgeNanos(long arrivalNanos, long clientClockNanos, long wallNanos) {
     long ageNanos = wallNanos - clientClockNanos;
-    if (arrivalNanos - firstArrivalNanos > WINDOW_NANOS || ageNanos > MAX_NETWORK_DELAY_NANOS) {
+    if (arrivalNanos - firstArrivalNanos > WINDOW_NANOS
+        || ageNanos > ClientClockTracker.MAX_NETWORK_DELAY_NANOS) {
       return 0;
     }
     if (ageNanos > 0) {

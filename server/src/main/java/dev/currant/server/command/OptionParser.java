@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.core.api.ClientClockTracker;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
@@ -215,7 +216,7 @@ final class OptionParser {
     long majorityNanos =
         wallNanos - replica.reader().getWallLeadNanos() + replica.reader().getWallLagNanos();
     // Such an age is taken for a clock offset, which must not hide the age by the local clock.
-    if (majorityNanos - clientClockNanos > ClientClockBaseline.MAX_NETWORK_DELAY_NANOS) {
+    if (majorityNanos - clientClockNanos > ClientClockTracker.MAX_NETWORK_DELAY_NANOS) {
       return Math.min(wallNanos, majorityNanos);
     }
     return clientClockNanos - majorityNanos > settings.options.timeoutNanos / 2

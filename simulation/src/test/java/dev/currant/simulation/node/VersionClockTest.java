@@ -58,6 +58,36 @@ class VersionClockTest {
         .isBetween(30 * SECOND - 100 * MILLISECOND, 30 * SECOND);
   }
 
+  @Test
+  void lowerOfTwoWallClocksHasALagBesideADeadVoter() {
+    ScriptedShard shard = startShardWithDeadVoter(-3 * SECOND);
+
+    assertThat(getWallLagNanos(shard, 0)).isZero();
+    assertThat(getWallLeadNanos(shard, 0)).isZero();
+    // Until then, the dead voter's last status still proves a lag.
+    shard.runFor(7000);
+    assertThat(getWallLagNanos(shard, FAR_NODE))
+        .isBetween(3 * SECOND - 100 * MILLISECOND, 3 * SECOND);
+  }
+
+  @Test
+  void leadThatWouldHideEveryAgeCountsBesideADeadVoter() {
+    ScriptedShard shard = startShardWithDeadVoter(3600 * SECOND);
+
+    assertThat(getWallLeadNanos(shard, FAR_NODE))
+        .isBetween(3600 * SECOND - 100 * MILLISECOND, 3600 * SECOND);
+  }
+
+  private ScriptedShard startShardWithDeadVoter(long farSkewNanos) {
+    scenario.wallSkewNanos[1] = 5 * SECOND;
+    scenario.wallSkewNanos[FAR_NODE] = farSkewNanos;
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+    shard.killNode(1, 60_000);
+    shard.runFor(2000);
+    return shard;
+  }
+
   private static long getWallLagNanos(ScriptedShard shard, int nodeIndex) {
     return shard.getReplica(nodeIndex).createReader(Runnable::run).getWallLagNanos();
   }
