@@ -11,9 +11,15 @@ of the file, the new run stops and names the checkpoint.
 The link is made before the run's first wait. At first it came with the first checkpoint, which a resumed run writes late; the next model tester lost 50 of 50 writes that way.
 
 Resuming from the other directory was rejected: if that is read-only, its checkpoint could never be removed, and every later import of the file would skip rows.
-A run that cannot write the default directory leaves no link. To later runs with a third directory it is as invisible as a run on another machine.
+
+A run that cannot write the default directory, as with a read-only home, puts the link into the temporary directory. Every run looks there too.
+It follows only a link of its own user, since a run deletes the checkpoint that it replaces.
+
+**What remains.** If a run can write neither directory, or the rerun shares neither with it, as in a new container, a rerun with another `--checkpoint-dir` starts over.
+Refusing a run without a link would break imports on a read-only root file system. A link beside the input needs a writable input directory, and a marker key in the cluster would show in scans and exports. Neither was built.
 `CheckpointFileTest.knownIssueRunWithoutALinkStartsOverInAnotherDirectory` is the expected failure.
 
-**Test.** `CheckpointFileTest.advisesToMoveTheCheckpointIntoAnotherDirectory` and `refusesToStartOverInAnotherDirectory`.
+**Test.** `CheckpointFileTest.advisesToMoveTheCheckpointIntoAnotherDirectory` and `refusesToStartOverInAnotherDirectory`; `findsAnInterruptedRunWithoutAWritableDefaultDirectory` for the temporary directory.
+`reproductions/rerun_without_default_directory.py` lost its live write without that link, and keeps it now.
 
-**Cost.** A run with `--checkpoint-dir` also writes one link into the default directory, until it finishes.
+**Cost.** A run with `--checkpoint-dir` also writes one link into the default or the temporary directory, until it finishes.

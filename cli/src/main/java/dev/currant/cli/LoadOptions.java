@@ -48,7 +48,8 @@ final class LoadOptions {
     if (restart) {
       checkpoint.ignoreCheckpoint();
     }
-    checkpoint.checkOtherDirectories(findDefaultDirectory());
+    checkpoint.checkOtherDirectories(
+        findDefaultDirectory(), Path.of(System.getProperty("java.io.tmpdir")));
     return checkpoint;
   }
 

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.DigestInputStream;
@@ -50,7 +51,10 @@ public final class CheckpointFile {
   /** The checkpoints of earlier runs with another directory. */
   private final List<Path> otherPaths = new ArrayList<>();
 
-  private @Nullable Path linkPath;
+  /** Where a link to this run's checkpoint may be, in order of preference. */
+  private List<Path> linkPaths = List.of();
+
+  private boolean needsLink;
 
   /**
    * Creates a handle, and reads all of {@code input}. {@code interpretation} describes the options
@@ -105,12 +109,21 @@ public final class CheckpointFile {
 
   /**
    * Refuses to start at the first row while an interrupted run has its checkpoint in another
-   * directory. That is {@code defaultDirectory}, or the one to which the run left a link there.
+   * directory. That is {@code defaultDirectory}, or the one to which the run left a link there or,
+   * if it could not write there, in {@code temporaryDirectory}.
    */
-  public void checkOtherDirectories(Path defaultDirectory) throws IOException {
+  public void checkOtherDirectories(Path defaultDirectory, Path temporaryDirectory)
+      throws IOException {
     Path defaultPath = defaultDirectory.resolve(path.getFileName());
-    linkPath = Path.of(defaultPath + ".link");
-    for (Path candidate : List.of(defaultPath, linkPath)) {
+    Path linkPath = Path.of(defaultPath + ".link");
+    Path fallbackLinkPath = temporaryDirectory.resolve("currant-" + linkPath.getFileName());
+    linkPaths = List.of(linkPath, fallbackLinkPath);
+    needsLink = !defaultPath.equals(path);
+    List<Path> candidates = new ArrayList<>(List.of(defaultPath, linkPath));
+    if (isOwnedByCurrentUser(fallbackLinkPath)) {
+      candidates.add(fallbackLinkPath);
+    }
+    for (Path candidate : candidates) {
       if (Files.exists(candidate) && !(Files.exists(path) && Files.isSameFile(candidate, path))) {
         otherPaths.add(candidate.toRealPath());
       }
@@ -124,6 +137,16 @@ public final class CheckpointFile {
     }
   }
 
+  /** All users can write the temporary directory, and a run deletes the target of a link. */
+  private static boolean isOwnedByCurrentUser(Path link) {
+    try {
+      return Files.getOwner(link, LinkOption.NOFOLLOW_LINKS)
+          .equals(Files.getOwner(Path.of("/proc/self")));
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
   /** Call it before the run's first wait, so that a rerun finds this run and no earlier one. */
   void beginRun() throws IOException {
     if (ignored && Files.exists(path)) {
@@ -134,22 +157,29 @@ public final class CheckpointFile {
         writeFile(discardedPath, Files.readAllBytes(otherPath));
       }
     }
-    updateOtherDirectories(/* leavesLink= */ true);
+    linkPaths.forEach(CheckpointFile::tryDeleteFile);
+    // Without a link to this run, only an earlier run's checkpoint can stop a rerun.
+    if (!needsLink || tryCreateLink()) {
+      otherPaths.forEach(CheckpointFile::tryDeleteFile);
+    }
   }
 
-  /** Removes the checkpoints of earlier runs, and the link in the default directory. */
-  private void updateOtherDirectories(boolean leavesLink) {
+  private boolean tryCreateLink() {
+    for (Path linkPath : linkPaths) {
+      try {
+        Files.createDirectories(linkPath.toAbsolutePath().getParent());
+        Files.createSymbolicLink(linkPath, path.toAbsolutePath());
+        return true;
+      } catch (IOException exception) {
+        // The directory is full or read-only; try the next.
+      }
+    }
+    return false;
+  }
+
+  private static void tryDeleteFile(Path file) {
     try {
-      if (linkPath != null) {
-        Files.deleteIfExists(linkPath);
-        if (leavesLink && !linkPath.resolveSibling(path.getFileName()).equals(path)) {
-          Files.createDirectories(linkPath.toAbsolutePath().getParent());
-          Files.createSymbolicLink(linkPath, path.toAbsolutePath());
-        }
-      }
-      for (Path otherPath : otherPaths) {
-        Files.deleteIfExists(otherPath);
-      }
+      Files.deleteIfExists(file);
     } catch (IOException exception) {
       // A run with --checkpoint-dir must work while the other directories are full or read-only.
     }
@@ -158,7 +188,8 @@ public final class CheckpointFile {
   public void deleteCheckpoint() throws IOException {
     Files.deleteIfExists(discardedPath);
     Files.deleteIfExists(path);
-    updateOtherDirectories(/* leavesLink= */ false);
+    linkPaths.forEach(CheckpointFile::tryDeleteFile);
+    otherPaths.forEach(CheckpointFile::tryDeleteFile);
   }
 
   @Nullable Checkpoint readCheckpoint() {

@@ -3,10 +3,13 @@ package dev.currant.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.currant.transfer.format.Row;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
@@ -97,7 +100,7 @@ class CheckpointFileTest {
     CheckpointFile restarted =
         new CheckpointFile(directory.resolve("second"), "cluster", directory.resolve("input"), "");
     restarted.ignoreCheckpoint();
-    restarted.checkOtherDirectories(directory.resolve("default"));
+    restarted.checkOtherDirectories(directory.resolve("default"), directory.resolve("tmp"));
     restarted.beginRun();
 
     CheckpointFile checkpoint = openCheckpointIn("second");
@@ -112,9 +115,57 @@ class CheckpointFileTest {
     assertThat(openCheckpointIn("first").isResumable()).isTrue();
   }
 
+  @Test
+  void findsAnInterruptedRunWithoutAWritableDefaultDirectory() throws IOException {
+    Files.createFile(directory.resolve("default"));
+    openCheckpointIn("first").writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+    assertThatThrownBy(() -> openCheckpointIn("second")).hasMessageContaining("an interrupted run");
+    assertThat(openCheckpointIn("first").isResumable()).isTrue();
+
+    Files.delete(directory.resolve("default"));
+    assertThatThrownBy(() -> openCheckpointIn("default"))
+        .hasMessageContaining("an interrupted run");
+  }
+
+  @Test
+  void finishedRunRemovesItsFallbackLink() throws IOException {
+    Files.createFile(directory.resolve("default"));
+    CheckpointFile checkpoint = openCheckpointIn("first");
+    assertThat(directory.resolve("tmp")).isNotEmptyDirectory();
+    checkpoint.deleteCheckpoint();
+    assertThat(directory.resolve("tmp")).isEmptyDirectory();
+  }
+
+  @Test
+  void ignoresTheFallbackLinkOfAnotherUser() throws IOException {
+    Files.createFile(directory.resolve("default"));
+    openCheckpointIn("first").writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+    try (Stream<Path> links = Files.list(directory.resolve("tmp"))) {
+      Files.setAttribute(links.findFirst().orElseThrow(), "unix:uid", 1, LinkOption.NOFOLLOW_LINKS);
+    } catch (FileSystemException exception) {
+      abort("changing the link's owner needs CAP_CHOWN: " + exception);
+    }
+
+    openCheckpointIn("second").deleteCheckpoint();
+
+    assertThat(openCheckpointIn("first").isResumable()).isTrue();
+  }
+
+  @Test
+  void needsNoWritableDirectoryForALink() throws IOException {
+    Files.createFile(directory.resolve("default"));
+    Files.createFile(directory.resolve("tmp"));
+    openCheckpointIn("first").writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
+    CheckpointFile checkpoint = openCheckpointIn("first");
+    assertThat(checkpoint.isResumable()).isTrue();
+    checkpoint.deleteCheckpoint();
+    assertThat(directory.resolve("first")).isEmptyDirectory();
+  }
+
   /** An expected failure: see journal/bug-17-checkpoint-advice-restarts-import.md. */
   @Test
   void knownIssueRunWithoutALinkStartsOverInAnotherDirectory() throws IOException {
+    Files.createFile(directory.resolve("tmp"));
     Files.createFile(directory.resolve("default"));
     openCheckpointIn("first").writeCheckpoint(0, 1, 2, new TreeMap<>(Map.of(0, 7L)));
 
@@ -125,7 +176,7 @@ class CheckpointFileTest {
     Path input = Files.writeString(directory.resolve("input"), "a,10");
     CheckpointFile checkpoint =
         new CheckpointFile(directory.resolve(directoryName), "cluster", input, "");
-    checkpoint.checkOtherDirectories(directory.resolve("default"));
+    checkpoint.checkOtherDirectories(directory.resolve("default"), directory.resolve("tmp"));
     checkpoint.beginRun();
     return checkpoint;
   }
