@@ -3,6 +3,7 @@ package dev.currant.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.simulation.scenario.Scenario;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -11,6 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * tests too. {@code -Dscenario.runCount=N} runs each with N run seeds.
  */
 class RecordedScenarioTest {
+  private static final int MAX_KNOWN_ISSUE_RUN_COUNT = 100;
+
   @ParameterizedTest
   @CsvSource({
     "852, 852, 1",
@@ -38,5 +41,31 @@ class RecordedScenarioTest {
           .as("run seed %d", scenario.seed)
           .isEmpty();
     }
+  }
+
+  /**
+   * An expected failure: see journal/bug-185-failing-seeds.md. {@code firstRunSeed} fails; the
+   * later run seeds are tried only if an unrelated change of the protocol lets it pass by chance.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "1796, 1796",
+    "9011555, 9011559",
+    "9102879, 9102880",
+    "9137308, 9137308",
+    "11033714, 11033714",
+    "11049589, 11049589"
+  })
+  void knownIssueScenarioMissesAvailability(long recordedSeed, long firstRunSeed) {
+    List<String> violations = List.of();
+    for (int index = 0; index < MAX_KNOWN_ISSUE_RUN_COUNT && violations.isEmpty(); index++) {
+      Scenario scenario = RecordedScenarios.loadScenario(recordedSeed, firstRunSeed + index);
+      violations = Simulation.runScenario(scenario, null).violations();
+    }
+    assertThat(violations)
+        .singleElement()
+        .asString()
+        .startsWith("AVAILABILITY: ")
+        .contains("requests to a healthy quorum failed");
   }
 }
