@@ -70,6 +70,15 @@ Not forwarding the write changed nothing, since the replica refuses what waited 
 
 `CommandsTest.writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection` needed the node to parse its last commands before the bulk queue had drained. It now pauses the replica for those.
 That race was read from the code. Beside six busy loops on two cores, the old form instead failed 2 of 25 runs on the order of bulk writes of different keys, and the new form 1 of 25 on a deadline.
-Both remain possible. By reading, a write that waits for a round trip holds back only its own key.
+On one core beside two busy loops, that form failed 5 of 46 runs. The test was wrong in three ways:
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| Versions out of order, in 4 of the 5 | A write that waits for a round trip holds back only its own key, as documented. In two failures, the overtaken write was stamped one tick after the other. | The test has its own cluster with W=N, where no write waits so. |
+| No reply to `ECHO` | Slow replies to the first nine writes shrink the `PipelineWindow` below one value of 200 KB. `CLIENT LIST` showed the last commands unexecuted behind the tenth, which waited for the paused replica. | The values have 1,000 bytes, and all commands are sent during the pause. |
+| Refused or forwarded writes, in a JVM's first test | AssertJ was loaded during the pause, which so exceeded 250 ms. | The assertion follows the pause. |
+
+The ordinary write must now overtake all eleven bulk writes, not only the last. The writes no longer wait for the bulk rate. The test fails if the server ignores `BULK`, or lets a write overtake its own key.
+Under the same load it passed 55 of 55 runs. As a JVM's first test on one saturated core, 3 of 4 runs passed, and one was stopped after 40 s without a result. A real stall of 250 ms can still fail it.
 
 The storage module's `PurgeTest` once copied a running node's directory while that deleted a log segment; the copy now starts again.

@@ -207,8 +207,22 @@ final class CommandsTest {
         .endsWith("node a1 does");
   }
 
+  /**
+   * Versions show the order of admission only at W=N. With a lower quorum, a write that waits for a
+   * round trip is stamped after later writes of other keys.
+   */
   @Test
-  void writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection() throws IOException {
+  void writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster fullQuorumCluster =
+            new TestCluster(directory, List.of("a", "b", "c"), 1, Map.of("write_quorum", "3"));
+        TestClient fullQuorumClient = fullQuorumCluster.startAllNodes().connectTo("a0")) {
+      checkAdmissionOrder(fullQuorumCluster, fullQuorumClient);
+    }
+  }
+
+  private static void checkAdmissionOrder(TestCluster cluster, TestClient client)
+      throws IOException {
     String key = cluster.findKey("queued", 0);
     StringBuilder commands = new StringBuilder();
     for (int index = 0; index < 10; index++) {
@@ -216,34 +230,43 @@ final class CommandsTest {
           encodeCommand(
               "CSET",
               cluster.findKey("bulk" + index + ":", 0),
-              "v".repeat(200_000),
+              "v".repeat(1000),
               "BULK",
               "DEADLINE",
               "30000"));
     }
-    // The last large write becomes complete only while the replica is paused, so it is still
-    // queued.
-    int splitIndex = commands.length() - 1;
     commands
         .append(encodeCommand("CSET", key, "bulk", "BULK", "DEADLINE", "30000"))
         .append(encodeCommand("CSET", cluster.findKey("ordinary", 0), "other key"))
         .append(encodeCommand("CSET", key, "same key"))
         .append(encodeCommand("TAG", "1", "ECHO", "executed"));
-    client.sendText(commands.substring(0, splitIndex));
-    List<Object> replies = client.readReplies(9);
+    // All commands fit into the initial PipelineWindow, so ECHO needs no reply of the replica.
+    CompletableFuture<Void> pauseStart = new CompletableFuture<>();
     CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
-    cluster.getNode("a0").getSupervisor().getReplicaThread().execute(pauseEnd::join);
+    cluster
+        .getNode("a0")
+        .getSupervisor()
+        .getReplicaThread()
+        .execute(
+            () -> {
+              pauseStart.complete(null);
+              pauseEnd.join();
+            });
+    pauseStart.join();
+    // Loading AssertJ during the pause would take so long that the replica refuses the writes.
+    Object echoReply;
     try {
-      client.sendText(commands.substring(splitIndex));
-      assertThat(client.readReply()).isEqualTo(List.of("1", "executed"));
+      client.sendText(commands);
+      echoReply = client.readReply();
     } finally {
       pauseEnd.complete(null);
     }
-    replies.addAll(client.readReplies(4));
+    assertThat(echoReply).isEqualTo(List.of("1", "executed"));
+    List<Object> replies = client.readReplies(13);
 
     List<String> versions = replies.stream().map(reply -> (String) castList(reply).get(0)).toList();
     assertThat(versions.subList(0, 11)).isSorted();
-    assertThat(versions.get(11)).isLessThan(versions.get(10));
+    assertThat(versions.get(11)).isLessThan(versions.get(0));
     assertThat(client.getList("CGET", key)).startsWith("same key", versions.get(12));
   }
 
