@@ -37,7 +37,7 @@ The model tester of the fix showed that a `QUIT`, or another caller's command, j
 Another lost 9 of 10 queued writes so, without a pause. `QUIT` now counts as part of the close: the 20 ms run from the command before it.
 Any other command before the close hid the timeout too, in 5 of 5 trials (`queued_write_outlives_its_client.py --shared`). A close now abandons the writes that 20 ms of the client's silence followed, and 0 of 5 are lost.
 Under backpressure, the node never executed that `QUIT`, and the model tester of clients lost 12 of 12 writes. A last read of up to 512 bytes that came 20 ms late is now a part of the close there, and its script loses none.
-The next tester showed that TCP's slow start looked like such silence at 30 ms of round trip, so the handshake's round trip is now added to the 20 ms. Only that tester's script covers this, since it needs a delayed link.
+The next tester showed that TCP's slow start looked like such silence at 30 ms of round trip, so the handshake's round trip is now added to the 20 ms. `AbandonmentDetectorTest` covers this on a real socket, with an injected round trip.
 
 ## What remains
 

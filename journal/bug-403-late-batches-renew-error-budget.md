@@ -10,6 +10,6 @@
 
 **What remains,** by reading: the count is that of the replica at the command's start, so a reopening of the replica during the wait hides later stale reads.
 
-**Test.** `DeferredAnswersTest` covers the rule, but not its use by `ReadCommands`. The tester's script, which depends on timing, had 28 stale reads in one run with the fix.
+**Test.** `DeferredAnswersTest` covers the rule, and `BatchErrorBudgetTest.waitingBatchRenewsErrorBudgetOnlyWithoutANewStaleEstimate` its use in a node, with an injected stale estimate. The tester's script, which depends on timing, had 28 stale reads in one run with the fix.
 
 **Cost.** By reasoning, a spent share returns later while many reads wait and estimates still fail.

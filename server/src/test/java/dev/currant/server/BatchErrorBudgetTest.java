@@ -2,7 +2,11 @@ package dev.currant.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.estimator.ErrorBudget;
+import dev.currant.core.estimator.Estimator;
+import dev.currant.server.replica.ReplicaSupervisor;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -14,10 +18,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only answers that a client receives may move stale estimates out of the window. */
 final class BatchErrorBudgetTest {
   private static final int SMALL_ITEM_COUNT = 2048;
+
+  /** The fewest answers that {@code INFO} shows. So small a batch causes no backpressure. */
+  private static final int BLOCK_ITEM_COUNT = 512;
 
   @Test
   void batchPastTheReplyLimitRenewsNoErrorBudget(@TempDir Path directory) throws Exception {
@@ -136,6 +145,61 @@ final class BatchErrorBudgetTest {
           "the batch is answered", () -> countAnswers(client) >= SMALL_ITEM_COUNT);
       assertThat(client.getInfo()).containsEntry("audit_counted_reads", "0");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingBatchRenewsErrorBudgetOnlyWithoutANewStaleEstimate(
+      boolean findsStaleEstimate, @TempDir Path directory) throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 1, Map.of("hold_tokenless_reads", "false"));
+        TestClient client = cluster.startAllNodes().connectTo("a0")) {
+      ReplicaSupervisor supervisor = cluster.getNode("a0").getSupervisor();
+      // A stale estimate from before the batch must not discard its answers.
+      injectStaleEstimate(supervisor);
+      CompletableFuture<Void> stallStart = new CompletableFuture<>();
+      CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+      try {
+        supervisor
+            .getReplicaThread()
+            .execute(
+                () -> {
+                  stallStart.complete(null);
+                  stallEnd.join();
+                });
+        stallStart.join();
+        // The reads wait for the write of their key, whether it succeeds or is refused.
+        client.sendCommand("CSET", "small", "v", "LOCAL", "DEADLINE", "20000");
+        client.sendText(
+            "CMGET %d%s DEADLINE 20000\r\n"
+                .formatted(BLOCK_ITEM_COUNT, " small".repeat(BLOCK_ITEM_COUNT)));
+        assertThat(client.runCommand("TAG", "1", "ECHO", "executed"))
+            .isEqualTo(List.of("1", "executed"));
+        if (findsStaleEstimate) {
+          injectStaleEstimate(supervisor);
+        }
+      } finally {
+        stallEnd.complete(null);
+      }
+
+      assertThat(TestClient.castList(client.readReplies(2).getLast())).isNotEmpty();
+      assertThat(client.getInfo())
+          .containsEntry(
+              "audit_counted_reads", Integer.toString(findsStaleEstimate ? 0 : BLOCK_ITEM_COUNT));
+    }
+  }
+
+  /** Uses reflection, since a real estimate is stale only if it loses a race with a write. */
+  private static void injectStaleEstimate(ReplicaSupervisor supervisor) throws Exception {
+    Object parts = readField(supervisor.getInstance().replica(), "parts");
+    ErrorBudget budget = ((Estimator) readField(parts, "estimator")).getErrorBudget();
+    budget.settleEstimate(0.999, /* stale= */ true);
+  }
+
+  private static Object readField(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   private static long countAnswers(TestClient client) throws IOException {
