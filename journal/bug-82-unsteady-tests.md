@@ -82,3 +82,16 @@ The ordinary write must now overtake all eleven bulk writes, not only the last. 
 Under the same load it passed 55 of 55 runs. As a JVM's first test on one saturated core, 3 of 4 runs passed, and one was stopped after 40 s without a result. A real stall of 250 ms can still fail it.
 
 The storage module's `PurgeTest` once copied a running node's directory while that deleted a log segment; the copy now starts again.
+
+## Ten runs in a row on two cores, at b651feeb
+
+Builds and other tests shared these cores during most runs, including the three that failed.
+
+| Test | Runs that passed |
+| --- | --- |
+| The server's `OverloadTest` | **7 of 10** |
+| `NearCacheEndToEndTest`, `PurgeEndToEndTest` | 10 of 10 |
+| `HtmlReportTest` | 6 of 6; the first four runs skipped it for lack of a browser |
+
+**Open.** All three failures were in `untaggedWritesPastTheReplicasCapacityWaitInsteadOfFailing`, with the refusals that follow a stall: twice "the node was paused", and once "no replica is serving".
+Beside these runs, the server's `CommandsTest.oversizedArgumentsHarmNoOtherCommand` failed once: its forwarded `SET` of 1 MiB missed the default deadline.
