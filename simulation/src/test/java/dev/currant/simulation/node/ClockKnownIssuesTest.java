@@ -8,6 +8,7 @@ import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Entry;
 import dev.currant.simulation.scenario.Scenario;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,8 +200,42 @@ class ClockKnownIssuesTest {
     assertThat(write.exceptionNow()).hasMessageContaining("did not confirm the clock");
   }
 
+  /** Bug 440. No packet is lost and no clock stops, but no packet follows the stamp promptly. */
+  @Test
+  void pausesOfAVoterFailWritesOfAContendedKey() {
+    scenario.ackHold = AckHold.ALWAYS;
+    ScriptedShard shard = startShard();
+    AtomicInteger writeCount = new AtomicInteger();
+
+    assertContendedWriteFails(
+        shard,
+        () -> {
+          if (writeCount.incrementAndGet() % 100 == 0) {
+            shard.pauseReplicaThread(FAR_NODE, /* durationMillis= */ 100);
+          }
+        });
+  }
+
+  /** Bug 440. The packets that follow the stamp arrive after a higher version's acknowledgement. */
+  @Test
+  void delayedPacketsFailWriteOfAContendedKey() {
+    scenario.ackHold = AckHold.ALWAYS;
+    ScriptedShard shard = startShard();
+    shard.changeLinksFrom(FAR_NODE, link -> link.extraDelayNanos = 150 * MILLISECOND);
+    CompletableFuture<Long> write = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
+    shard.runFor(20);
+    shard.writeKey(0, VALUE);
+    shard.runUntil(write::isDone);
+
+    assertThat(write.exceptionNow()).hasMessageContaining("did not confirm the clock");
+  }
+
   private static void assertContendedWriteFails(ScriptedShard shard) {
-    assertThat(VersionOrderTest.runContendedWrites(shard))
+    assertContendedWriteFails(shard, () -> {});
+  }
+
+  private static void assertContendedWriteFails(ScriptedShard shard, Runnable beforeWrite) {
+    assertThat(VersionOrderTest.runContendedWrites(shard, beforeWrite))
         .anyMatch(
             write ->
                 write.isCompletedExceptionally()

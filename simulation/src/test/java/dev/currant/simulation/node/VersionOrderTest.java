@@ -369,7 +369,7 @@ class VersionOrderTest {
     return runContendedWrites(shard, () -> {});
   }
 
-  private static List<CompletableFuture<Long>> runContendedWrites(
+  static List<CompletableFuture<Long>> runContendedWrites(
       ScriptedShard shard, Runnable beforeWrite) {
     List<CompletableFuture<Long>> writes = new ArrayList<>();
     for (int index = 0; index < 1000; index++) {
