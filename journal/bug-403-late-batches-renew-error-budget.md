@@ -8,8 +8,11 @@
 
 **Fix.** A command that waited counts its answers only if the node has found no stale estimate since the command began.
 
+The model tester of the clients then let batches wait unparsed, under backpressure: 115 to 150 reads were stale. Such a command now compares with the count from before the backpressure.
+A first attempt took a short socket read for the end of the delayed input, and still gave 129. The client's send buffer presumably held more. It now ends a second after the last backlog, which gave 28 in one run.
+
 **What remains,** by reading: the count is that of the replica at the command's start, so a reopening of the replica during the wait hides later stale reads.
 
 **Test.** `DeferredAnswersTest` covers the rule, and `BatchErrorBudgetTest.waitingBatchRenewsErrorBudgetOnlyWithoutANewStaleEstimate` its use in a node, with an injected stale estimate. The tester's script, which depends on timing, had 28 stale reads in one run with the fix.
 
-**Cost.** By reasoning, a spent share returns later while many reads wait and estimates still fail.
+**Cost.** By reasoning, a spent share returns later while many reads wait and estimates still fail. After a stale estimate, a connection that has a backlog in every second renews nothing.

@@ -157,17 +157,8 @@ final class BatchErrorBudgetTest {
       ReplicaSupervisor supervisor = cluster.getNode("a0").getSupervisor();
       // A stale estimate from before the batch must not discard its answers.
       injectStaleEstimate(supervisor);
-      CompletableFuture<Void> stallStart = new CompletableFuture<>();
-      CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+      CompletableFuture<Void> stallEnd = stallReplica(supervisor);
       try {
-        supervisor
-            .getReplicaThread()
-            .execute(
-                () -> {
-                  stallStart.complete(null);
-                  stallEnd.join();
-                });
-        stallStart.join();
         // The reads wait for the write of their key, whether it succeeds or is refused.
         client.sendCommand("CSET", "small", "v", "LOCAL", "DEADLINE", "20000");
         client.sendText(
@@ -187,6 +178,57 @@ final class BatchErrorBudgetTest {
           .containsEntry(
               "audit_counted_reads", Integer.toString(findsStaleEstimate ? 0 : BLOCK_ITEM_COUNT));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unparsedBatchRenewsErrorBudgetOnlyWithoutANewStaleEstimate(
+      boolean findsStaleEstimate, @TempDir Path directory) throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 1, Map.of("hold_tokenless_reads", "false"));
+        TestClient client = cluster.startAllNodes().connectTo("a0");
+        TestClient observer = cluster.connectTo("a0")) {
+      ReplicaSupervisor supervisor = cluster.getNode("a0").getSupervisor();
+      String batch =
+          "CMGET %d%s DEADLINE 20000\r\n"
+              .formatted(SMALL_ITEM_COUNT, " small".repeat(SMALL_ITEM_COUNT));
+      String pipeline = "CSET small v LOCAL DEADLINE 20000\r\n" + batch + batch;
+      CompletableFuture<Void> stallEnd = stallReplica(supervisor);
+      try {
+        client.sendText(pipeline);
+        TestCluster.waitUntil(
+            "the first batch fills the pipeline window",
+            () ->
+                String.valueOf(observer.runCommand("CLIENT", "LIST"))
+                    .contains("qbuf=" + batch.length()));
+        if (findsStaleEstimate) {
+          injectStaleEstimate(supervisor);
+        }
+      } finally {
+        stallEnd.complete(null);
+      }
+
+      assertThat(TestClient.castList(client.readReplies(3).getLast())).isNotEmpty();
+      assertThat(client.getInfo())
+          .containsEntry(
+              "audit_counted_reads",
+              Integer.toString(findsStaleEstimate ? 0 : 2 * SMALL_ITEM_COUNT));
+    }
+  }
+
+  /** Blocks the replica thread until the returned future is completed. */
+  private static CompletableFuture<Void> stallReplica(ReplicaSupervisor supervisor) {
+    CompletableFuture<Void> stallStart = new CompletableFuture<>();
+    CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+    supervisor
+        .getReplicaThread()
+        .execute(
+            () -> {
+              stallStart.complete(null);
+              stallEnd.join();
+            });
+    stallStart.join();
+    return stallEnd;
   }
 
   /** Uses reflection, since a real estimate is stale only if it loses a race with a write. */

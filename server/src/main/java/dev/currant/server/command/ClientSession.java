@@ -30,6 +30,9 @@ final class ClientSession implements CommandHandler {
 
   boolean hasRequestedLease;
 
+  /** The node's count of stale estimates at the last input that no backpressure had delayed. */
+  long staleEstimateCount;
+
   final ClientRedirector.Quota redirectQuota = new ClientRedirector.Quota();
 
   private final CommandExecutor executor;

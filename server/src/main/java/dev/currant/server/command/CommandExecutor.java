@@ -94,6 +94,9 @@ public final class CommandExecutor {
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     draining = services.draining().getAsBoolean();
     dispatcher.beginPipeline();
+    if (!session.connection.hasDelayedInput(nowNanos)) {
+      session.staleEstimateCount = dispatcher.getStaleEstimateCount();
+    }
   }
 
   /** Identifies the commands, and prefetches the rows of the single-key reads together. */

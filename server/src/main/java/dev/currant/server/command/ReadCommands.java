@@ -73,10 +73,11 @@ final class ReadCommands {
             : dispatcher.getServingView();
     RequestOptions options = dispatcher.prepareOptions(settings);
     // One failed key discards the other answers of an MGET, and a forwarding node reads again if
-    // MAXVALUE omits the value.
+    // MAXVALUE omits the value. A delayed command may have been sent before the newest stale read.
     options.renewsErrorBudget =
         (format == ReadFormat.CMGET || endIndex - firstIndex == 1)
-            && settings.maxReplyValueBytes == RequestSettings.NO_MAX_VALUE;
+            && settings.maxReplyValueBytes == RequestSettings.NO_MAX_VALUE
+            && session.staleEstimateCount == dispatcher.getStaleEstimateCount();
     batchAnswers.discardAnswers();
     options.deferredAnswers = batchAnswers;
     int start = writer.getSize();

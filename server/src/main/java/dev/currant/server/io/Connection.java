@@ -26,6 +26,9 @@ public final class Connection {
   /** The default maximum of a send buffer on Linux. */
   private static final long CLIENT_SEND_BUFFER_BYTES = 4 << 20;
 
+  /** After a backlog, the socket can be empty while the client's send buffer is not. */
+  private static final long SEND_BUFFER_DRAIN_NANOS = Times.SECOND;
+
   private final Channel channel;
   private final IoThread thread;
   private final RespWriter writer;
@@ -180,6 +183,11 @@ public final class Connection {
     if (!paused) {
       stalledInput.markBacklogExecuted();
     }
+  }
+
+  /** Returns whether backpressure may have delayed the current input. */
+  public boolean hasDelayedInput(long nowNanos) {
+    return paused || nowNanos - lastBacklogNanos < SEND_BUFFER_DRAIN_NANOS;
   }
 
   /** Returns when a socket read last filled its buffer, or input was last paused or resumed. */

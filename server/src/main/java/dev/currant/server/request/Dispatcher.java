@@ -123,6 +123,12 @@ public final class Dispatcher {
     return serving ? view : null;
   }
 
+  /** Returns how many of the serving replica's estimates have failed the audit, or 0. */
+  public long getStaleEstimateCount() {
+    LocalReplicaView servingView = getServingView();
+    return servingView == null ? 0 : servingView.reader().getStaleEstimateCount();
+  }
+
   /**
    * Returns whether requests for {@code slot} belong to this shard. Its replica may still refuse.
    */
