@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Writes the files of the shards that are added to a cluster that {@link Deployment} configured.
@@ -102,11 +103,20 @@ public final class DeployedShardHosts implements ShardHosts {
         : nodeId;
   }
 
-  /** A repeated command names the hosts that it has added, some of which may have been replaced. */
+  /**
+   * A repeated command names the hosts that it has added, whose nodes may have been replaced or
+   * removed.
+   */
   private static void requireKnownHosts(Topology topology, String region, List<String> hosts) {
-    List<Topology.Node> nodes =
-        topology.listAllNodes().stream().filter(node -> node.region().equals(region)).toList();
     int lastAddedStep = topology.shards().getLast().addedStep();
+    List<Topology.Node> nodes =
+        Stream.concat(topology.nodes().stream(), topology.readReplicaEntries().stream())
+            .filter(node -> node.region().equals(region))
+            .filter(
+                node ->
+                    node.removedVersion() == 0
+                        || topology.shards().get(node.shard()).addedStep() == lastAddedStep)
+            .toList();
     long replacedCount =
         nodes.stream()
             .filter(

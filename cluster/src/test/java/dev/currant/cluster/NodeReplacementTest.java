@@ -134,6 +134,34 @@ final class NodeReplacementTest {
         .hasMessageContaining("192.0.2.4");
   }
 
+  @Test
+  void repeatedGrowthMayNameAHostWhoseReadReplicaWasRemoved() {
+    Path file = directory.resolve("topology.json");
+    Topology initial =
+        TopologyFile.readTopology(file)
+            .putNode(
+                Deployment.createNode(
+                    "east-0-r1",
+                    new Topology.Position(0, "east", 1),
+                    new Address("192.0.2.9", FIRST_PORT),
+                    2));
+    DeployedShardHosts hosts =
+        new DeployedShardHosts(
+            file, Map.of("east", List.of("192.0.2.1", "192.0.2.2"), "west", List.of("192.0.2.3")));
+    int shardCount = SHARD_COUNT + 1;
+    Topology grown =
+        initial
+            .applyStep(
+                new ReshardStep(1, 1, shardCount, hosts.planNodes(initial, shardCount), List.of()))
+            .removeReadReplica("east-4-r1");
+
+    assertThat(hosts.planNodes(grown, shardCount)).isEmpty();
+    DeployedShardHosts otherHosts =
+        new DeployedShardHosts(file, Map.of("east", List.of("192.0.2.1", "192.0.2.4")));
+    assertThatThrownBy(() -> otherHosts.planNodes(grown, shardCount))
+        .hasMessageContaining("192.0.2.4");
+  }
+
   private Topology.Node replaceNode(int shardIndex) throws IOException {
     String nodeId = "west-" + shardIndex;
     return new NodeReplacement(
