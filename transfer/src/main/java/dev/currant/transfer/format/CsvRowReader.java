@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -120,6 +121,11 @@ final class CsvRowReader implements RowReader {
 
   /** Returns whether the record is the header of another file that was appended to the first. */
   private boolean skipRepeatedHeader() {
+    if (isHeaderWithOtherSeparator()) {
+      throw createStopError(
+          "this may be a header with another separator than line " + header.lineNumber(),
+          "import each part separately, or remove this line");
+    }
     return switch (headerMatcher.matchRecord(record)) {
       case NONE -> false;
       case KEY_NAME -> {
@@ -149,6 +155,18 @@ final class CsvRowReader implements RowReader {
               "this may be a header with other columns than line " + header.lineNumber(),
               "import each part separately, or remove that line if it is a title. If this line is data, use JSON Lines");
     };
+  }
+
+  /** Matches only a record with too few cells, which cannot be a valid row. */
+  private boolean isHeaderWithOtherSeparator() {
+    if (record.cells.size() != 1 || requiredCellCount < 2) {
+      return false;
+    }
+    String[] names = record.getText(0).replace("\ufeff", "").replace("\"", "").split("[,;\t|]", -1);
+    return names.length > 1
+        && Arrays.stream(names)
+            .map(Cells::stripSpaces)
+            .anyMatch(header.names().get(keyIndex)::equalsIgnoreCase);
   }
 
   private boolean readRecord() {

@@ -509,6 +509,15 @@ class TextFormatTest {
   }
 
   @Test
+  void stopsAtAppendedHeaderWithAnotherSeparator() throws IOException {
+    assertThatThrownBy(
+            () -> readText(FileFormat.CSV, "id,price\na,1\nID;price\nb;2,5\n", ID_OPTIONS))
+        .hasMessageStartingWith("line 3: this may be a header with another separator");
+    assertThat(readText(FileFormat.CSV, "key,value\nkey;value,1\na;b\nc,2\n", DEFAULT_OPTIONS))
+        .containsExactly("key;value=1", "c=2");
+  }
+
+  @Test
   void refusesTextInAnUnnamedColumnAfterANamedOne() throws IOException {
     assertThat(
             readText(FileFormat.CSV, "key,value,,note\nj,hello, world,\nk,1,,x\n", DEFAULT_OPTIONS))
