@@ -7,7 +7,7 @@
 **Cause.** A checkpoint is named after the `cluster_id` and the file. Nothing compared it with the cluster's contents.
 
 **Fix.** Before it sends a row, a rerun reads the first confirmed key of each slot (`ConfirmedRowCheck`). It stops if one was never written.
-After a purge, a missing key may have been deleted by a client. The rerun then stops only if that shard's slot range has kept none of its sampled rows; either value of `--purged-keys` overrides this.
+After a purge, a missing key may have been deleted by a client. The rerun then stops only if that shard's slot range has kept none of its sampled rows; either value of `--purged-keys` overrides this [once it was reported](bug-450-purged-keys-option-hides-erased-shard.md).
 At first only `skip` did. The model tester of the fix met that stop with one deleted key under a hash tag, and `skip` then left out the unsent rows.
 Starting over by itself was rejected, since that overwrites live writes.
 
@@ -15,4 +15,4 @@ Starting over by itself was rejected, since that overwrites live writes.
 
 **Cost.** Up to 16,384 quorum reads per rerun.
 
-**Limits,** by reasoning. The check misses a shard whose sampled keys were all written again, and one that has purged, if it holds one sampled row again or `--purged-keys` is given. A forced recovery loses the newest rows, not the first ones.
+**Limits,** by reasoning. The check misses a shard whose sampled keys were all written again, and one that has purged, if it holds one sampled row again. A forced recovery loses the newest rows, not the first ones.

@@ -68,7 +68,7 @@ final class RestoreCommand implements Callable<Integer> {
       throw new IllegalStateException(
           "the cluster already holds keys; restore needs an empty one, and wrote nothing");
     }
-    try (InputStream input = display.openFile("restoring", file)) {
+    try (InputStream input = display.openFileAtStart("restoring", file)) {
       load.loadRows(client, WriteMode.REPLACE, checkpoint, new BackupReader(input), display);
     }
     long rowCount = Backups.compareCluster(client, file, display);

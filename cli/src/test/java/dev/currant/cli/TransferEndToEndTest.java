@@ -183,6 +183,33 @@ class TransferEndToEndTest {
   }
 
   @Test
+  void importAndRestoreReadUnlinkedFilesFromStandardInput() throws Exception {
+    Files.writeString(directory.resolve("rows.csv"), "key,value\nimported,2\n");
+    try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+      cluster.startCluster("--regions", "1").assertSuccess();
+      try (CurrantClient client = cluster.connectClient("a")) {
+        client.set("restored", "1", OPTIONS);
+        runTransfer(cluster, "a", "backup", directory.resolve("backup")).assertSuccess();
+        deleteRows(client);
+        String script =
+            """
+            set -e
+            { rm backup; "$@" restore /dev/stdin "$0" --checkpoint-dir=.; } <backup
+            { rm rows.csv; "$@" import - "$0" --checkpoint-dir=.; } <rows.csv
+            """;
+        List<String> command =
+            new ArrayList<>(List.of("bash", "-c", script, "--address=" + cluster.getAddress("a")));
+        command.addAll(createProcessBuilder(List.of()).command());
+
+        ExternalProgram.runProgram(
+            ExternalProgram.createBuilder(command.toArray()).directory(directory.toFile()));
+
+        assertThat(scanRows(client)).isEqualTo(Map.of("restored", "1", "imported", "2"));
+      }
+    }
+  }
+
+  @Test
   void restartedRestoreRefusesAClusterThatHoldsKeys() throws Exception {
     Path backup = directory.resolve("cluster.backup");
     try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {

@@ -28,7 +28,7 @@ public final class Backups {
    * @throws IllegalArgumentException if it is truncated or damaged
    */
   public static long checkFile(Path file, ProgressDisplay display) throws IOException {
-    try (InputStream input = display.openFile("checking", file)) {
+    try (InputStream input = display.openFileAtStart("checking", file)) {
       RowReader reader = new BackupReader(input);
       long rowCount = 0;
       while (reader.readRow() != null) {
@@ -56,7 +56,7 @@ public final class Backups {
    */
   public static long compareCluster(CurrantClient client, Path file, ProgressDisplay display)
       throws IOException, InterruptedException {
-    try (InputStream input = display.openFile("comparing", file)) {
+    try (InputStream input = display.openFileAtStart("comparing", file)) {
       Comparison comparison = new Comparison(new BackupReader(input), display);
       new ClusterReader(client).scanCluster(comparison::comparePage);
       return comparison.finishComparison();

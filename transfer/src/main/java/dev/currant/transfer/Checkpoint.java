@@ -10,10 +10,13 @@ import java.util.NavigableMap;
  * @param confirmedRowCount the rows before this index are committed
  * @param reservedRowCount no row from this index on has been sent
  * @param versionBounds by the first slot of each range, its clock before the segment's first send
+ * @param hasReportedMissingRows whether a rerun with {@link PurgedKeyPolicy#FAIL} has stopped
+ *     because a shard has purged or lost all of its sampled rows
  */
 record Checkpoint(
     String inputIdentity,
     long segmentStartIndex,
     long confirmedRowCount,
     long reservedRowCount,
-    NavigableMap<Integer, Long> versionBounds) {}
+    NavigableMap<Integer, Long> versionBounds,
+    boolean hasReportedMissingRows) {}

@@ -10,6 +10,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.DigestInputStream;
@@ -62,14 +63,16 @@ public final class CheckpointFile {
    */
   public CheckpointFile(Path directory, String clusterId, Path input, String interpretation)
       throws IOException {
-    UUID name = UUID.nameUUIDFromBytes((clusterId + "\n" + input.toRealPath()).getBytes(UTF_8));
+    String digest = computeDigest(input);
+    String inputName = resolveInputName(input, digest);
+    UUID name = UUID.nameUUIDFromBytes((clusterId + "\n" + inputName).getBytes(UTF_8));
     this.path = directory.resolve(name + ".json");
     this.discardedPath = directory.resolve(name + ".discarded");
-    this.identityPrefix = "%s, SHA-256 %s, ".formatted(input.toRealPath(), computeDigest(input));
+    this.identityPrefix = "%s, SHA-256 %s, ".formatted(inputName, digest);
     this.inputIdentity = identityPrefix + interpretation;
     this.legacyIdentityPrefix =
         "%s, %d bytes, modified %s, "
-            .formatted(input.toRealPath(), Files.size(input), Files.getLastModifiedTime(input));
+            .formatted(inputName, Files.size(input), Files.getLastModifiedTime(input));
   }
 
   /** Returns whether an interrupted run may have written rows of this very input. */
@@ -205,7 +208,7 @@ public final class CheckpointFile {
       String identity = fields.required("inputIdentity").asString();
       if (identity.startsWith(legacyIdentityPrefix)) {
         throw new IllegalStateException(
-            "the checkpoint %s is from an earlier release, and does not show which keys were written since. It confirms at least the first %s rows. Pass --restart, which starts at the first row, or load only the other rows from a new file; either overwrites later writes of the rows that it sends"
+            "the checkpoint %s is from an earlier release, and does not show which keys were written since. It confirms at least the first %s rows. Pass --restart, which starts at the first row, or load only the other rows from a new file; either overwrites later writes of the rows that it sends. restore accepts --restart only on an empty cluster, so create a new one for it"
                 .formatted(file, fields.path("confirmedRowCount")));
       }
       if (identity.equals(inputIdentity)) {
@@ -225,6 +228,15 @@ public final class CheckpointFile {
 
   private JsonNode readFields(Path file) {
     return Files.exists(file) ? mapper.readTree(file) : mapper.missingNode();
+  }
+
+  /** An unlinked file, such as a here-document, has no path, so {@code digest} names it. */
+  private static String resolveInputName(Path input, String digest) throws IOException {
+    try {
+      return input.toRealPath().toString();
+    } catch (NoSuchFileException exception) {
+      return "unlinked file " + digest;
+    }
   }
 
   /** Leaves standard input open and at its offset, which the row reader shares. */
@@ -258,9 +270,27 @@ public final class CheckpointFile {
       throws IOException {
     Checkpoint checkpoint =
         new Checkpoint(
-            inputIdentity, segmentStartIndex, confirmedRowCount, reservedRowCount, versionBounds);
+            inputIdentity,
+            segmentStartIndex,
+            confirmedRowCount,
+            reservedRowCount,
+            versionBounds,
+            /* hasReportedMissingRows= */ false);
     writeFile(path, mapper.writeValueAsBytes(checkpoint));
     Files.deleteIfExists(discardedPath);
+  }
+
+  /** Rewrites {@code checkpoint} with {@link Checkpoint#hasReportedMissingRows} set. */
+  void recordMissingRows(Checkpoint checkpoint) throws IOException {
+    Checkpoint updated =
+        new Checkpoint(
+            inputIdentity,
+            checkpoint.segmentStartIndex(),
+            checkpoint.confirmedRowCount(),
+            checkpoint.reservedRowCount(),
+            checkpoint.versionBounds(),
+            /* hasReportedMissingRows= */ true);
+    writeFile(path, mapper.writeValueAsBytes(updated));
   }
 
   private void writeFile(Path target, byte[] content) throws IOException {

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the cluster still has the rows that a checkpoint confirms. A shard that was erased
@@ -20,7 +21,6 @@ import java.util.TreeMap;
 final class ConfirmedRowCheck {
   private final ClusterReader reader;
   private final NavigableMap<Integer, Long> versionBounds;
-  private final PurgedKeyPolicy purgedKeyPolicy;
   private final List<Row> unreadRows = new ArrayList<>();
   private long unreadBytes;
   private final BitSet sampledSlots = new BitSet();
@@ -31,13 +31,9 @@ final class ConfirmedRowCheck {
   /** The sampled keys that are missing and have a purge bound. */
   private final NavigableMap<Integer, byte[]> purgedKeysBySlot = new TreeMap<>();
 
-  ConfirmedRowCheck(
-      ClusterReader reader,
-      NavigableMap<Integer, Long> versionBounds,
-      PurgedKeyPolicy purgedKeyPolicy) {
+  ConfirmedRowCheck(ClusterReader reader, NavigableMap<Integer, Long> versionBounds) {
     this.reader = reader;
     this.versionBounds = versionBounds;
-    this.purgedKeyPolicy = purgedKeyPolicy;
   }
 
   void addRow(Row row) throws IOException, InterruptedException {
@@ -52,23 +48,25 @@ final class ConfirmedRowCheck {
     }
   }
 
-  /** Throws {@link IllegalStateException} if a shard has, or may have, lost the added rows. */
-  void finishCheck() throws IOException, InterruptedException {
+  /**
+   * Returns a missing key of a shard that has either purged or lost all of its sampled rows, or
+   * null. Throws {@link IllegalStateException} if a shard has certainly lost a row.
+   */
+  byte @Nullable [] finishCheck() throws IOException, InterruptedException {
     readRows();
-    if (purgedKeysBySlot.isEmpty() || purgedKeyPolicy != PurgedKeyPolicy.FAIL) {
-      return;
+    if (purgedKeysBySlot.isEmpty()) {
+      return null;
     }
     // A purged key may have been deleted by a client, if its shard has kept another row.
     int endSlot = Slots.SLOT_COUNT;
     for (int firstSlot : reader.fetchVersionBounds().descendingKeySet()) {
       var purged = purgedKeysBySlot.subMap(firstSlot, true, endSlot, false).firstEntry();
       if (purged != null && intactSlots.get(firstSlot, endSlot).isEmpty()) {
-        throw new IllegalStateException(
-            "the checkpoint confirms the key %s, but its shard holds neither it nor any other sampled row of the interrupted run. If the shard was erased, pass --restart, which starts at the first row and overwrites later writes. If clients deleted these keys, pass --purged-keys=write or skip, which applies only to the unconfirmed rows"
-                .formatted(Cells.quoteBytes(purged.getValue())));
+        return purged.getValue();
       }
       endSlot = firstSlot;
     }
+    return null;
   }
 
   private void readRows() throws IOException, InterruptedException {

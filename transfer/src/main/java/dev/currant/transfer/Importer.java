@@ -3,6 +3,7 @@ package dev.currant.transfer;
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantClient;
 import dev.currant.protocol.KeyHash;
+import dev.currant.transfer.format.Cells;
 import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
@@ -143,13 +144,37 @@ public final class Importer {
       } else if (check != null) {
         check.addRow(row);
         if (rowCount + 1 == checkpoint.confirmedRowCount()) {
-          check.finishCheck();
+          requireConfirmedRows(check, checkpoint);
         }
       }
       rowCount++;
       row = reader.readRow();
     }
     return row;
+  }
+
+  /**
+   * No read tells an erased shard from one that has purged deletes of all sampled keys, so the
+   * operator decides. A {@link PurgedKeyPolicy} is that decision only after a run without one has
+   * reported the missing rows, since the interrupted command may already have had the option.
+   */
+  private void requireConfirmedRows(ConfirmedRowCheck check, Checkpoint checkpoint)
+      throws IOException, InterruptedException {
+    byte[] missingKey = check.finishCheck();
+    boolean hasPolicy = sender.getPurgedKeyPolicy() != PurgedKeyPolicy.FAIL;
+    if (missingKey == null || (hasPolicy && checkpoint.hasReportedMissingRows())) {
+      return;
+    }
+    if (!hasPolicy && checkpointFile != null) {
+      checkpointFile.recordMissingRows(checkpoint);
+    }
+    throw new IllegalStateException(
+        "the checkpoint confirms the key %s, but its shard holds neither it nor any other sampled row of the interrupted run. If the shard was erased, pass --restart, which starts at the first row and overwrites later writes. If clients deleted these keys, %s"
+            .formatted(
+                Cells.quoteBytes(missingKey),
+                hasPolicy
+                    ? "confirm that: run the command once without --purged-keys, which stops here too, and then with it"
+                    : "pass --purged-keys=write or skip, which applies only to the unconfirmed rows"));
   }
 
   private void sendRow(Row row) throws IOException, InterruptedException {

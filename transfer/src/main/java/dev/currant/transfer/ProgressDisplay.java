@@ -49,14 +49,16 @@ public final class ProgressDisplay implements InputListener {
     this.terminal = terminal;
   }
 
-  /** Opens a file or pipe whose bar follows the bytes read, and ends when the stream is closed. */
+  /**
+   * Opens a file or pipe whose bar follows the bytes read, and ends when the stream is closed.
+   * Standard input itself stays open.
+   */
   public InputStream openFile(String taskName, Path file) throws IOException {
+    boolean isInherited = isStandardInput(file);
     InputStream input;
     try {
       input =
-          isStandardInput(file)
-              ? new FileInputStream(FileDescriptor.in)
-              : new FileInputStream(file.toFile());
+          isInherited ? new FileInputStream(FileDescriptor.in) : new FileInputStream(file.toFile());
     } catch (FileNotFoundException exception) {
       throw new IllegalArgumentException(exception.getMessage(), exception);
     }
@@ -67,10 +69,20 @@ public final class ProgressDisplay implements InputListener {
       @Override
       public void close() throws IOException {
         try (bar) {
-          in.close();
+          if (!isInherited) {
+            in.close();
+          }
         }
       }
     };
+  }
+
+  /** As {@link #openFile} for a regular file, but also reads standard input from offset 0. */
+  public InputStream openFileAtStart(String taskName, Path file) throws IOException {
+    if (isStandardInput(file)) {
+      new FileInputStream(FileDescriptor.in).getChannel().position(0);
+    }
+    return openFile(taskName, file);
   }
 
   /** Returns the offset at which {@link #openFile} starts to read the regular file {@code file}. */

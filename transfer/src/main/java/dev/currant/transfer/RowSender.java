@@ -76,9 +76,7 @@ final class RowSender {
    */
   @Nullable ConfirmedRowCheck resumeSegment(NavigableMap<Integer, Long> segmentBounds) {
     versionBounds = segmentBounds;
-    return mode == WriteMode.DELETE
-        ? null
-        : new ConfirmedRowCheck(reader, segmentBounds, purgedKeyPolicy);
+    return mode == WriteMode.DELETE ? null : new ConfirmedRowCheck(reader, segmentBounds);
   }
 
   /** Sends a row for the first time. */
@@ -129,6 +127,10 @@ final class RowSender {
   /** Returns the number of rows from the first unconfirmed one to the last one sent. */
   long getUnconfirmedRowCount() {
     return attemptCount - writer.getFirstUnfinishedRowIndex();
+  }
+
+  PurgedKeyPolicy getPurgedKeyPolicy() {
+    return purgedKeyPolicy;
   }
 
   long getSupersededRowCount() {

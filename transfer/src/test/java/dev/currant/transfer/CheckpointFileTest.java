@@ -53,7 +53,8 @@ class CheckpointFileTest {
          "confirmedRowCount":1,"reservedRowCount":2,"versionBound":7}
         """
             .formatted(input, interpretation));
-    assertThatThrownBy(checkpoint::isResumable).hasMessageContaining("from an earlier release");
+    assertThatThrownBy(checkpoint::isResumable)
+        .hasMessageContainingAll("from an earlier release", "only on an empty cluster");
     checkpoint.ignoreCheckpoint();
     assertThat(checkpoint.isResumable()).isFalse();
   }

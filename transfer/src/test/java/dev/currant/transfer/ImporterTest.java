@@ -146,16 +146,34 @@ class ImporterTest {
   @CsvSource({"FAIL,false", "SKIP,true", "WRITE,true"})
   void rerunKeepsPurgedDeletesOfConfirmedRows(PurgedKeyPolicy policy, boolean deletesAllRows)
       throws Exception {
-    purgedKeyPolicy = policy;
     confirmRows("a1", "b1");
     node.purgeKey("a");
     if (deletesAllRows) {
       node.purgeKey("b");
+      assertThatThrownBy(() -> importRows("a1", "b1", "c1"))
+          .hasMessageContaining("pass --purged-keys");
     }
+    purgedKeyPolicy = policy;
 
     importRows("a1", "b1", "c1");
 
     assertThat(Stream.of("a", "c").map(node::getValue)).containsExactly(null, "c1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WRITE", "SKIP"})
+  void repeatedCommandWithPurgedKeyPolicyStopsOnAnErasedShard(PurgedKeyPolicy policy)
+      throws Exception {
+    purgedKeyPolicy = policy;
+    confirmRows("a1");
+    node.eraseKey("a");
+    node.purgeKey("other");
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThatThrownBy(() -> importRows("a1", "b1"))
+          .hasMessageContainingAll("the key 'a'", "--restart", "without --purged-keys");
+    }
+    assertThat(node.getValue("b")).isNull();
   }
 
   @Test
