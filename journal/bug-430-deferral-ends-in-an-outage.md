@@ -11,3 +11,4 @@
 **Test.** `PurgeFaultTest.readerClockIsARetentionOldAfterARestartAndALongCut`.
 
 **Cost** (reasoned). Tombstones stay for up to one more retention after such an outage.
+It widens [bug 342](bug-342-restarts-stop-purges.md): the model tester of the fix restarted the two other voters within every retention, and saw no purge in four cycles, against two before. The fix stays, since late purges only cost space.

@@ -11,7 +11,7 @@ Leaving out the rows with versions below the cursor would be wrong: an entry can
 
 **Failed attempt.** The first version also relayed the peer's page for a `LOCAL` request, which `ChangesEndToEndTest` caught. Such a request is still refused while a peer has the log.
 
-**Second cause.** The first purge after the last rebuild [still expired the cursor](bug-121-rebuilt-feed-late-delete.md), since its reader clock was the time of the first rebuild. The proposer now abandons a round whose reader clock is younger than the retention, less a 32nd of it or 1 s: voters record commit times no more exactly. It does so for at most one retention, so that repeated restarts cannot stop all purges.
+**Second cause.** The first purge after the last rebuild [still expired the cursor](bug-121-rebuilt-feed-late-delete.md), since its reader clock was the time of the first rebuild. The proposer now abandons a round whose reader clock is younger than the retention, less a 32nd of it or 1 s: voters record commit times no more exactly. It does so for at most one retention [in which no voter is absent](bug-430-deferral-ends-in-an-outage.md).
 
 **Test.** `RebuiltLogChangesTest`; `PurgeFaultTest.readerClockIsARetentionOldAfterEveryVoterWasRebuilt`.
 

@@ -65,7 +65,10 @@ public final class PurgeGossip {
    */
   public boolean receiveHeader(Peer peer, PacketHeader header) {
     PurgeState peerState = lossAgreement.reviewProposal(peer, header.purgeState);
-    if (peer.isReadReplica() && compareEpoch(peerState) < 0) {
+    // A read replica that has missed a loss may know purges of rows that the shard no longer has.
+    if (peer.isReadReplica()
+        && (compareEpoch(peerState) < 0
+            || purgeBound.getState().loss().isUnknownTo(peerState.loss()))) {
       return true;
     }
     if (local.config.isReadReplica() && tryDiscardAfterLoss(peerState)) {

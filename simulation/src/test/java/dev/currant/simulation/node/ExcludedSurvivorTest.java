@@ -212,6 +212,26 @@ class ExcludedSurvivorTest {
     assertThat(shard.getNode(readReplicaIndex).getDiscardCount()).isEqualTo(discardCount);
   }
 
+  /** The read replica discards its disk only once a voter has heard its incarnation. */
+  @Test
+  void emptiedShardAdoptsNoPurgeBoundFromAReadReplica() {
+    startShard(3);
+    scenario.purgePolicy = new PurgePolicy(true, SECOND);
+    IntStream.range(0, 3).forEach(index -> shard.killNode(index, 0));
+    shard.runUntilServing();
+    long version = shard.writeKey(LOST_KEY, null);
+    shard.runUntil(() -> shard.getReplica(readReplicaIndex).getPurgeBound() >= version);
+    disconnectNode(readReplicaIndex);
+    eraseVoters(3);
+    shard.runUntil(() -> shard.getNode(0).isServing());
+
+    reconnectNode(readReplicaIndex);
+    shard.runFor(2000);
+
+    assertWriteReachesAllMembers();
+    assertThat(shard.getReplica(0).getPurgeBound()).isZero();
+  }
+
   /** The purge bound that the read replica knows is above the versions of the emptied shard. */
   @Test
   void rebuiltReadReplicaDropsAPurgeBoundFromLeadingClocks() {
