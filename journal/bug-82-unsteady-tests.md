@@ -78,7 +78,7 @@ On one core beside two busy loops, that form failed 5 of 46 runs. The test was w
 | No reply to `ECHO` | Slow replies to the first nine writes shrink the `PipelineWindow` below one value of 200 KB. `CLIENT LIST` showed the last commands unexecuted behind the tenth, which waited for the paused replica. | The values have 1,000 bytes, and all commands are sent during the pause. |
 | Refused or forwarded writes, in a JVM's first test | AssertJ was loaded during the pause, which so exceeded 250 ms. | The assertion follows the pause. |
 
-The ordinary write must now overtake all eleven bulk writes, not only the last. The writes no longer wait for the bulk rate. The test fails if the server ignores `BULK`, or lets a write overtake its own key.
+The ordinary write must now overtake all eleven bulk writes, not only the last. The writes no longer wait for the bulk rate; `BulkAdmissionOrderTest` checks the order of those that do, on virtual time. The test fails if the server ignores `BULK`, or lets a write overtake its own key.
 Under the same load it passed 55 of 55 runs. As a JVM's first test on one saturated core, 3 of 4 runs passed, and one was stopped after 40 s without a result. A real stall of 250 ms can still fail it.
 
 The storage module's `PurgeTest` once copied a running node's directory while that deleted a log segment; the copy now starts again.

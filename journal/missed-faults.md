@@ -70,6 +70,19 @@ About 90,000 seeds at 8cec5510 had four failures. Each fix moves the seeds, so t
 | 46081174 | A voter was frozen while a slot left and returned. It stamped a write under its first map, and discarded it on learning of the release, while a peer counted its vote. A version was read with one copy on disk. | Fixed: a vote counts only after its stream has carried the slot's opening. Refusing to stamp while a peer reports a later move was rejected, since a status can be 500 ms old. |
 | 46014748 | 19 of 1,091 requests failed, at a read replica that kept serving while it and its region's voter imported snapshots, with a retention of 6 ms. | **Open.** No answer was wrong. |
 
+## Planted bugs that a later fix masked
+Three planted bugs survived their tests after 40879df4, which deducts a possibly hidden slew from every promise ([bug 31](bug-31-unseen-slew.md)). Without that deduction, each old test catches its bug again.
+The deduction covers only a fraction of a stop, so it makes none of the three guards redundant. The old tests remain, and each planted bug names a new one.
+
+| planted bug | why it survived | new test |
+| --- | --- | --- |
+| `any-round-trip-confirms-the-clock` | The deduction includes the fall of the peer's report, whose other charge the planted bug removed. | `HiddenClockStopTest` stops the clock for 20 ms with a hold margin of 12 ms, and reads before the report falls. The planted bug now changes only the confirmation. |
+| `one-peer-confirms-the-clock-for-all` | A thirteenth of the echo's age exceeds the default hold margin, so the delayed watermarks had expired. | `HiddenClockStopTest` uses margins of 50 and 70 ms. |
+| `repeated-vote-gets-a-later-firm-time` | Voter 2 had not heard the read replica for 250 ms, so its watermarks had expired, and the read waited whatever the entry's gate was. | `LostStreamReadTest` cuts that link only once the entry is pending, and requires local reads of another key. |
+
+The slow links of `HiddenClockStopTest` are symmetric. With a stop of 30 or 40 ms, an equal one-way delay and a margin of 8 ms, the unchanged code gave stale reads if the delay lasted 1 s, and none if it lasted 150 ms.
+That is outside the timing assumption: the stop also skews the wall clock, so neither half holds when the offset is measured again.
+
 ## The promise check
 `cluster link` starts a JVM, and the burst that followed it was read 104 ms or more past the horizon. The phase therefore calls the link emulator directly. With 100,000 calm reads the estimated
 risk was 0.008, above the limit of 0.005; with 200,000 it was 0.0015. At 72d2396 the phase then gave **1,412 stale reads in a window that allows 1,000**, in its one run.

@@ -8,6 +8,7 @@ import dev.currant.core.spi.PeerTransport;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** Reads at a read replica that has lost streams. */
@@ -82,6 +83,38 @@ class LostStreamReadTest {
     }
   }
 
+  /**
+   * As above, but voter 2 hears the read replica until the new stream opens, so its watermarks do
+   * not expire first. The read of another key shows that only the pending entry blocks the read.
+   */
+  @Test
+  void repeatedVoteBlocksReadsWhileTheWatermarksAreValid() {
+    shard.getLink(1, READ_REPLICA).cutCount++;
+    shard.runFor(1000);
+    shard.getLink(0, 1).cutCount++;
+    shard.getLink(0, 2).cutCount++;
+    shard.getLink(0, READ_REPLICA).unlistedCount++;
+    shard.getProcess(0).updateReadReplicas();
+    var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
+    shard.runFor(250);
+    shard.getLink(0, READ_REPLICA).unlistedCount--;
+    shard.getProcess(0).updateReadReplicas();
+    waitUntilEntryIsPending();
+    // A relay of the entry would complete it.
+    shard.getLink(READ_REPLICA, 1).cutCount++;
+    shard.getLink(READ_REPLICA, 2).cutCount++;
+
+    int localReadCount = 0;
+    for (int count = 0; count < 150; count++) {
+      assertThat(shard.startRead(READ_REPLICA, 0, Runnable::run)).isNotDone();
+      if (shard.startRead(READ_REPLICA, 1, Runnable::run).state() == Future.State.SUCCESS) {
+        localReadCount++;
+      }
+      shard.runFor(1);
+    }
+    assertThat(localReadCount).as("local reads of the other key").isPositive();
+  }
+
   @Test
   void entryThatOnlyADeadVoterAndTheReadReplicaKnowIsCompleted() {
     shard.getLink(0, 1).cutCount++;
@@ -119,9 +152,13 @@ class LostStreamReadTest {
   private void loseStreamsAfterOneVote() {
     shard.pauseCatchUp(READ_REPLICA, 10_000);
     var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
+    waitUntilEntryIsPending();
+    shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
+  }
+
+  private void waitUntilEntryIsPending() {
     shard.runUntil(
         () -> "1".equals(shard.getReplica(READ_REPLICA).describeStatus().get("pending_entries")));
-    shard.changeLinksTo(READ_REPLICA, link -> link.cutCount++);
   }
 
   private CompletableFuture<ReadResult> startReadAfterHealing() {
