@@ -8,6 +8,6 @@
 
 **Fix.** They ignore the purge state of a read replica that lacks their loss record.
 
-**Test.** `ExcludedSurvivorTest.emptiedShardAdoptsNoPurgeBoundFromAReadReplica`. Two versions that cut the links to the read replica passed without the fix: voters drop its packets until it has heard their incarnations.
+**Test.** `ExcludedSurvivorTest.emptiedShardAdoptsNoPurgeBoundFromAReadReplica`. Three earlier versions passed without the fix. The read replica must hear the voters before they hear it, as after a pause; otherwise it discards its disk before any of its packets counts.
 
 **Cost** (reasoned). One comparison per packet of a read replica.

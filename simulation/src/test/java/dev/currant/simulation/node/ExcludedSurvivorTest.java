@@ -215,18 +215,14 @@ class ExcludedSurvivorTest {
   /** The read replica discards its disk only once a voter has heard its incarnation. */
   @Test
   void emptiedShardAdoptsNoPurgeBoundFromAReadReplica() {
-    startShard(3);
-    scenario.purgePolicy = new PurgePolicy(true, SECOND);
-    IntStream.range(0, 3).forEach(index -> shard.killNode(index, 0));
-    shard.runUntilServing();
-    long version = shard.writeKey(LOST_KEY, null);
-    shard.runUntil(() -> shard.getReplica(readReplicaIndex).getPurgeBound() >= version);
+    startPurgedShard();
     disconnectNode(readReplicaIndex);
     eraseVoters(3);
     shard.runUntil(() -> shard.getNode(0).isServing());
 
-    reconnectNode(readReplicaIndex);
+    shard.changeLinksTo(readReplicaIndex, link -> link.cutCount--);
     shard.runFor(2000);
+    shard.changeLinksFrom(readReplicaIndex, link -> link.cutCount--);
 
     assertWriteReachesAllMembers();
     assertThat(shard.getReplica(0).getPurgeBound()).isZero();
@@ -313,6 +309,15 @@ class ExcludedSurvivorTest {
     shard.runUntil(() -> shard.getNode(0).isServing());
     reconnectNode(readReplicaIndex);
     return shard.listHoldersAfterRecovery(LOST_KEY);
+  }
+
+  private void startPurgedShard() {
+    startShard(3);
+    scenario.purgePolicy = new PurgePolicy(true, SECOND);
+    IntStream.range(0, 3).forEach(index -> shard.killNode(index, 0));
+    shard.runUntilServing();
+    long version = shard.writeKey(LOST_KEY, null);
+    shard.runUntil(() -> shard.getReplica(readReplicaIndex).getPurgeBound() >= version);
   }
 
   private void eraseVoters(int erasedCount) {
