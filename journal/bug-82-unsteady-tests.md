@@ -95,3 +95,8 @@ Builds and other tests shared these cores during most runs, including the three 
 
 **Open.** All three failures were in `untaggedWritesPastTheReplicasCapacityWaitInsteadOfFailing`, with the refusals that follow a stall: twice "the node was paused", and once "no replica is serving".
 Beside these runs, the server's `CommandsTest.oversizedArgumentsHarmNoOtherCommand` failed once: its forwarded `SET` of 1 MiB missed the default deadline.
+
+## The client's tests
+
+`ManyShardsTest` failed once in CI on busy cores: its count of client threads rose by one instead of two. By reading, an earlier test's [expiry thread](bug-390-close-reports-unknown-early.md) ended meanwhile, so it now counts only new threads.
+`CommandsTest.closeFailsOutstandingCallsAndEndsThreads` raced with the end of that thread too. It now requires the other threads to have ended when `close()` returns, and waits for that one.

@@ -203,11 +203,13 @@ class CommandsTest {
       node.takeCommand();
       node.takeCommand();
       client.close();
+      // An expiry thread ends only after it has completed the sent writes.
+      assertThat(FakeCluster.listClientThreads())
+          .allMatch(thread -> thread.getName().equals("currant-client-expiry"));
       assertThat(awaitErrorCode(read)).isEqualTo(ErrorCode.UNAVAILABLE);
       assertThat(awaitErrorCode(write)).isEqualTo(ErrorCode.UNKNOWN);
       assertThat(awaitErrorCode(client.setAsync("key", "value"))).isEqualTo(ErrorCode.UNAVAILABLE);
-      assertThat(Thread.getAllStackTraces().keySet())
-          .noneMatch(thread -> thread.getName().startsWith("currant-client"));
+      FakeCluster.waitUntil(() -> FakeCluster.listClientThreads().isEmpty());
     }
   }
 

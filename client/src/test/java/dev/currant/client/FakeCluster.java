@@ -42,6 +42,12 @@ public final class FakeCluster implements AutoCloseable {
     }
   }
 
+  static List<Thread> listClientThreads() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("currant-client"))
+        .toList();
+  }
+
   public static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
     while (!condition.getAsBoolean()) {

@@ -37,12 +37,14 @@ class ManyShardsTest {
 
   @Test
   void connectionsThreadsAndTheTokenAreBounded() throws InterruptedException {
-    long earlierThreadCount = countClientThreads();
+    List<Thread> earlierThreads = FakeCluster.listClientThreads();
     CurrantClient client = cluster.connectClient();
     String emptyToken = client.exportToken();
     readAllShards(client);
 
-    assertThat(countClientThreads() - earlierThreadCount).isEqualTo(2);
+    assertThat(FakeCluster.listClientThreads())
+        .filteredOn(thread -> !earlierThreads.contains(thread))
+        .hasSize(2);
     assertThat(cluster.getNode(1).getAcceptedCount()).isEqualTo(SHARD_COUNT);
     assertThat(client.exportToken())
         .isNotEqualTo(emptyToken)
@@ -103,11 +105,5 @@ class ManyShardsTest {
     for (int index = 0; index < KEY_COUNT; index++) {
       assertThat(reads.get(index).join().getValueAsString()).isEqualTo("key:" + index);
     }
-  }
-
-  private static long countClientThreads() {
-    return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().startsWith("currant-client"))
-        .count();
   }
 }
