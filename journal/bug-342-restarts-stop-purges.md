@@ -4,7 +4,7 @@
 
 **How it showed.** With a retention of 8 s, a shard whose voters all restarted after each 3 s of service made no purge in 12 restarts.
 
-**Cause.** The deferral of [bug 61](bug-61-cursor-after-rebuilds.md) ends after one retention, but each restart of the proposer resets that timer.
+**Cause.** The deferral of [bug 61](bug-61-cursor-after-rebuilds.md) ends after one retention, but each restart of the proposer resets that timer. So does [a voter's absence](bug-430-deferral-ends-in-an-outage.md).
 
 A shard's first purge also needs the first region's voter to serve for one retention, since it knows only of backfills since its start (bug 110).
 
