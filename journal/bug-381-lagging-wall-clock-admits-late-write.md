@@ -9,9 +9,9 @@
 **Fix.** The node adds the lag that a majority of its shard's voters prove (`WallClockLead`).
 The model tester of that fix let two wall clocks lead by an hour. The correct node then took every age for a clock offset, and accepted a late write, 3 of 3 times. Beyond 20 minutes it now adds no lag; the script's case `leading` shows that.
 
-The next model tester killed a voter, which left no majority. With c0's clock 30 s behind or an hour ahead, 9 of 9 late writes won. A lag, or a lead of over 20 minutes, now counts unless a majority rules it out.
+The next model tester killed a voter, which left no majority. With c0's clock 30 s behind or an hour ahead, 9 of 9 late writes won. A lag, or a lead of over 10 minutes, now counts unless a majority rules it out. With 20 minutes, a further tester got a write of 3 s through at a lead of 1,199 s.
 
-**What remains,** by reading. Nothing is corrected while the node is not serving, or hears no voter.
+**What remains,** by reading. Nothing is corrected while the node is not serving, or hears no voter. Without a majority, a wrong clock can still hide a delay of over 10 minutes.
 
 **Test.** `VersionClockTest.onlyAWallClockThatAMajorityContradictsHasALag` and `…BesideADeadVoter`, and the cases `local` and `dead_voter_*` of `reproductions/late_write_beside_lagging_wall_clock.py`.
 

@@ -39,10 +39,10 @@ public final class WallClockLead {
                 + 1
                 - peers.countPeers(peer -> !peer.isReachable(nowNanos)));
     ToLongFunction<Peer> leadFunction = peer -> computeLeadNanos(peer, nowNanos);
-    // A lag hides a late write's age, and so does a lead that is taken for the client's offset.
+    // A lag hides a late write's age, and so does a lead if their sum passes for a clock offset.
     long possibleLeadNanos = findRankedNanos(leadFunction, dissenterCount);
     local.clock.setWallLeadNanos(
-        possibleLeadNanos > ClientClockTracker.MAX_NETWORK_DELAY_NANOS
+        possibleLeadNanos > ClientClockTracker.MAX_NETWORK_DELAY_NANOS / 2
             ? possibleLeadNanos
             : findRankedNanos(leadFunction, majorityCount));
     local.clock.setWallLagNanos(

@@ -78,6 +78,13 @@ class VersionClockTest {
         .isBetween(3600 * SECOND - 100 * MILLISECOND, 3600 * SECOND);
   }
 
+  @Test
+  void leadThatWouldHideOnlyALateWritesAgeCountsBesideADeadVoter() {
+    ScriptedShard shard = startShardWithDeadVoter(1199 * SECOND);
+
+    assertThat(getWallLeadNanos(shard, FAR_NODE)).isGreaterThan(1198 * SECOND);
+  }
+
   private ScriptedShard startShardWithDeadVoter(long farSkewNanos) {
     scenario.wallSkewNanos[1] = 5 * SECOND;
     scenario.wallSkewNanos[FAR_NODE] = farSkewNanos;
