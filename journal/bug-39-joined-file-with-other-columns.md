@@ -27,6 +27,7 @@ Names alone cannot separate these, so the rows so far now count too. A *numeric 
 
 The model tester of the operator's tools joined `sku;p` and `b;2,5` to a comma-separated file. The header was only a bad row, so the key `b;2` was stored before exit code 2.
 A single cell that names the key column between other separators now ends the import, if the header has two columns or more. Such a line was never a valid row (`stopsAtAppendedHeaderWithAnotherSeparator`).
+The next model tester joined `sku;price, net`, which is also a valid row, and is still imported as one.
 
 **What remains.** `item,stock` after `id,price` has the form of the row `gift,free`, and is read as data. `id,Indonesian` under `id,language` has the form of a header, and is refused.
 Each file has both readings, so no rule is right for both. `TextFormatTest.expectedFailureMisjudgesAmbiguousLines` shows them.

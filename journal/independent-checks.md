@@ -99,11 +99,30 @@ The load average was 50 to 150, so none judged latency or 99% availability.
 By review, `BulkWriterTest.reportsRowsAfterTheClientIsClosed` no longer checks the order of reports. `QueuedWriteTest`'s half-close case needs 10 clean pipelines of 200, and fails on a refusal without a measured pause.
 The promise check no longer compares a plain nil with purge bounds (86). Bug 31's fix replaced two lower limits that depended on the seed; the reviewer raised one to its former two thirds of the seeds.
 
-These testers' leads are untried:
+One of their leads became bug 410. A node with only its outgoing links cut does report that it is not ready. It is untried whether a killed forwarder's FIN can wait behind unread data (402).
 
-- `SourceCopy.restartCopy` keeps `finalAttempt`, so on a nearly full disk a lagging donor's snapshot may be marked final.
-- A node with only its outgoing links cut fails its requests, but may report `READY`.
-- A killed forwarder's FIN may wait behind unread data (402). Two connections were lost after a recovery, for no known reason.
+## Testers of b651feeb, and of the fixes that followed
+
+The load average was 70 to 105, and in three samples the host took 26 to 42% of the CPU time. None judged latency or 99% availability.
+
+| Area | Found | Tried without a find | Not run |
+| --- | --- | --- | --- |
+| Recorded histories | 430; a remainder of 381 | Ten runs with 3.4 million reads and 532,000 writes: five regions, power loss, clock faults, slow and full disks. 31's fix gave 0 stale reads of 5,187, and 9bc03b84 6 of 4,563. | Other write quorums; many estimates |
+| Clients | Two faults in 390's fix; a remainder of 403 | Six loads with 980,000 reads; own certificates; 45 half-closed pipelines | 391, 393; Jedis, Lettuce |
+| Operator's tools | 432, 450 to 453; more of 39 | Upgrades from both releases with their directories, backups, tokens and clients, and 9bc03b84's cursors; the runbook | Disk and clock faults; systemd |
+| 194, 261, 410, 411, 430 | 431; 430's fix widens 342 | Four kinds of loss, each with three read replicas; directories of 9bc03b84 | 410's trigger; partitions; clocks set back |
+| 17, 39, 381, 390, 403, 431, 450 to 452 | Remainders of 39 and 381 | Two recorded runs with 290,000 reads; twelve commands of 9bc03b84's docs. For 390, 403, 431 and 451, only the finders' scripts. | 381's last change, after which only its script ran |
+
+In the recorded runs, six abandoned writes replaced later ones (6). In the last two, 17 requests failed after recovery; those examined were client timeouts.
+By review, the server's replaced `CommandsTest` case and `ImporterTest.rerunKeepsPurgedDeletesOfConfirmedRows` are as strict about data. The client's two thread checks (82) had no review.
+
+Untried leads:
+
+- A read replica that loses its log but keeps its rows may count as empty, and skip its rebuild.
+- A stale `conflictStartNanos` may let an isolated voter rebuild a read replica.
+- 450's recorded stop lasts until the next checkpoint, so an erasure in between passes with the option.
+- If `BulkWriter`'s listener throws inside `writeRow`, that row is neither written nor reported.
+- `measureSilenceMillis` allows no round trip, so a FIN behind a full congestion window may get writes refused.
 
 ## Runs by the developers on the merged code
 

@@ -498,6 +498,8 @@ class TextFormatTest {
     assertThatThrownBy(
             () -> readsDataThatResemblesAHeader("id,language\nhu,Hungarian\nid,Indonesian\n"))
         .hasMessageStartingWith("line 3: this may be a header");
+    assertThat(readText(FileFormat.CSV, "id,price\na,5\nid;price, net\nb;1,5\n", ID_OPTIONS))
+        .contains("b;1={\"price\":\"5\"}");
   }
 
   /** Known issue: see journal/bug-38-truncated-export-is-imported.md. */
