@@ -137,6 +137,10 @@ Untried leads:
 | e6ff3534, 1ca50436 | 60,000 seeds | Ten fail (185) |
 | Several, up to e6ff3534 | The simulation's 156 planted bugs, and the promise check's four | All caught; nine needed new or changed tests. Most of the 156 ran through a faster driver with the same substitutions. |
 | 5bdef744 | `./currant demo` | Every promise kept |
+| b651feeb | Eight scenarios of the promise check | [One passed](promise-check.md#the-check-at-b651feeb) |
+| 733696b8 | The simulation's 157 planted bugs | 154 caught. The others needed [new tests](missed-faults.md). |
+| 8a36324f | The 79 scripts | The same 74 pass |
+| c150fbf0, 55574d16 | 5,000 seeds each | One gives stale reads (433) |
 
 Not run: 100,000 seeds, the whole promise check, most scripts' variants, and all tests on 2 cores.
 

@@ -575,3 +575,21 @@ Not run: `five`, `off`, `adaptive`, `small-buffers`, `replacement`, `near-cache-
 
 One short run included both later commits: `moves-purge` at d5f222a, seed 1067, with only `freeze_nodes` and `isolate_region_across_move`, on 11 busy cores. Its 1,498,093 reads passed every safety check,
 and availability was 99.92%. **It failed deadlines,** with 424 late replies. The three printed ones came from a node that had just woken; the cause was not examined.
+
+## The check at b651feeb
+
+Each scenario ran once with seed 1, on 12 cores of a machine whose other 20 were busy. In three samples the host took 26 to 42% of the CPU time, so these were not the idle cores that availability needs.
+
+| scenario | reads | lowest availability | result |
+| --- | --- | --- | --- |
+| `moves` | 8,130,838 | 99.65% | Passed |
+| `read-replicas` | 7,468,401 | 97.13% | **Failed** only availability |
+| `near-cache` | 5,093,016 | 98.60% | The same |
+| `upgrade` | 1,283,894 | 97.66% | The same |
+| `off` | 2,011,465 | 97.36% | The same |
+| `adaptive` | 1,574,815 | 98.27% | The same |
+| `small-buffers` | 1,636,960 | 98.24% | The same |
+| `five` | 1,430,260 | 20.22% | **Failed.** It was overloaded from its first phase, b0 did not serve within 60 s, and there were no final reads. |
+
+In the six, most failed requests were writes with unconfirmed stamps, which is a cost of the clock fixes: [bug 440](bug-440-pause-fails-contended-writes.md), and probably [bug 301](bug-301-contended-write-without-prompt-echo.md) in `cut_one_link`, which failed in four of them.
+At e190e018, on seven busy cores, `replacement` passed.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.simulation.scenario.Scenario;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -67,5 +68,14 @@ class RecordedScenarioTest {
         .asString()
         .startsWith("AVAILABILITY: ")
         .contains("requests to a healthy quorum failed");
+  }
+
+  /** An expected failure: see journal/bug-433-stale-read-at-a-read-replica.md. */
+  @Test
+  void knownIssueScenarioGivesStaleReads() {
+    Scenario scenario = RecordedScenarios.loadScenario(14004788, 14004788);
+
+    assertThat(Simulation.runScenario(scenario, null).violations())
+        .anyMatch(violation -> violation.startsWith("CERTAIN_READS: "));
   }
 }
