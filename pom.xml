@@ -20,11 +20,12 @@
     <module>storage</module>
     <module>server</module>
     <module>client</module>
-    <module>cluster</module>
-    <module>history</module>
     <module>transfer</module>
-    <module>bench</module>
-    <module>simulation</module>
+    <module>admin</module>
+    <module>testing/local-cluster</module>
+    <module>testing/history</module>
+    <module>testing/simulation</module>
+    <module>benchmarks/bench</module>
     <module>cli</module>
   </modules>
 
@@ -73,6 +74,11 @@
       <dependency>
         <groupId>dev.currant</groupId>
         <artifactId>currant-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.currant</groupId>
+        <artifactId>currant-admin</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -247,8 +253,8 @@
       <id>lint</id>
       <!-- These need other projects' libraries, so the product's own build leaves them out. -->
       <modules>
-        <module>fuzz</module>
-        <module>stress</module>
+        <module>testing/fuzz</module>
+        <module>testing/stress</module>
         <module>benchmarks/comparison</module>
         <module>benchmarks/ycsb</module>
       </modules>

@@ -10,7 +10,7 @@ JAVA_HOME=$(sed -n 's/^ *java\.home = //p' <<<"$properties")
 export JAVA_HOME
 
 stamp=$module/target/dependency/built
-if [[ ! -f $stamp || -n $(find "$module"/{pom.xml,src/main} "$root"/{protocol,client,cluster,bench}/src/main \
+if [[ ! -f $stamp || -n $(find "$module"/{pom.xml,src/main} "$root"/{protocol,client,admin,testing/local-cluster,benchmarks/bench}/src/main \
   -type f -newer "$stamp" -print -quit) ]]; then
   mvn -q -B -f "$root/benchmarks/pom.xml" -pl "${module##*/}" -am -Dmaven.test.skip=true \
     -DincludeScope=runtime package \

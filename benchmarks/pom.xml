@@ -13,9 +13,10 @@
     <module>../storage</module>
     <module>../server</module>
     <module>../client</module>
-    <module>../cluster</module>
-    <module>../history</module>
-    <module>../bench</module>
+    <module>../admin</module>
+    <module>../testing/local-cluster</module>
+    <module>../testing/history</module>
+    <module>bench</module>
     <module>comparison</module>
     <module>estimator</module>
     <module>ycsb</module>

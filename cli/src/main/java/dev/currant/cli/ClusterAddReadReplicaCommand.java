@@ -1,8 +1,8 @@
 package dev.currant.cli;
 
 import dev.currant.cluster.LocalCluster;
-import dev.currant.cluster.ReadReplicaChanges;
-import dev.currant.cluster.TopologyChange;
+import dev.currant.cluster.deployment.ReadReplicaChanges;
+import dev.currant.cluster.deployment.TopologyChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,6 +1,6 @@
 package dev.currant.cli;
 
-import dev.currant.cluster.Deployment;
+import dev.currant.cluster.deployment.Deployment;
 import dev.currant.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.currant.cli;
 
-import dev.currant.cluster.NodeReplacement;
-import dev.currant.cluster.TopologyChange;
+import dev.currant.cluster.deployment.NodeReplacement;
+import dev.currant.cluster.deployment.TopologyChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -2,8 +2,8 @@ package dev.currant.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.currant.cluster.DeployedShardHosts;
 import dev.currant.cluster.LocalCluster;
+import dev.currant.cluster.deployment.DeployedShardHosts;
 import dev.currant.cluster.reshard.ReshardTarget;
 import dev.currant.cluster.reshard.Resharder;
 import dev.currant.protocol.Slots;

@@ -1,6 +1,6 @@
 package dev.currant.cli;
 
-import dev.currant.cluster.TopologyChange;
+import dev.currant.cluster.deployment.TopologyChange;
 import dev.currant.server.config.Topology;
 import picocli.CommandLine;
 

@@ -102,8 +102,7 @@ class DistributionTest {
 
   @Test
   void archiveHasEveryScriptThatItsDocsName() throws IOException {
-    Pattern script =
-        Pattern.compile("(?<![\\w/-])(benchmarks|promise-check|simulation)/[\\w./-]*\\w");
+    Pattern script = Pattern.compile("(?<![\\w/-])(benchmarks|testing)/[\\w./-]*\\w");
     List<String> names = new ArrayList<>();
     try (Stream<Path> files = Files.walk(home.resolve("docs"))) {
       for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {

@@ -18,7 +18,7 @@ final class KnownIssuesEndToEndTest {
   private static final int BROKEN_PROMISE_EXIT_CODE = 1;
 
   @ParameterizedTest(name = "bug {0}")
-  @CsvFileSource(files = "../reproductions/expected-failures.csv", numLinesToSkip = 1)
+  @CsvFileSource(files = "../testing/reproductions/expected-failures.csv", numLinesToSkip = 1)
   void scriptShowsTheBug(int bugNumber, String commandLine, @TempDir Path directory)
       throws Exception {
     runScript(commandLine, directory.resolve("bug-" + bugNumber), BROKEN_PROMISE_EXIT_CODE);
@@ -45,7 +45,7 @@ final class KnownIssuesEndToEndTest {
     List<String> words = List.of(commandLine.split(" ", -1));
     ProcessBuilder builder =
         ExternalProgram.createBuilder(
-                "python3", "-B", "reproductions/" + words.getFirst(), BASE_PORT, directory)
+                "python3", "-B", "testing/reproductions/" + words.getFirst(), BASE_PORT, directory)
             .directory(Path.of("..").toFile());
     builder.command(Stream.concat(builder.command().stream(), words.stream().skip(1)).toList());
 

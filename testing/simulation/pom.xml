@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.currant</groupId>
+    <artifactId>currant</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>currant-simulation</artifactId>
+  <description>The seeded fault simulation of the core.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-history</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
