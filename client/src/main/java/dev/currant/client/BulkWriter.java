@@ -14,6 +14,9 @@ public interface BulkWriter extends AutoCloseable {
    * Receives the rows that were not confirmed, on the thread that calls the writer. It may call the
    * writer; further failures are then reported after it returns. Adding a row there throws {@link
    * CurrantException} once the client is closed.
+   *
+   * <p>If the listener throws, the writer's method first completes its work, and then throws the
+   * same exception. So the row of a {@link #writeRow} that throws it has been added.
    */
   @FunctionalInterface
   interface FailureListener {
@@ -25,6 +28,7 @@ public interface BulkWriter extends AutoCloseable {
    * Starts a write, and blocks while the window is full. The writer keeps both arrays.
    *
    * @throws IllegalArgumentException if {@code key} or {@code value} is null
+   * @throws InterruptedException if the wait is interrupted; the row has then not been added
    */
   void writeRow(byte[] key, byte[] value) throws InterruptedException;
 

@@ -9,10 +9,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 final class BulkListenerTest {
@@ -89,6 +92,53 @@ final class BulkListenerTest {
 
     assertThat(throwingWriter.getFailedRowCount()).isEqualTo(2);
     assertThat(replies.get()).isTrue();
+  }
+
+  /** Bug 502. The second row waits for the first, so its call runs the listener. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowIsSentAlthoughTheListenerThrowsForAnEarlierRow(boolean throwsError) throws Exception {
+    BulkWriter throwingWriter =
+        client.createBulkWriter(
+            (rowIndex, key, value, error) -> {
+              if (throwsError) {
+                throw new AssertionError(error.getMessage());
+              }
+              throw error;
+            });
+    List<String> sentValues = failFirstRow(throwingWriter);
+
+    assertThatThrownBy(() -> throwingWriter.writeRow(new byte[1], "third".getBytes(UTF_8)))
+        .hasMessageContaining("scripted");
+    throwingWriter.close();
+
+    assertThat(sentValues).containsExactly("third");
+    assertThat(throwingWriter.getSavedRowCount()).isEqualTo(1);
+    assertThat(throwingWriter.getFailedRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedRowPrecedesALaterRowOfItsKey() throws Exception {
+    List<String> sentValues = failFirstRow(writer);
+
+    writer.writeRow(new byte[1], "third".getBytes(UTF_8));
+    writer.close();
+
+    assertThat(sentValues).containsExactly("second", "third");
+  }
+
+  /** Writes a row that fails. Returns the list that receives the values of all later rows. */
+  private List<String> failFirstRow(BulkWriter target) throws Exception {
+    List<String> sentValues = new CopyOnWriteArrayList<>();
+    target.writeRow(new byte[1], "first".getBytes(UTF_8));
+    Command firstBatch = node.takeCommand();
+    node.handler =
+        command -> {
+          sentValues.add(command.arguments.get(3));
+          command.replyItems(8, FakeNode.encodeBulk("0000000000000008"));
+        };
+    firstBatch.replyError("ERR scripted");
+    return sentValues;
   }
 
   private void repeatRow(long rowIndex, byte[] key, byte[] value, CurrantException error) {

@@ -63,6 +63,9 @@ public final class WindowedBulkWriter implements BulkWriter {
   private final PriorityQueue<Failure> unreportedFailures =
       new PriorityQueue<>(Comparator.comparingLong(Failure::rowIndex));
 
+  /** The first throwable of the listener, until a public method has done its work and throws it. */
+  private @Nullable Throwable listenerFailure;
+
   private boolean listenerRunning;
   private SlotRoutes routes;
   private List<BulkBatcher> batchers;
@@ -147,8 +150,10 @@ public final class WindowedBulkWriter implements BulkWriter {
     if (sizeError != null) {
       unreportedFailures.add(new Failure(nextRowIndex++, key, value, sizeError));
       reportFailures();
+      throwListenerFailure();
       return;
     }
+    // Reports come first, so that a row that the listener repeats cannot replace this later one.
     reportFailures();
     long keyHash = unfinishedKeys.computeHash(key);
     // An unfinished row with the same key blocks this one, so that the later row wins.
@@ -165,6 +170,7 @@ public final class WindowedBulkWriter implements BulkWriter {
     unfinishedRowCount++;
     unfinishedBytes += row.getSizeBytes();
     sendRow(row);
+    throwListenerFailure();
   }
 
   @Override
@@ -174,6 +180,7 @@ public final class WindowedBulkWriter implements BulkWriter {
     while (unfinishedRowCount > 0) {
       awaitProgress();
     }
+    throwListenerFailure();
   }
 
   @Override
@@ -201,25 +208,18 @@ public final class WindowedBulkWriter implements BulkWriter {
   @Override
   public void close() {
     boolean interrupted = false;
-    RuntimeException listenerFailure = null;
-    while (unfinishedRowCount > 0) {
-      long previousFailedCount = failedRowCount;
-      try {
-        flushRows();
-      } catch (InterruptedException exception) {
-        interrupted = true;
-      } catch (RuntimeException exception) {
-        if (failedRowCount == previousFailedCount) {
-          throw exception;
+    try {
+      while (unfinishedRowCount > 0) {
+        try {
+          flushRows();
+        } catch (InterruptedException exception) {
+          interrupted = true;
         }
-        listenerFailure = listenerFailure == null ? exception : listenerFailure;
       }
-    }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
-    if (listenerFailure != null) {
-      throw listenerFailure;
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
@@ -288,7 +288,6 @@ public final class WindowedBulkWriter implements BulkWriter {
    * A call from within the listener leaves the reports to the outer call.
    */
   private void reportFailures() {
-    RuntimeException listenerFailure = null;
     while (true) {
       while (!completedRequests.isEmpty()) {
         handleCompletion(completedRequests.remove());
@@ -302,15 +301,25 @@ public final class WindowedBulkWriter implements BulkWriter {
       try {
         failureListener.handleFailure(
             failure.rowIndex(), failure.key(), failure.value(), failure.error());
-      } catch (RuntimeException exception) {
+      } catch (RuntimeException | Error exception) {
         listenerFailure = listenerFailure == null ? exception : listenerFailure;
       } finally {
         listenerRunning = false;
       }
     }
-    if (listenerFailure != null) {
-      throw listenerFailure;
+  }
+
+  /** Throws {@code listenerFailure} once, unless the call comes from within the listener. */
+  private void throwListenerFailure() {
+    Throwable failure = listenerFailure;
+    if (failure == null || listenerRunning) {
+      return;
     }
+    listenerFailure = null;
+    if (failure instanceof Error error) {
+      throw error;
+    }
+    throw (RuntimeException) failure;
   }
 
   private void handleOutcome(BulkRow row, @Nullable CurrantException error) {
