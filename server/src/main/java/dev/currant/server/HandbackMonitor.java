@@ -34,18 +34,22 @@ final class HandbackMonitor implements AutoCloseable {
     boolean hasReadReplica =
         config.getTopology().getPeers(node).values().stream()
             .anyMatch(peer -> peer.isReadReplica() && peer.region().equals(node.region()));
-    services.handbackFence().setEnabled(hasReadReplica, services.isPreferred(), System.nanoTime());
+    services
+        .handbackFence()
+        .setEnabled(hasReadReplica, services.isPreferred(), services.clock().getMonotonicNanos());
     thread.unparkThread();
   }
 
   private void runCheck() {
     if (services.handbackFence().isEnabled()) {
-      long startNanos = System.nanoTime();
+      long startNanos = services.clock().getMonotonicNanos();
       ioThreads.stream()
           .map(ioThread -> CompletableFuture.runAsync(() -> {}, ioThread.getEventLoop()))
           .toList()
           .forEach(CompletableFuture::join);
-      services.handbackFence().recordCheck(services.isPreferred(), startNanos, System.nanoTime());
+      services
+          .handbackFence()
+          .recordCheck(services.isPreferred(), startNanos, services.clock().getMonotonicNanos());
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
     } else {
       LockSupport.park();

@@ -1,5 +1,6 @@
 package dev.currant.server;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.server.command.ClientRedirector;
 import dev.currant.server.command.CommandExecutor;
 import dev.currant.server.command.NodeServices;
@@ -11,6 +12,7 @@ import dev.currant.server.forward.Forwarder;
 import dev.currant.server.forward.NodeHealth;
 import dev.currant.server.io.ClientListener;
 import dev.currant.server.io.ClientResources;
+import dev.currant.server.io.Connector;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.io.ListenerTls;
 import dev.currant.server.io.Transport;
@@ -20,6 +22,7 @@ import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.monitoring.MonitoringServer;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.replica.SystemClock;
 import dev.currant.server.request.HandbackFence;
 import dev.currant.server.security.ClusterSecret;
 import dev.currant.server.security.Credentials;
@@ -52,6 +55,7 @@ public final class Node implements AutoCloseable {
   /** Run in reverse order of opening. Guarded by this. */
   private final ArrayDeque<Runnable> closeSteps = new ArrayDeque<>();
 
+  private final Clock clock = new SystemClock();
   private final List<IoThread> ioThreads = new ArrayList<>();
   private final ClientResources resources;
   private final Membership membership;
@@ -78,9 +82,10 @@ public final class Node implements AutoCloseable {
     reconnectWait = new ReconnectWait(config.getSettings().getPath(Setting.DATA_DIRECTORY));
     resources =
         new ClientResources(
+            clock,
             config.getClientMemoryBytes(),
             ConnectionLimit.computeLimit(config),
-            () -> handbackFence.recordAbsence(System.nanoTime()));
+            () -> handbackFence.recordAbsence(clock.getMonotonicNanos()));
     try {
       ClusterSecret secret = credentials.clusterSecret();
       tls =
@@ -100,11 +105,16 @@ public final class Node implements AutoCloseable {
       EventLoop replicaLoop = openEventLoop("currant-replica");
       portReservation = Transport.reservePort(replicaLoop, config.getClientListenAddress());
       ExecutorService workers = openWorkers("currant-worker", WORKER_QUEUE_LENGTH);
-      supervisor = new ReplicaSupervisor(config, replicaLoop, ioThreads, secret, tls);
+      supervisor = new ReplicaSupervisor(config, clock, replicaLoop, ioThreads, secret, tls);
       membership.addListener(supervisor::updateMembers);
       closeSteps.push(supervisor::close);
       forwarder =
-          new Forwarder(config, ioThreads.stream().map(IoThread::getEventLoop).toList(), tls);
+          new Forwarder(
+              config,
+              clock,
+              Connector.SYSTEM,
+              ioThreads.stream().map(IoThread::getEventLoop).toList(),
+              tls);
       membership.addListener(forwarder::updateTargets);
       createServices(config, workers, credentials);
     } catch (IOException | RuntimeException exception) {
@@ -145,7 +155,8 @@ public final class Node implements AutoCloseable {
   public synchronized void startListener() throws IOException {
     if (!closeSteps.isEmpty()) {
       InetSocketAddress address = membership.getConfig().getClientListenAddress();
-      reconnectWait.recordStart(System.nanoTime(), System.currentTimeMillis());
+      reconnectWait.recordStart(
+          clock.getMonotonicNanos(), TimeUnit.NANOSECONDS.toMillis(clock.getWallNanos()));
       portReservation.close().awaitUninterruptibly();
       ClientListener listener = new ClientListener(address, listenerWorkers);
       closeSteps.push(this::drainConnections);
@@ -172,7 +183,7 @@ public final class Node implements AutoCloseable {
       if (listening) {
         Thread.sleep(delay);
         if (tryStartRedirects()) {
-          while (redirector.getRemainingNanos(System.nanoTime()) > 0) {
+          while (redirector.getRemainingNanos(clock.getMonotonicNanos()) > 0) {
             TimeUnit.NANOSECONDS.sleep(DRAIN_CHECK_NANOS);
           }
           // A data directory that was never opened must stay empty.
@@ -204,7 +215,7 @@ public final class Node implements AutoCloseable {
     for (NodeHealth health : List.of(NodeHealth.HEALTHY, NodeHealth.DEGRADED)) {
       for (Topology.Node copy : config.getTopology().listMembers(shardIndex)) {
         if (healthById.get(copy.id()) == health && !copy.equals(config.getNode())) {
-          redirector.startRedirects(copy.getAddress(copy.region()), System.nanoTime());
+          redirector.startRedirects(copy.getAddress(copy.region()), clock.getMonotonicNanos());
           return true;
         }
       }
@@ -267,7 +278,7 @@ public final class Node implements AutoCloseable {
             redirector,
             reconnectWait,
             resources,
-            new RequestMetrics(config.getSettings().getNanos(Setting.SLOW_LOG_THRESHOLD_MS)),
+            new RequestMetrics(clock, config.getSettings().getNanos(Setting.SLOW_LOG_THRESHOLD_MS)),
             ioThreads,
             workers,
             () -> draining,
@@ -297,9 +308,9 @@ public final class Node implements AutoCloseable {
     leaving = true;
     draining = true;
     ioThreads.forEach(IoThread::drainConnections);
-    long startNanos = System.nanoTime();
+    long startNanos = clock.getMonotonicNanos();
     while (resources.connectionCount.get() > 0
-        && System.nanoTime() - startNanos < DRAIN_TIMEOUT_NANOS) {
+        && clock.getMonotonicNanos() - startNanos < DRAIN_TIMEOUT_NANOS) {
       LockSupport.parkNanos(DRAIN_CHECK_NANOS);
     }
   }

@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.server.io.Connection;
 import dev.currant.server.metrics.PrintableText;
 import dev.currant.server.metrics.SlowLog;
@@ -19,7 +20,7 @@ final class ClientActivity {
 
   String libraryName = "";
   String libraryVersion = "";
-  long lastInputNanos = System.nanoTime();
+  long lastInputNanos;
 
   /** The version by which a Java client routes, or -1. */
   long topologyVersion = -1;
@@ -27,7 +28,8 @@ final class ClientActivity {
   /** Whether it probes like the Java client of the first release, which follows no slot move. */
   boolean hasFixedSlotMap;
 
-  final long openedNanos = lastInputNanos;
+  final long openedNanos;
+  private final Clock clock;
   private final SlowLog slowLog;
   private long commandCount;
   private @Nullable CommandType lastCommand;
@@ -35,7 +37,10 @@ final class ClientActivity {
   private int lastLargeReplyBytes;
   private String lastLargeReplyKey = "";
 
-  ClientActivity(SlowLog slowLog) {
+  ClientActivity(Clock clock, SlowLog slowLog) {
+    this.clock = clock;
+    this.openedNanos = clock.getMonotonicNanos();
+    this.lastInputNanos = openedNanos;
     this.slowLog = slowLog;
   }
 
@@ -56,7 +61,7 @@ final class ClientActivity {
       lastLargeReplyBytes = replyBytes;
       lastLargeReplyKey = keys.isEmpty() ? "" : PrintableText.formatBytes(keys.getFirst());
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     if (slowLog.shouldLog(nowNanos - startNanos, nowNanos)) {
       List<String> words = new ArrayList<>(List.of(commandName));
       keys.stream().limit(MAX_LOGGED_KEY_COUNT).map(PrintableText::formatBytes).forEach(words::add);
@@ -75,7 +80,7 @@ final class ClientActivity {
   /** Returns the connection's line of {@code CLIENT LIST}. */
   String formatLine(ClientSession session) {
     Connection connection = session.connection;
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("id", session.id);
     fields.put("addr", connection.formatRemoteAddress());

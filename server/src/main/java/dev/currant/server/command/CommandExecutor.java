@@ -83,7 +83,7 @@ public final class CommandExecutor {
         connection,
         token,
         new KeyOrder(dispatcher, connection.getAbandonmentDetector()),
-        new ClientActivity(services.metrics().slowLog),
+        new ClientActivity(services.clock(), services.metrics().slowLog),
         this);
   }
 

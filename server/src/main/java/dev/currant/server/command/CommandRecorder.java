@@ -24,13 +24,14 @@ final class CommandRecorder {
   private final Arguments arguments;
   private final Dispatcher dispatcher;
   private final SplittableRandom random = new SplittableRandom();
-  private final RequestSampler sampler = new RequestSampler(random, System.nanoTime());
+  private final RequestSampler sampler;
   private final int minTimedReplyBytes;
 
   CommandRecorder(RequestMetrics metrics, Arguments arguments, Dispatcher dispatcher) {
     this.metrics = metrics;
     this.arguments = arguments;
     this.dispatcher = dispatcher;
+    this.sampler = new RequestSampler(random, dispatcher.getClock().getMonotonicNanos());
     this.minTimedReplyBytes =
         metrics.slowLog.logsEveryCommand() ? 0 : ClientActivity.LARGE_REPLY_BYTES;
   }

@@ -52,7 +52,7 @@ final class NodeCommands {
     String unreadyReason = services.findUnreadyReason();
     if (unreadyReason != null) {
       writer.writeError(ErrorCode.LOADING, unreadyReason);
-    } else if (services.reconnectWait().isWaiting(System.nanoTime())) {
+    } else if (services.reconnectWait().isWaiting(services.clock().getMonotonicNanos())) {
       writer.writeError(ErrorCode.LOADING, "waiting for redirected cluster clients to reconnect");
     } else if (services.handbackFence().isStarting()) {
       writer.writeError(ErrorCode.LOADING, "taking reads back from the region's read replicas");
@@ -64,7 +64,7 @@ final class NodeCommands {
   }
 
   void executeHealth(ClientSession session, boolean tagged) {
-    session.clockBaseline.recordProbe(System.nanoTime());
+    session.clockBaseline.recordProbe(services.clock().getMonotonicNanos());
     if (arguments.getCount() > 3) {
       throw CommandType.HEALTH.createArityError();
     }

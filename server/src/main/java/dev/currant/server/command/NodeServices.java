@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
@@ -41,6 +42,10 @@ public record NodeServices(
     BooleanSupplier draining,
     BooleanSupplier leaving,
     BooleanSupplier warmingUp) {
+  public Clock clock() {
+    return resources.clock;
+  }
+
   /** Returns the current configuration, whose topology changes with the set of nodes. */
   public NodeConfig config() {
     return membership.getConfig();
@@ -65,7 +70,7 @@ public record NodeServices(
     if (isPreferred()) {
       return NodeHealth.HEALTHY;
     }
-    handbackFence.recordAbsence(System.nanoTime());
+    handbackFence.recordAbsence(clock().getMonotonicNanos());
     ReplicaInstance instance = supervisor.getInstance();
     return instance != null && instance.isServing() ? NodeHealth.DEGRADED : NodeHealth.DOWN;
   }

@@ -208,7 +208,7 @@ final class OptionParser {
    * over half the deadline ahead of the majority shows that it may lag, so no lead is deducted.
    */
   private long estimateWallNanos() {
-    long wallNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+    long wallNanos = dispatcher.getClock().getWallNanos();
     LocalReplicaView replica = dispatcher.getServingView();
     if (replica == null) {
       return wallNanos;

@@ -1,5 +1,6 @@
 package dev.currant.server.command;
 
+import dev.currant.core.time.Times;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ public final class ReconnectWait {
   /** Its modification time is when the port closed. */
   private final File markerFile;
 
-  private volatile long endNanos = System.nanoTime();
+  private volatile long endNanos = Times.DISTANT_PAST;
 
   public ReconnectWait(Path dataDirectory) {
     markerFile = dataDirectory.resolve("clients-redirected").toFile();

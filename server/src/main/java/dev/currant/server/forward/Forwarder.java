@@ -1,9 +1,11 @@
 package dev.currant.server.forward;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
+import dev.currant.server.io.Connector;
 import dev.currant.server.security.PeerTls;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -27,12 +29,21 @@ public final class Forwarder {
   private final List<ShardRouter> routers = new CopyOnWriteArrayList<>();
 
   private final AtomicLongArray afterClocksBySlot = new AtomicLongArray(Slots.SLOT_COUNT);
+  private final Clock clock;
+  private final Connector connector;
   private final List<EventLoop> eventLoops;
   private final @Nullable PeerTls tls;
   private volatile SlotRouting routing;
 
   /** Without {@code tls}, the connections are plaintext. */
-  public Forwarder(NodeConfig config, List<EventLoop> eventLoops, @Nullable PeerTls tls) {
+  public Forwarder(
+      NodeConfig config,
+      Clock clock,
+      Connector connector,
+      List<EventLoop> eventLoops,
+      @Nullable PeerTls tls) {
+    this.clock = clock;
+    this.connector = connector;
     this.eventLoops = eventLoops;
     this.tls = tls;
     addRouters(config);
@@ -68,7 +79,9 @@ public final class Forwarder {
         shardIndex++) {
       Map<Integer, Topology.Node> targets = selectTargets(config, shardIndex);
       EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
-      routers.add(new ShardRouter(eventLoop, clusterId, shardIndex, region, targets, tls));
+      routers.add(
+          new ShardRouter(
+              clock, connector, eventLoop, clusterId, shardIndex, region, targets, tls));
     }
   }
 

@@ -1,10 +1,11 @@
 package dev.currant.server.forward;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
-import dev.currant.server.io.Transport;
+import dev.currant.server.io.Connector;
 import dev.currant.server.resp.Reply;
 import dev.currant.server.resp.ReplyDecoder;
 import dev.currant.server.resp.RespWriter;
@@ -52,6 +53,8 @@ final class Link {
   @Nullable NodeHealth nodeHealth;
   int awaitedReplyCount;
 
+  private final Clock clock;
+  private final Connector connector;
   private final EventLoop eventLoop;
   private final Address address;
   private final @Nullable PeerTls tls;
@@ -59,12 +62,13 @@ final class Link {
   private final WriteFence writeFence;
   private final Listener listener;
   private final RespWriter writer = new RespWriter();
-  private final long epochOffsetNanos =
-      TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
+  private final long epochOffsetNanos;
   private @Nullable Channel channel;
   private boolean closed;
 
   Link(
+      Clock clock,
+      Connector connector,
       EventLoop eventLoop,
       Topology.Node target,
       String localRegion,
@@ -73,6 +77,9 @@ final class Link {
       String clusterId,
       WriteFence writeFence,
       Listener listener) {
+    this.clock = clock;
+    this.connector = connector;
+    this.epochOffsetNanos = clock.getWallNanos() - clock.getMonotonicNanos();
     this.eventLoop = eventLoop;
     this.nodeId = target.id();
     this.target = target;
@@ -187,12 +194,12 @@ final class Link {
     writer.clearBytes();
   }
 
-  /** A name lookup can block, so it runs on another thread. */
   private void resolveAddress() {
 
-    Thread.startVirtualThread(
-        () -> {
-          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+    connector.resolveAddress(
+        address.host(),
+        address.port(),
+        resolved -> {
           if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(() -> openChannel(resolved));
           }
@@ -205,7 +212,7 @@ final class Link {
     }
     Channel opened;
     try {
-      opened = Transport.createSocketChannel();
+      opened = connector.createChannel();
     } catch (RuntimeException exception) {
       handleClose();
       return;
@@ -228,7 +235,7 @@ final class Link {
   private void handleClose() {
     channel = null;
     writer.clearBytes();
-    monitor.observeDisconnect(System.nanoTime());
+    monitor.observeDisconnect(clock.getMonotonicNanos());
     listener.observeDisconnect(this);
   }
 
@@ -248,13 +255,13 @@ final class Link {
     }
 
     private void observeConnect() {
-      monitor.observeConnect(System.nanoTime());
+      monitor.observeConnect(clock.getMonotonicNanos());
       sendProbe();
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = clock.getMonotonicNanos();
       monitor.observeInput(nowNanos);
       long id = Long.parseLong(((Reply) message).getElement(0).getText());
       Reply reply = ((Reply) message).getElement(1);

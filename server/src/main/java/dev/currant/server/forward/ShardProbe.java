@@ -1,5 +1,6 @@
 package dev.currant.server.forward;
 
+import dev.currant.core.spi.Clock;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -15,22 +16,25 @@ final class ShardProbe {
   /** A first connection to a far region is silent for several round trips. */
   private static final long TIMEOUT_NANOS = 1_500_000_000;
 
+  private final Clock clock;
   private final EventLoop eventLoop;
   private final List<Link> links;
   private final boolean mayLeaveRegion;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
 
   /** By node id. */
   final CompletableFuture<Map<String, NodeHealth>> result = new CompletableFuture<>();
 
-  ShardProbe(EventLoop eventLoop, List<Link> links, boolean mayLeaveRegion) {
+  ShardProbe(Clock clock, EventLoop eventLoop, List<Link> links, boolean mayLeaveRegion) {
+    this.clock = clock;
+    this.startNanos = clock.getMonotonicNanos();
     this.eventLoop = eventLoop;
     this.links = links;
     this.mayLeaveRegion = mayLeaveRegion;
   }
 
   void pollLinks() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     Map<String, NodeHealth> healthById = new HashMap<>();
     boolean isComplete = probeLinks(true, nowNanos, healthById);
     if (isComplete && mayLeaveRegion && !healthById.containsValue(NodeHealth.HEALTHY)) {

@@ -1,10 +1,12 @@
 package dev.currant.server.forward;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.Topology;
 import dev.currant.server.forward.LinkMonitor.Health;
+import dev.currant.server.io.Connector;
 import dev.currant.server.resp.Reply;
 import dev.currant.server.security.PeerTls;
 import io.netty.channel.EventLoop;
@@ -43,6 +45,7 @@ final class ShardRouter implements Link.Listener {
   final WriteFence writeFence = new WriteFence();
   final AtomicBoolean unreachable = new AtomicBoolean();
 
+  private final Clock clock;
   private final EventLoop eventLoop;
   private final int shardIndex;
 
@@ -62,21 +65,36 @@ final class ShardRouter implements Link.Listener {
   private boolean hasReadReplicas;
   private long lastRequestId;
   private boolean tickScheduled;
-  private long lastSearchNanos = System.nanoTime();
-  private long lastProbeReplyNanos = System.nanoTime();
+  private long lastSearchNanos;
+  private long lastProbeReplyNanos;
 
   ShardRouter(
+      Clock clock,
+      Connector connector,
       EventLoop eventLoop,
       String clusterId,
       int shardIndex,
       String region,
       Map<Integer, Topology.Node> targetsByMemberId,
       @Nullable PeerTls tls) {
+    this.clock = clock;
+    this.lastSearchNanos = clock.getMonotonicNanos();
+    this.lastProbeReplyNanos = lastSearchNanos;
     this.eventLoop = eventLoop;
     this.shardIndex = shardIndex;
     this.linkFactory =
         (target, memberId) ->
-            new Link(eventLoop, target, region, 1 << memberId, tls, clusterId, writeFence, this);
+            new Link(
+                clock,
+                connector,
+                eventLoop,
+                target,
+                region,
+                1 << memberId,
+                tls,
+                clusterId,
+                writeFence,
+                this);
     replaceLinks(targetsByMemberId);
   }
 
@@ -92,7 +110,7 @@ final class ShardRouter implements Link.Listener {
 
   /** Thread-safe. */
   CompletableFuture<Map<String, NodeHealth>> probeLinks(boolean mayLeaveRegion) {
-    ShardProbe probe = new ShardProbe(eventLoop, links, mayLeaveRegion);
+    ShardProbe probe = new ShardProbe(clock, eventLoop, links, mayLeaveRegion);
     eventLoop.execute(probe::pollLinks);
     return probe.result;
   }
@@ -132,7 +150,7 @@ final class ShardRouter implements Link.Listener {
     } else if (refusal != null) {
       request.lastRefusal = "; %s replied: %s".formatted(link.nodeId, refusal.getText());
       stopAwaiting(request, link);
-      long nowNanos = System.nanoTime();
+      long nowNanos = clock.getMonotonicNanos();
       if (refusal.getText().startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
         handleExpiredWrite(request, link, refusal.getText(), nowNanos);
       }
@@ -168,7 +186,7 @@ final class ShardRouter implements Link.Listener {
         failRequest(request, ErrorCode.UNKNOWN, "the connection to " + link.nodeId + " closed");
       }
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     updateHealth(nowNanos);
     routeAllRequests(nowNanos);
   }
@@ -176,7 +194,7 @@ final class ShardRouter implements Link.Listener {
   @Override
   public void observeProbeReply(boolean hasShardClock) {
     links.sort(PREFERENCE);
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     boolean wasIdle = hasShardClock && isProbeOutdated(nowNanos);
     if (hasShardClock) {
       lastProbeReplyNanos = nowNanos;
@@ -191,7 +209,7 @@ final class ShardRouter implements Link.Listener {
   }
 
   private void startRequest(ForwardedRequest request) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     if (!tickScheduled) {
       runTick();
     }
@@ -211,7 +229,7 @@ final class ShardRouter implements Link.Listener {
 
   /** Runs every millisecond while there are requests. */
   private void runTick() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     for (Link link : links) {
       link.maintainConnection(nowNanos);
     }
@@ -377,14 +395,24 @@ final class ShardRouter implements Link.Listener {
   private void abandonWrite(ForwardedRequest request, Reply error) {
     removeRequest(request);
     addToAbandonedCount(request, 1);
+    reportAfterExpiry(request, error);
+  }
+
+  private void reportAfterExpiry(ForwardedRequest write, Reply error) {
     Runnable report =
         () -> {
-          addToAbandonedCount(request, -1);
-          writeFence.recordAbandonedWrite(request.beforeClock);
-          request.callback.accept(error);
+          // The event loop's timers follow another clock, which a slew can speed up.
+          if (write.expiryNanos > clock.getMonotonicNanos()) {
+            reportAfterExpiry(write, error);
+            return;
+          }
+          addToAbandonedCount(write, -1);
+          writeFence.recordAbandonedWrite(write.beforeClock);
+          write.callback.accept(error);
         };
     var _ =
-        eventLoop.schedule(report, request.expiryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        eventLoop.schedule(
+            report, write.expiryNanos - clock.getMonotonicNanos(), TimeUnit.NANOSECONDS);
   }
 
   private void addToAbandonedCount(ForwardedRequest write, int delta) {

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.core.spi.Clock;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
@@ -32,13 +33,14 @@ public final class AbandonmentDetector {
   /** Fits in one segment, so the kernel's time of the last data is also that of the first. */
   private static final int MAX_SHORT_INPUT_BYTES = 512;
 
+  private final Clock clock;
   private final Channel channel;
-  private long lastCheckNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
+  private long lastCheckNanos;
   private long inputNanos;
-  private long commandInputNanos = lastCheckNanos;
+  private long commandInputNanos;
   private long finNanos;
   private long gapBeforeInputNanos;
-  private long resumeNanos = lastCheckNanos - MAX_PAUSED_WAIT_NANOS;
+  private long resumeNanos;
   private boolean inputDelayed;
   private boolean awaitsFirstReply;
   private boolean encrypted;
@@ -62,8 +64,12 @@ public final class AbandonmentDetector {
   /** The client no longer waits for the commands of the reads up to this one. */
   private volatile long abandonedSequence;
 
-  public AbandonmentDetector(Channel channel) {
+  public AbandonmentDetector(Channel channel, Clock clock) {
     this.channel = channel;
+    this.clock = clock;
+    this.lastCheckNanos = clock.getMonotonicNanos() - CHECK_INTERVAL_NANOS;
+    this.commandInputNanos = lastCheckNanos;
+    this.resumeNanos = lastCheckNanos - MAX_PAUSED_WAIT_NANOS;
   }
 
   void expectEncryptedInput() {
@@ -188,7 +194,8 @@ public final class AbandonmentDetector {
    * The client's acknowledgement of a reply would make an earlier half-close look like a timeout.
    */
   void prepareSend(boolean hasWaitingInput) {
-    boolean isSlowReply = awaitsFirstReply && System.nanoTime() - inputNanos >= SLOW_REPLY_NANOS;
+    boolean isSlowReply =
+        awaitsFirstReply && clock.getMonotonicNanos() - inputNanos >= SLOW_REPLY_NANOS;
     awaitsFirstReply = false;
     if (!inputEnded && (hasWaitingInput || isSlowReply)) {
       checkSocket();
@@ -198,7 +205,7 @@ public final class AbandonmentDetector {
   /** Call it at the end of the input, before acknowledgements of replies hide the FIN's time. */
   void checkSocket() {
     if (channel.isActive() && channel instanceof EpollSocketChannel socket) {
-      long queryNanos = System.nanoTime();
+      long queryNanos = clock.getMonotonicNanos();
       EpollTcpInfo info = socket.tcpInfo();
       if (info.state() != TCP_CLOSE_WAIT) {
         abandoned |= info.state() != TCP_ESTABLISHED;
@@ -224,7 +231,7 @@ public final class AbandonmentDetector {
     if (!encrypted) {
       return info.lastDataRecv() - info.lastAckRecv();
     }
-    long waitNanos = System.nanoTime() - inputNanos + gapBeforeInputNanos;
+    long waitNanos = clock.getMonotonicNanos() - inputNanos + gapBeforeInputNanos;
     return Math.max(info.lastDataRecv(), TimeUnit.NANOSECONDS.toMillis(waitNanos));
   }
 }

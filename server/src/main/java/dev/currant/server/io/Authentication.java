@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.server.security.Role;
 
 /** A connection's role, and its limits until it has one. Owned by its I/O thread. */
@@ -8,9 +9,15 @@ public final class Authentication {
   private static final int MAX_COMMAND_COUNT = 32;
   private static final long TIMEOUT_NANOS = 10_000_000_000L;
 
-  private long startNanos = System.nanoTime();
+  private final Clock clock;
+  private long startNanos;
   private Role role = Role.UNAUTHENTICATED;
   private int commandCount;
+
+  Authentication(Clock clock) {
+    this.clock = clock;
+    this.startNanos = clock.getMonotonicNanos();
+  }
 
   public boolean isComplete() {
     return role != Role.UNAUTHENTICATED;
@@ -27,7 +34,7 @@ public final class Authentication {
   /** Returns to the state of a new connection. */
   public void revokeRole() {
     role = Role.UNAUTHENTICATED;
-    startNanos = System.nanoTime();
+    startNanos = clock.getMonotonicNanos();
     commandCount = 0;
   }
 

@@ -1,5 +1,7 @@
 package dev.currant.server.io;
 
+import dev.currant.core.spi.Clock;
+import dev.currant.core.time.Times;
 import java.net.SocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +32,7 @@ public final class ClientResources {
   /** Runs before a connection that may be another node's is refused or closed. */
   final Runnable refusalListener;
 
+  public final Clock clock;
   public final int maxConnectionCount;
   public final AtomicInteger connectionCount = new AtomicInteger();
   public final AtomicLong lastConnectionId = new AtomicLong();
@@ -37,9 +40,11 @@ public final class ClientResources {
   public final LongAdder rejectedConnectionCount = new LongAdder();
   public final LongAdder stallCount = new LongAdder();
 
-  private volatile long nextWarningNanos = System.nanoTime();
+  private volatile long nextWarningNanos = Times.DISTANT_PAST;
 
-  public ClientResources(long memoryBytes, int maxConnectionCount, Runnable refusalListener) {
+  public ClientResources(
+      Clock clock, long memoryBytes, int maxConnectionCount, Runnable refusalListener) {
+    this.clock = clock;
     this.refusalListener = refusalListener;
     this.bufferBudget = new MemoryBudget(memoryBytes / 2);
     this.requestBudget = new MemoryBudget(memoryBytes / 2);
@@ -48,7 +53,7 @@ public final class ClientResources {
 
   void recordEviction(SocketAddress clientAddress) {
     evictedConnectionCount.increment();
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     if (nowNanos - nextWarningNanos >= 0) {
       nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
       LOG.warn(

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.resp.ParsedCommands;
@@ -31,6 +32,7 @@ public final class Connection {
 
   private final Channel channel;
   private final IoThread thread;
+  private final Clock clock;
   private final RespWriter writer;
   private final RequestParser parser = new RequestParser();
   private final InputBacklog backlog;
@@ -41,7 +43,7 @@ public final class Connection {
   private final StalledInput stalledInput;
   private final AbandonmentDetector abandonmentDetector;
   private final CommandHandler handler;
-  private final Authentication authentication = new Authentication();
+  private final Authentication authentication;
 
   private boolean resp3;
   private boolean paused;
@@ -61,6 +63,8 @@ public final class Connection {
   Connection(Channel channel, IoThread thread, Function<Connection, CommandHandler> factory) {
     this.channel = channel;
     this.thread = thread;
+    this.clock = thread.clock;
+    this.authentication = new Authentication(clock);
     this.writer = thread.getWriter();
     this.backlog = new InputBacklog(thread.resources.bufferBudget);
     this.output =
@@ -69,6 +73,7 @@ public final class Connection {
     this.flushes = new FlushScheduler(channel, this::flushReplies);
     this.replies =
         new ReplyQueue(
+            clock,
             writer,
             thread.resources.requestBudget,
             thread.forwardedValueWindow,
@@ -76,9 +81,9 @@ public final class Connection {
             flushes::scheduleDeferredFlush,
             (reply, replyBytes) -> getHandler().observeReply(reply, replyBytes));
     this.quantum = new WorkQuantum(writer, replies);
-    lastReadNanos = System.nanoTime();
+    lastReadNanos = clock.getMonotonicNanos();
     this.stalledInput = new StalledInput(thread.getStallDetector(), lastReadNanos);
-    this.abandonmentDetector = new AbandonmentDetector(channel);
+    this.abandonmentDetector = new AbandonmentDetector(channel, clock);
     this.handler = factory.apply(this);
   }
 
@@ -157,7 +162,7 @@ public final class Connection {
 
   void beginSocketRead() {
     bulkBytesBeforeRead = writer.getTotalBulkBytes();
-    lastReadNanos = System.nanoTime();
+    lastReadNanos = clock.getMonotonicNanos();
     lastProgressNanos = lastReadNanos;
   }
 
@@ -247,7 +252,7 @@ public final class Connection {
     output.sendBytes(writer);
     closeAfterReplies();
     setPaused(false);
-    lastProgressNanos = System.nanoTime();
+    lastProgressNanos = clock.getMonotonicNanos();
   }
 
   void discardInput() {
@@ -389,7 +394,7 @@ public final class Connection {
     if (paused != nowPaused) {
       paused = nowPaused;
       // A socket that was not being read is not known to be empty.
-      lastReadNanos = System.nanoTime();
+      lastReadNanos = clock.getMonotonicNanos();
       lastBacklogNanos = lastReadNanos;
       channel.config().setAutoRead(!nowPaused);
       if (!nowPaused) {
@@ -407,7 +412,7 @@ public final class Connection {
   private void observeProgress() {
     thread.pollPacer.skipNextSleep();
     channel.config().setAutoRead(!paused);
-    lastProgressNanos = System.nanoTime();
+    lastProgressNanos = clock.getMonotonicNanos();
     if (paused || closingWhenIdle || replies.hasOmittedValues()) {
       flushes.scheduleFlush();
     }
@@ -425,7 +430,7 @@ public final class Connection {
       if (!quantum.hasRemainder()) {
         flushes.scheduleFlush();
       } else if (paused && canExecute()) {
-        executeBacklog(System.nanoTime());
+        executeBacklog(clock.getMonotonicNanos());
       }
       output.sendBytes(writer);
     } catch (RuntimeException | Error failure) {

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.core.spi.Clock;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -17,13 +18,14 @@ import java.util.concurrent.locks.LockSupport;
  * polls.
  */
 final class DirectIoHandler extends DelegatingIoHandler {
+  private final Clock clock;
   private final DirectIo directIo;
   private final PollPacer pollPacer;
   private boolean waiting;
 
-  DirectIoHandler(IoHandler delegate, DirectIo directIo, PollPacer pollPacer) {
-
+  DirectIoHandler(IoHandler delegate, DirectIo directIo, PollPacer pollPacer, Clock clock) {
     super(delegate);
+    this.clock = clock;
     this.pollPacer = pollPacer;
     this.directIo = directIo;
   }
@@ -47,7 +49,7 @@ final class DirectIoHandler extends DelegatingIoHandler {
     waiting = true;
     if (context.canBlock()) {
       // Outside epoll, neither a packet nor a task wakes the thread.
-      LockSupport.parkNanos(pollPacer.takeSleepNanos(System.nanoTime()));
+      LockSupport.parkNanos(pollPacer.takeSleepNanos(clock.getMonotonicNanos()));
     }
     int eventCount = super.run(context);
     endWait();
@@ -64,7 +66,7 @@ final class DirectIoHandler extends DelegatingIoHandler {
   private void endWait() {
     if (waiting) {
       waiting = false;
-      pollPacer.observePoll(System.nanoTime());
+      pollPacer.observePoll(clock.getMonotonicNanos());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.EventLoop;
@@ -18,17 +19,18 @@ public final class IoThread {
 
   final byte[] inputBuffer = new byte[READ_BYTES];
   final ClientResources resources;
+  final Clock clock;
   final DirectIo directIo;
   final PollPacer pollPacer;
   final ForwardedValueWindow forwardedValueWindow;
-  final RefusalLimiter refusalLimiter = new RefusalLimiter(System.nanoTime());
+  final RefusalLimiter refusalLimiter;
   final Set<Connection> connections = new HashSet<>();
 
   private final EventLoop eventLoop;
   private final ParsedCommands batch = new ParsedCommands();
   private final RespWriter writer = new RespWriter(RETAINED_OUTPUT_BYTES);
   private final StallDetector stallDetector;
-  private long lastTickNanos = System.nanoTime();
+  private long lastTickNanos;
   private volatile boolean lagging;
 
   /** Starts the thread. The caller must shut {@link #getEventLoop} down. */
@@ -37,14 +39,17 @@ public final class IoThread {
       ClientResources resources,
       boolean ioUringEnabled,
       long pollIntervalNanos) {
-    this.pollPacer = new PollPacer(pollIntervalNanos, System.nanoTime());
+    this.clock = resources.clock;
+    this.lastTickNanos = clock.getMonotonicNanos();
+    this.refusalLimiter = new RefusalLimiter(lastTickNanos);
+    this.pollPacer = new PollPacer(pollIntervalNanos, lastTickNanos);
     this.directIo = new DirectIo(ioUringEnabled);
     this.eventLoop =
         Transport.createEventLoop(
-            threadName, handler -> new DirectIoHandler(handler, directIo, pollPacer));
+            threadName, handler -> new DirectIoHandler(handler, directIo, pollPacer, clock));
     this.resources = resources;
     this.forwardedValueWindow = new ForwardedValueWindow(resources.forwardedValueBudget);
-    this.stallDetector = new StallDetector(System.nanoTime(), resources.stallCount::increment);
+    this.stallDetector = new StallDetector(lastTickNanos, resources.stallCount::increment);
     var _ =
         eventLoop.scheduleWithFixedDelay(
             this::runTick, 0, StallDetector.TICK_NANOS, TimeUnit.NANOSECONDS);
@@ -88,7 +93,7 @@ public final class IoThread {
   }
 
   private void runTick() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     stallDetector.observeTick(nowNanos);
     pollPacer.observeTick(nowNanos);
     lagging = nowNanos - lastTickNanos > StallDetector.TICK_NANOS + MAX_TICK_DELAY_NANOS;
@@ -96,6 +101,6 @@ public final class IoThread {
     for (Connection connection : connections) {
       connection.runTick(nowNanos);
     }
-    lastTickNanos = System.nanoTime();
+    lastTickNanos = clock.getMonotonicNanos();
   }
 }

@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.metrics.RequestSample;
 import dev.currant.server.resp.RespWriter;
@@ -39,6 +40,7 @@ public final class ReplyQueue {
   /** Collections never shrink, so those that held more replies are replaced once they are empty. */
   private static final int MAX_RETAINED_CAPACITY = 128;
 
+  private final Clock clock;
   private final RespWriter writer;
   private final MemoryBudget budget;
   private final Runnable flushRequester;
@@ -58,6 +60,7 @@ public final class ReplyQueue {
   private int peakReplyCount;
 
   ReplyQueue(
+      Clock clock,
       RespWriter writer,
       MemoryBudget budget,
       ForwardedValueWindow forwardedWindow,
@@ -65,6 +68,7 @@ public final class ReplyQueue {
       Runnable deferredFlushRequester,
       ObjIntConsumer<PendingReply> replyListener) {
     this.replyListener = replyListener;
+    this.clock = clock;
     this.writer = writer;
     this.budget = budget;
     this.valueWindow = new ValueWindow(budget, forwardedWindow, flushRequester);
@@ -108,7 +112,7 @@ public final class ReplyQueue {
     }
     reply.prefix = writer.removeBytes(start);
     reply.started = tagged || (reply.isBarrier() ? untaggedReplies.isEmpty() : !hasBarrier());
-    reply.queuedNanos = System.nanoTime();
+    reply.queuedNanos = clock.getMonotonicNanos();
     if (!tagged) {
       untaggedReplies.add(reply);
       barrierCount += reply.isBarrier() ? 1 : 0;
@@ -164,7 +168,7 @@ public final class ReplyQueue {
    */
   boolean isFull(boolean draining) {
     if (taggedReadBytes > (draining ? MAX_DRAINING_READ_BYTES : MAX_STALLED_READ_BYTES)
-        && System.nanoTime() - taggedReads.getFirst().queuedNanos > READ_STALL_NANOS) {
+        && clock.getMonotonicNanos() - taggedReads.getFirst().queuedNanos > READ_STALL_NANOS) {
       return true;
     }
     if (untaggedBytes > MAX_UNTAGGED_BYTES_UNDER_PRESSURE) {
@@ -192,7 +196,7 @@ public final class ReplyQueue {
       untaggedReplies.remove();
       if (reply.started) {
         window.observeReply(
-            reply.chargedBytes, System.nanoTime() - reply.queuedNanos, untaggedBytes);
+            reply.chargedBytes, clock.getMonotonicNanos() - reply.queuedNanos, untaggedBytes);
       }
     }
     writer.setResp3(reply.resp3);
@@ -258,7 +262,8 @@ public final class ReplyQueue {
     reply.complete = true;
     if (reply.tagged) {
       completedTaggedReplies.add(reply);
-      if (!reply.isRead() && cadence.shouldDeferReply(reply.queuedNanos, System.nanoTime())) {
+      if (!reply.isRead()
+          && cadence.shouldDeferReply(reply.queuedNanos, clock.getMonotonicNanos())) {
         deferredFlushRequester.run();
         return;
       }

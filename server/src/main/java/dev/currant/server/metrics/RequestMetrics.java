@@ -1,5 +1,6 @@
 package dev.currant.server.metrics;
 
+import dev.currant.core.spi.Clock;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,17 +11,23 @@ public final class RequestMetrics {
   public final RequestHistogram reads = new RequestHistogram();
   public final RequestHistogram writes = new RequestHistogram();
   public final LongAdder commandCount = new LongAdder();
-  public final FrequentKeys readKeys = new FrequentKeys(System.nanoTime());
-  public final FrequentKeys writtenKeys = new FrequentKeys(System.nanoTime());
-  public final FrequentKeys refusedKeys = new FrequentKeys(System.nanoTime());
+  public final FrequentKeys readKeys;
+  public final FrequentKeys writtenKeys;
+  public final FrequentKeys refusedKeys;
   public final SlowLog slowLog;
+  private final Clock clock;
 
-  public RequestMetrics(long slowLogThresholdNanos) {
-    slowLog = new SlowLog(slowLogThresholdNanos, System.nanoTime());
+  public RequestMetrics(Clock clock, long slowLogThresholdNanos) {
+    this.clock = clock;
+    long nowNanos = clock.getMonotonicNanos();
+    readKeys = new FrequentKeys(nowNanos);
+    writtenKeys = new FrequentKeys(nowNanos);
+    refusedKeys = new FrequentKeys(nowNanos);
+    slowLog = new SlowLog(slowLogThresholdNanos, clock);
   }
 
   public RequestSample createSample(boolean isWrite, long arrivalNanos, int weight) {
-    return new RequestSample(isWrite ? writes : reads, refusedKeys, arrivalNanos, weight);
+    return new RequestSample(clock, isWrite ? writes : reads, refusedKeys, arrivalNanos, weight);
   }
 
   /** Adds the fields of {@code INFO}. */
@@ -40,9 +47,9 @@ public final class RequestMetrics {
     describeKeys(fields, "refused_key", refusedKeys);
   }
 
-  private static void describeKeys(Map<String, Object> fields, String prefix, FrequentKeys keys) {
+  private void describeKeys(Map<String, Object> fields, String prefix, FrequentKeys keys) {
     int rank = 0;
-    for (FrequentKeys.KeyRate rate : keys.listKeys(System.nanoTime())) {
+    for (FrequentKeys.KeyRate rate : keys.listKeys(clock.getMonotonicNanos())) {
       fields.put(
           prefix + rank++,
           String.format(Locale.ROOT, "per_second=%.1f,key=%s", rate.perSecond(), rate.keyText()));

@@ -1,5 +1,6 @@
 package dev.currant.server.metrics;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param weight how many requests it stands for
  */
 public record RequestSample(
-    RequestHistogram histogram, FrequentKeys refusedKeys, long arrivalNanos, int weight) {
+    Clock clock,
+    RequestHistogram histogram,
+    FrequentKeys refusedKeys,
+    long arrivalNanos,
+    int weight) {
   public void recordRefusedKey(byte[] key) {
     refusedKeys.recordKey(key, weight, arrivalNanos);
   }
 
   /** {@code errorCode} is null for a success. */
   public void recordCompletion(@Nullable ErrorCode errorCode) {
-    histogram.recordRequest(System.nanoTime() - arrivalNanos, errorCode, weight);
+    histogram.recordRequest(clock.getMonotonicNanos() - arrivalNanos, errorCode, weight);
   }
 }

@@ -1,5 +1,7 @@
 package dev.currant.server.metrics;
 
+import dev.currant.core.spi.Clock;
+import dev.currant.core.time.Times;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,14 +23,15 @@ public final class SlowLog {
       String clientName) {}
 
   private final long thresholdNanos;
+  private final Clock clock;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long nextId;
   private long fillStartNanos;
-  private volatile long resumeNanos;
+  private volatile long resumeNanos = Times.DISTANT_PAST;
 
-  public SlowLog(long thresholdNanos, long nowNanos) {
+  public SlowLog(long thresholdNanos, Clock clock) {
+    this.clock = clock;
     this.thresholdNanos = thresholdNanos;
-    this.resumeNanos = nowNanos;
   }
 
   public boolean logsEveryCommand() {
@@ -57,7 +60,7 @@ public final class SlowLog {
     entries.addFirst(
         new Entry(
             nextId++,
-            TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis()),
+            TimeUnit.NANOSECONDS.toSeconds(clock.getWallNanos()),
             TimeUnit.NANOSECONDS.toMicros(durationNanos),
             words,
             clientAddress,

@@ -100,7 +100,8 @@ public final class MonitoringServer implements AutoCloseable {
       case "/ready" -> {
         // The reason can contain paths and addresses, so only PING tells it.
         boolean isReady =
-            services.isPreferred() && !services.reconnectWait().isWaiting(System.nanoTime());
+            services.isPreferred()
+                && !services.reconnectWait().isWaiting(services.clock().getMonotonicNanos());
         sendText(
             exchange,
             isReady ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,

@@ -166,7 +166,8 @@ final class NodeCollector {
   private void addRefusedKeys() {
     boolean showsKeys = services.config().getSettings().getBoolean(Setting.METRICS_SHOW_KEYS);
     Map<Labels, Double> rates = new HashMap<>();
-    for (FrequentKeys.KeyRate rate : services.metrics().refusedKeys.listKeys(System.nanoTime())) {
+    for (FrequentKeys.KeyRate rate :
+        services.metrics().refusedKeys.listKeys(services.clock().getMonotonicNanos())) {
       rates.put(
           showsKeys
               ? Labels.of("key", rate.keyText())

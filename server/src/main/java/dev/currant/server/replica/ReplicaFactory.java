@@ -28,11 +28,16 @@ final class ReplicaFactory {
   private final List<IoThread> ioThreads;
   private final PeerLinks links;
   private final boolean yieldsWhenSaturated;
-  private final Clock clock = new SystemClock();
+  private final Clock clock;
 
   ReplicaFactory(
-      NodeConfig config, EventLoop eventLoop, List<IoThread> ioThreads, PeerLinks links) {
+      NodeConfig config,
+      Clock clock,
+      EventLoop eventLoop,
+      List<IoThread> ioThreads,
+      PeerLinks links) {
     this.config = config;
+    this.clock = clock;
     this.eventLoop = eventLoop;
     this.ioThreads = ioThreads;
     this.links = links;

@@ -2,6 +2,7 @@ package dev.currant.server.replica;
 
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.spi.Clock;
 import dev.currant.core.time.HybridClock;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.io.IoThread;
@@ -68,6 +69,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   /** Binds the peer datagram port. */
   public ReplicaSupervisor(
       NodeConfig config,
+      Clock clock,
       EventLoop eventLoop,
       List<IoThread> ioThreads,
       @Nullable ClusterSecret secret,
@@ -77,7 +79,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.eventLoop = eventLoop;
     this.ioThreads = ioThreads;
     this.links = new PeerLinks(config, eventLoop, secret, tls);
-    this.factory = new ReplicaFactory(config, eventLoop, ioThreads, links);
+    this.factory = new ReplicaFactory(config, clock, eventLoop, ioThreads, links);
     READ_COUNTERS.forEach(name -> retiredCounters.put(name, 0L));
   }
 

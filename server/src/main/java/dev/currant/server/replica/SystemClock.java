@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
 /** The machine's clocks. Monotonic time starts at zero, which keeps its magnitude small. */
-final class SystemClock implements Clock {
+public final class SystemClock implements Clock {
   private final long originNanos = System.nanoTime();
 
   @Override

@@ -113,7 +113,7 @@ public final class BatchWriteRequest extends KeyRequest {
     }
 
     void submitRows() {
-      long nowNanos = System.nanoTime();
+      long nowNanos = dispatcher.getClock().getMonotonicNanos();
       operation.deadlineNanos = settings.computeDeadlineNanos(nowNanos);
       LocalReplicaView replica = dispatcher.getServingView();
       if (replica == null) {
@@ -167,7 +167,7 @@ public final class BatchWriteRequest extends KeyRequest {
                 BatchWriteRequest.this, row.getKey(), row.getSlot(), true, row.getValue());
         write.deadlineNanos = operation.deadlineNanos;
         rowOperations.add(write);
-        dispatcher.attemptOperation(write, System.nanoTime());
+        dispatcher.attemptOperation(write, dispatcher.getClock().getMonotonicNanos());
       }
       operation.completeOperation(Outcome.createWrite(Versions.NEVER_WRITTEN));
     }

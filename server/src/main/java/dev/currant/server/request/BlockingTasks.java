@@ -32,10 +32,11 @@ public record BlockingTasks(Executor workers, Executor ioExecutor) {
   }
 
   /**
-   * As {@link #runTask}, but fails if no worker has started {@code task} by {@code deadlineNanos}.
+   * As {@link #runTask}, but fails if no worker has started {@code task} within {@code
+   * timeoutNanos}.
    */
-  <T> void runTaskBefore(
-      long deadlineNanos,
+  <T> void runTaskWithTimeout(
+      long timeoutNanos,
       Callable<T> task,
       Consumer<T> onSuccess,
       BiConsumer<ErrorCode, String> onFailure) {
@@ -50,7 +51,7 @@ public record BlockingTasks(Executor workers, Executor ioExecutor) {
               });
           awaitFuture(
               start,
-              Math.max(MIN_QUEUE_TIMEOUT_NANOS, deadlineNanos - System.nanoTime()),
+              Math.max(MIN_QUEUE_TIMEOUT_NANOS, timeoutNanos),
               _ -> {},
               () -> {
                 if (start.complete(false)) {

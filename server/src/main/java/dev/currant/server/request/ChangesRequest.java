@@ -179,7 +179,7 @@ public final class ChangesRequest extends ShardPageRequest {
 
   /** Leaves time for another replica to answer if the local disk is stalled. */
   private void awaitFlush(LocalReplicaView replica, Consumer<Long> onFlushed) {
-    long timeoutNanos = deadlineNanos - System.nanoTime();
+    long timeoutNanos = deadlineNanos - dispatcher.getClock().getMonotonicNanos();
     if (!dispatcher.isOnlyVoter()) {
       timeoutNanos =
           Math.min(timeoutNanos / 2, mayForward() ? MAX_FLUSH_WAIT_NANOS : Long.MAX_VALUE);

@@ -3,6 +3,7 @@ package dev.currant.server.request;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
 import dev.currant.protocol.ChangeCursor;
@@ -32,6 +33,7 @@ public final class Dispatcher {
   private static final long FIRST_RETRY_DELAY_NANOS = 10_000_000;
   private static final int MAX_RETRY_DOUBLINGS = 4;
 
+  private final Clock clock;
   private final IoThread thread;
   private final ReplicaSupervisor supervisor;
   private final RemoteCalls remoteCalls;
@@ -76,8 +78,9 @@ public final class Dispatcher {
     this.isOnlyVoter = !isReadReplica && config.getReplicaConfig().replicaCount() == 1;
     this.holdsTokenlessReads = config.getSettings().getBoolean(Setting.HOLD_TOKENLESS_READS);
     this.thread = thread;
+    this.clock = thread.getResources().clock;
     this.supervisor = supervisor;
-    this.remoteCalls = new RemoteCalls(thread.getEventLoop(), forwarder, this::getSlotMap);
+    this.remoteCalls = new RemoteCalls(clock, thread.getEventLoop(), forwarder, this::getSlotMap);
     this.writeFence = forwarder.getWriteFence(config.getNode().shard());
     this.forwarder = forwarder;
     this.handoffQueue =
@@ -87,6 +90,7 @@ public final class Dispatcher {
             this::isInHandoff,
             this::getShardIndex,
             this::resumeWrite,
+            clock,
             thread.getEventLoop());
     this.shardIndex = config.getNode().shard();
     this.memberId = config.getReplicaConfig().replicaIndex();
@@ -116,6 +120,10 @@ public final class Dispatcher {
     if (view != null && serving) {
       view.reader().beginPipeline();
     }
+  }
+
+  public Clock getClock() {
+    return clock;
   }
 
   /** Returns the local replica if it was serving at {@link #beginPipeline}. */
@@ -270,7 +278,7 @@ public final class Dispatcher {
 
   void startOperation(Operation operation) {
     operation.sequence = ++lastSequence;
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     operation.deadlineNanos = operation.request.settings.computeDeadlineNanos(nowNanos);
     attemptOperation(operation, nowNanos);
   }
@@ -406,7 +414,7 @@ public final class Dispatcher {
     operation.coordinator = null;
     if (code != ErrorCode.UNAVAILABLE) {
       finishAttempt(operation, Outcome.createFailure(code, message));
-    } else if (!rejectLateOperation(operation, System.nanoTime())
+    } else if (!rejectLateOperation(operation, clock.getMonotonicNanos())
         && !(operation.write && handoffQueue.tryDeferWrite(operation, /* refused= */ true))) {
       forwardOperation(operation, message);
     }
@@ -422,7 +430,8 @@ public final class Dispatcher {
         || !operation.write
         || settings.tagged
         || operation.overlapping
-        || operation.deadlineNanos - System.nanoTime() < settings.options.timeoutNanos / 2) {
+        || operation.deadlineNanos - clock.getMonotonicNanos()
+            < settings.options.timeoutNanos / 2) {
       operation.completeOperation(outcome);
       return;
     }
@@ -431,7 +440,7 @@ public final class Dispatcher {
     Runnable retry =
         () -> {
           beginPipeline();
-          attemptOperation(operation, System.nanoTime());
+          attemptOperation(operation, clock.getMonotonicNanos());
         };
     var _ = thread.getEventLoop().schedule(retry, delayNanos, TimeUnit.NANOSECONDS);
   }
@@ -482,13 +491,13 @@ public final class Dispatcher {
                 operation.preallocatedBytes);
         operation.preallocatedBytes = Math.max(operation.preallocatedBytes, fetched.valueLength);
         if (operation.request.settings.options.tokenless && fetched.version > gated.version) {
+          long nowNanos = clock.getMonotonicNanos();
           replica
               .reader()
               .awaitSettledRows(
                   operation.slot,
                   operation.slot + 1,
-                  operation.request.settings.computeDeadlineNanos(System.nanoTime())
-                      - System.nanoTime(),
+                  operation.request.settings.computeDeadlineNanos(nowNanos) - nowNanos,
                   () -> operation.completeOperation(fetched),
                   this::onFailure);
         } else {
@@ -525,7 +534,7 @@ public final class Dispatcher {
             handoffQueue.recordOutcome(operation, /* mayHaveVersion= */ true);
             replicaRefusesWrites =
                 replicaRefusesWrites
-                    && System.nanoTime() - lastDiskRefusalNanos < DISK_REFUSAL_MEMORY_NANOS;
+                    && clock.getMonotonicNanos() - lastDiskRefusalNanos < DISK_REFUSAL_MEMORY_NANOS;
             mergeSessionClock(operation.request.settings.token, replica);
             operation.completeOperation(Outcome.createWrite(version));
           });
@@ -539,7 +548,7 @@ public final class Dispatcher {
             handoffQueue.recordOutcome(operation, code == ErrorCode.UNKNOWN);
             if (message.startsWith(ErrorDetails.SLOW_DISK_PREFIX)) {
               replicaRefusesWrites = true;
-              lastDiskRefusalNanos = System.nanoTime();
+              lastDiskRefusalNanos = clock.getMonotonicNanos();
             }
             handleLocalFailure(operation, code, message);
           });

@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class HandoffQueue {
   private final IntPredicate isInHandoff;
   private final IntUnaryOperator slotOwners;
   private final ObjLongConsumer<Operation> resumer;
+  private final Clock clock;
   private final ScheduledExecutorService eventLoop;
 
   /** The replica's refusal of a write can arrive after a later write was queued. */
@@ -78,7 +80,7 @@ final class HandoffQueue {
   /** Those with waiting writes. */
   private final Set<ForwardedWrites> awaitedForwards = new HashSet<>();
 
-  private long lastExpiryNanos = System.nanoTime();
+  private long lastExpiryNanos;
 
   HandoffQueue(
       int shardIndex,
@@ -86,7 +88,10 @@ final class HandoffQueue {
       IntPredicate isInHandoff,
       IntUnaryOperator slotOwners,
       ObjLongConsumer<Operation> resumer,
+      Clock clock,
       ScheduledExecutorService eventLoop) {
+    this.clock = clock;
+    this.lastExpiryNanos = clock.getMonotonicNanos();
     this.pipelineStarter = pipelineStarter;
     this.isInHandoff = isInHandoff;
     this.slotOwners = slotOwners;
@@ -179,7 +184,7 @@ final class HandoffQueue {
 
   private void checkWrites() {
     pipelineStarter.run();
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getMonotonicNanos();
     if (nowNanos - lastExpiryNanos >= EXPIRY_INTERVAL_NANOS) {
       lastExpiryNanos = nowNanos;
       rejectLateWrites(nowNanos);

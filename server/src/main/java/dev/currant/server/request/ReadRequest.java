@@ -120,7 +120,9 @@ public final class ReadRequest extends KeyRequest {
   protected boolean tryAbandonFetch(boolean isShardFailing) {
     fetchAbandoned =
         (settings.explicitDeadline || isShardFailing)
-            && readsWithoutValues.getFirst().deadlineNanos - System.nanoTime() <= 0;
+            && readsWithoutValues.getFirst().deadlineNanos
+                    - dispatcher.getClock().getMonotonicNanos()
+                <= 0;
     return fetchAbandoned;
   }
 

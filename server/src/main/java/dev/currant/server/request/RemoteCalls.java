@@ -1,6 +1,7 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
@@ -49,6 +50,7 @@ final class RemoteCalls {
 
   private record PageItem(Operation operation, Consumer<Outcome> callback) {}
 
+  private final Clock clock;
   private final Executor ioExecutor;
   private final Forwarder forwarder;
   private final Supplier<SlotMap> slotMaps;
@@ -58,7 +60,8 @@ final class RemoteCalls {
   private int argumentCount;
   private int unansweredCount;
 
-  RemoteCalls(Executor ioExecutor, Forwarder forwarder, Supplier<SlotMap> slotMaps) {
+  RemoteCalls(Clock clock, Executor ioExecutor, Forwarder forwarder, Supplier<SlotMap> slotMaps) {
+    this.clock = clock;
     this.slotMaps = slotMaps;
     this.ioExecutor = ioExecutor;
     this.forwarder = forwarder;
@@ -149,7 +152,7 @@ final class RemoteCalls {
                 unsentItems,
                 outcomes.getFirst().isFailure()
                     ? deadlineNanos
-                    : first.request.settings.computeDeadlineNanos(System.nanoTime()));
+                    : first.request.settings.computeDeadlineNanos(clock.getMonotonicNanos()));
           }
           for (int index = 0; index < page.size(); index++) {
             page.get(index).callback.accept(outcomes.get(index));

@@ -115,7 +115,7 @@ public final class ScanRequest extends ShardPageRequest {
         .awaitSettledRows(
             slot,
             endSlot,
-            deadlineNanos - System.nanoTime(),
+            deadlineNanos - dispatcher.getClock().getMonotonicNanos(),
             () -> completePage(page),
             this::handleFailure);
   }

@@ -46,7 +46,7 @@ abstract class ShardPageRequest extends BarrierReply {
 
   @Override
   protected void startRequest() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = dispatcher.getClock().getMonotonicNanos();
     deadlineNanos = settings.computeDeadlineNanos(nowNanos);
     dispatcher.beginPipeline();
     LocalReplicaView replica = dispatcher.getServingView();
@@ -86,8 +86,8 @@ abstract class ShardPageRequest extends BarrierReply {
 
   /** Runs {@code task} on a worker thread, and makes the session cover the rows that it read. */
   final <T> void readRows(LocalReplicaView replica, Callable<T> task, Consumer<T> onSuccess) {
-    blockingTasks.runTaskBefore(
-        deadlineNanos,
+    blockingTasks.runTaskWithTimeout(
+        deadlineNanos - dispatcher.getClock().getMonotonicNanos(),
         task,
         result -> {
           dispatcher.mergeSessionClock(settings.token, replica);

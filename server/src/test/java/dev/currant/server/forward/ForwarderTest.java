@@ -2,11 +2,14 @@ package dev.currant.server.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.server.TestCluster;
 import dev.currant.server.forward.ForwardedRequest.Kind;
 import dev.currant.server.forward.ScriptedNode.Mode;
+import dev.currant.server.io.Connector;
 import dev.currant.server.io.Transport;
+import dev.currant.server.replica.SystemClock;
 import dev.currant.server.resp.Reply;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.EventLoop;
@@ -27,6 +30,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Node a0 forwards to shard 1, whose replicas a1 and b1 are scripted. */
 final class ForwarderTest {
+  private static final Clock CLOCK = new SystemClock();
   private static final long LONG_TIMEOUT_MILLIS = 2500;
 
   private final EventLoop eventLoop = Transport.createEventLoop("forwarder-test");
@@ -44,7 +48,9 @@ final class ForwarderTest {
         String nodeId = layout.addReadReplica("a1");
         readReplica = new ScriptedNode(nodeId, layout.getPort(nodeId));
       }
-      forwarder = new Forwarder(layout.createConfig("a0"), List.of(eventLoop), null);
+      forwarder =
+          new Forwarder(
+              layout.createConfig("a0"), CLOCK, Connector.SYSTEM, List.of(eventLoop), null);
     }
     TestCluster.waitUntil("the own region answers", () -> forwardRead().getText().equals("a1"));
   }
@@ -224,7 +230,7 @@ final class ForwarderTest {
   private CompletableFuture<Reply> startCommand(String name, Kind kind, long timeoutMillis) {
     RespWriter writer = new RespWriter();
     writer.writeBulk(name);
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    long deadlineNanos = CLOCK.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     forwarder.forwardRequest(
         1, new ForwardedRequest(writer.removeBytes(0), 1, kind, deadlineNanos, reply::complete));

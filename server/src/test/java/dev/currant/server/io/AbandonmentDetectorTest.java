@@ -2,7 +2,9 @@ package dev.currant.server.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.server.TestCluster;
+import dev.currant.server.replica.SystemClock;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * needs privileges, so a long round trip is set by reflection.
  */
 final class AbandonmentDetectorTest {
+  private static final Clock CLOCK = new SystemClock();
   private static final int TCP_CLOSE_WAIT = 8;
 
   private final EventLoopGroup group =
@@ -35,7 +38,7 @@ final class AbandonmentDetectorTest {
   @BeforeEach
   void createDetector() throws Exception {
     TestCluster.waitUntil("the FIN directly follows the data", this::tryOpenHalfClosedChannel);
-    detector = new AbandonmentDetector(channel);
+    detector = new AbandonmentDetector(channel, CLOCK);
     roundTripField = AbandonmentDetector.class.getDeclaredField("roundTripMicros");
     roundTripField.setAccessible(true);
   }
@@ -47,7 +50,7 @@ final class AbandonmentDetectorTest {
 
   @Test
   void firstInputRecordsTheRoundTripOfTheHandshake() throws Exception {
-    detector.observeInput(System.nanoTime(), 0, /* wasIdle= */ true);
+    detector.observeInput(CLOCK.getMonotonicNanos(), 0, /* wasIdle= */ true);
 
     assertThat(roundTripField.getLong(detector)).isEqualTo(channel.tcpInfo().rtt());
   }
@@ -57,7 +60,7 @@ final class AbandonmentDetectorTest {
   @CsvSource({"9, false, false", "11, false, true", "9, true, false", "11, true, true"})
   void closeAbandonsCommandsOnlyAfterSilenceLongerThanARoundTrip(
       long silenceMinutes, boolean hasBackpressure, boolean expectedAbandoned) throws Exception {
-    long silenceStartNanos = System.nanoTime() - TimeUnit.MINUTES.toNanos(silenceMinutes);
+    long silenceStartNanos = CLOCK.getMonotonicNanos() - TimeUnit.MINUTES.toNanos(silenceMinutes);
     detector.observeInput(silenceStartNanos, 0, /* wasIdle= */ true);
     long sequence = detector.getInputSequence();
     roundTripField.setLong(detector, TimeUnit.MINUTES.toMicros(10));
@@ -65,7 +68,7 @@ final class AbandonmentDetectorTest {
     if (hasBackpressure) {
       detector.observeInputUnderBackpressure(1);
     }
-    detector.observeInput(System.nanoTime(), 0, /* wasIdle= */ !hasBackpressure);
+    detector.observeInput(CLOCK.getMonotonicNanos(), 0, /* wasIdle= */ !hasBackpressure);
     detector.checkSocket();
 
     assertThat(detector.hasInputEnded()).isTrue();

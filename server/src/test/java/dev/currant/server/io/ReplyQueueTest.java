@@ -2,6 +2,8 @@ package dev.currant.server.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.Clock;
+import dev.currant.server.replica.SystemClock;
 import dev.currant.server.resp.RespWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ReplyQueueTest {
+  private static final Clock CLOCK = new SystemClock();
   private static final long FUTURE_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final List<String> flushRequests = new ArrayList<>();
@@ -16,6 +19,7 @@ class ReplyQueueTest {
       new ForwardedValueWindow(new MemoryBudget(8 << 20));
   private final ReplyQueue queue =
       new ReplyQueue(
+          CLOCK,
           new RespWriter(),
           new MemoryBudget(64 << 20),
           forwardedWindow,
@@ -26,7 +30,7 @@ class ReplyQueueTest {
   @Test
   void slowWriteReplySharesNextImmediateReplyOfBusyConnection() {
     // A time in the future keeps the connection busy however slowly this test runs.
-    long busyNanos = System.nanoTime() + FUTURE_NANOS;
+    long busyNanos = CLOCK.getMonotonicNanos() + FUTURE_NANOS;
     for (int count = 0; count <= ReplyCadence.MIN_SHORT_GAP_COUNT; count++) {
       queue.appendDeferredReplies(true, busyNanos);
     }
@@ -42,7 +46,7 @@ class ReplyQueueTest {
 
   @Test
   void slowWriteReplyLeavesAtOnceWithoutRegularReads() {
-    long nowNanos = System.nanoTime() + FUTURE_NANOS;
+    long nowNanos = CLOCK.getMonotonicNanos() + FUTURE_NANOS;
     for (int count = 0; count <= ReplyCadence.MIN_SHORT_GAP_COUNT; count++) {
       queue.appendDeferredReplies(true, nowNanos + count * ReplyCadence.MAX_GAP_NANOS);
     }

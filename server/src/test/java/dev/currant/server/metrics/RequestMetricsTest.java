@@ -3,6 +3,7 @@ package dev.currant.server.metrics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.server.replica.SystemClock;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ final class RequestMetricsTest {
 
   @Test
   void slowLogKeepsTheNewestEntriesAndLimitsTheirRate() {
-    SlowLog log = new SlowLog(1000, 0);
+    SlowLog log = new SlowLog(1000, new SystemClock());
     assertThat(log.shouldLog(999, 0)).isFalse();
     for (long nowNanos = 0; nowNanos < SECOND_NANOS; nowNanos += 10_000) {
       if (log.shouldLog(1000, nowNanos)) {

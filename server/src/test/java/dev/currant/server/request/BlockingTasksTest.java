@@ -22,8 +22,8 @@ final class BlockingTasksTest {
   void queuedTaskFailsAtItsDeadlineAndNeverRuns() {
     List<String> calls = new ArrayList<>();
 
-    tasks.runTaskBefore(
-        System.nanoTime(),
+    tasks.runTaskWithTimeout(
+        /* timeoutNanos= */ 0,
         () -> calls.add("task"),
         outcome::complete,
         (code, _) -> outcome.complete(code));

@@ -2,8 +2,10 @@ package dev.currant.server.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.io.AbandonmentDetector;
+import dev.currant.server.replica.SystemClock;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each test starts with one write of a key that waits in the replica's admission queue. */
 final class HandoffQueueTest {
+  private static final Clock CLOCK = new SystemClock();
   private static final int SLOT = 7;
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
@@ -28,6 +31,7 @@ final class HandoffQueueTest {
           _ -> inHandoff,
           _ -> ownsSlot ? 0 : 1,
           (write, _) -> resumedWrites.add(write),
+          CLOCK,
           channel.eventLoop());
   private final Operation first = createWrite(SLOT);
   private final Operation second = createWrite(SLOT);
@@ -127,7 +131,8 @@ final class HandoffQueueTest {
     RequestSettings settings = new RequestSettings(new SessionToken("cluster", 3));
     settings.local = true;
     KeyRequest request =
-        new KeyRequest(null, null, new KeyOrder(null, new AbandonmentDetector(channel)), settings) {
+        new KeyRequest(
+            null, null, new KeyOrder(null, new AbandonmentDetector(channel, CLOCK)), settings) {
           @Override
           boolean isPlainSet() {
             return false;
@@ -148,7 +153,7 @@ final class HandoffQueueTest {
         };
     Operation write = new Operation(request, new byte[] {(byte) slot}, slot, true, null);
     write.sequence = ++lastSequence;
-    write.deadlineNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+    write.deadlineNanos = CLOCK.getMonotonicNanos() + TimeUnit.HOURS.toNanos(1);
     return write;
   }
 }

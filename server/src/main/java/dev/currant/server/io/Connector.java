@@ -1,0 +1,28 @@
+package dev.currant.server.io;
+
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** Provides the TCP sockets with which a node connects to other nodes. Thread-safe. */
+public interface Connector {
+  /** Uses the operating system's sockets and name service. */
+  Connector SYSTEM =
+      new Connector() {
+        @Override
+        public void resolveAddress(String host, int port, Consumer<InetSocketAddress> callback) {
+          Thread.startVirtualThread(() -> callback.accept(new InetSocketAddress(host, port)));
+        }
+
+        @Override
+        public Channel createChannel() {
+          return Transport.createSocketChannel();
+        }
+      };
+
+  /** Does not block. {@code callback} runs on any thread, with an unresolved address on failure. */
+  void resolveAddress(String host, int port, Consumer<InetSocketAddress> callback);
+
+  /** Returns a channel that is neither registered nor connected. */
+  Channel createChannel();
+}
