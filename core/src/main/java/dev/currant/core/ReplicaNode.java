@@ -12,6 +12,7 @@ import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.RowBatch;
@@ -165,6 +166,11 @@ public final class ReplicaNode implements Replica {
   @Override
   public void markDiskLost() {
     parts.recovery.markDiskLost();
+  }
+
+  @Override
+  public Generation getGeneration() {
+    return local.purgeBound.getGeneration();
   }
 
   @Override

@@ -20,6 +20,7 @@ final class StatusReport {
     SequencedMap<String, String> status = new LinkedHashMap<>();
     status.put("replica_state", local.getState().name().toLowerCase(Locale.ROOT));
     status.put("member_role", local.config.isReadReplica() ? "read_replica" : "voter");
+    status.put("generation", local.purgeBound.getGeneration().formatText());
     status.put("waiting_for", parts.recovery.describeWait());
     status.put("ack_hold", local.config.ackHold().name().toLowerCase(Locale.ROOT));
     for (ReadPath path : ReadPath.NODE_PATHS) {

@@ -48,6 +48,22 @@ class LostWritesTest {
   }
 
   @Test
+  void generationChangesAtAForcedRecoveryButNotAtARestart() throws Exception {
+    String initial = readGeneration("a0");
+    cluster.stopNode("a0");
+    cluster.startNode("a0");
+    assertThat(readGeneration("a0")).isEqualTo(initial);
+
+    loseBothCopiesOfAWrite();
+    forceRecovery("a0");
+
+    assertThat(readGeneration("a0"))
+        .isNotEqualTo(initial)
+        .isEqualTo(readGeneration("b0"))
+        .isEqualTo(readGeneration(readReplicaId));
+  }
+
+  @Test
   void lossOfTwoDisksRebuildsTheReadReplica() throws Exception {
     loseBothCopiesOfAWrite();
     DurableFiles.deleteDirectory(directory.resolve("c0"));
@@ -192,6 +208,19 @@ class LostWritesTest {
       assertThat(client.getText("FORCERECOVERY")).isEqualTo("OK");
     }
     cluster.waitUntilWritable(nodeId);
+  }
+
+  private String readGeneration(String nodeId) throws Exception {
+    String[] reply = {""};
+    try (TestClient client = cluster.connectTo(nodeId)) {
+      waitUntil(
+          nodeId + " answers GENERATION",
+          () -> {
+            reply[0] = client.getText("GENERATION", "DEADLINE", "500");
+            return !reply[0].startsWith("-");
+          });
+    }
+    return reply[0];
   }
 
   private void writeValue(String nodeId, String value) throws Exception {

@@ -5,6 +5,7 @@ import dev.currant.core.move.SlotAccess;
 import dev.currant.core.move.SlotMove;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.RowBatch;
 import java.util.List;
 import java.util.SequencedMap;
@@ -68,6 +69,9 @@ public interface Replica {
    * Says, before the first poll, that the store has rows, even if a damaged log vouches for none.
    */
   void markRowsPresent();
+
+  /** Returns the generation of the local disk. Thread-safe. */
+  Generation getGeneration();
 
   /** Returns the state, counters and per-peer figures, named as {@code INFO} shows them. */
   SequencedMap<String, String> describeStatus();

@@ -1,5 +1,6 @@
 package dev.currant.core.purge;
 
+import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.protocol.Versions;
@@ -16,7 +17,7 @@ public final class PurgeBound {
   private long durableVisibleThrough;
   private volatile long knownBound;
   private volatile long committedBound;
-  private volatile int lossSequence;
+  private volatile Generation generation = Generation.NONE;
 
   private long sealedCandidate;
   private Runnable lossListener = () -> {};
@@ -43,8 +44,9 @@ public final class PurgeBound {
     if (state.boundCommitted()) {
       committedBound = state.bound();
     }
-    if (lossSequence != state.loss().sequence()) {
-      lossSequence = state.loss().sequence();
+    int previousSequence = getLossSequence();
+    generation = state.getGeneration();
+    if (getLossSequence() != previousSequence) {
       lossListener.run();
     }
   }
@@ -66,7 +68,12 @@ public final class PurgeBound {
 
   /** Thread-safe. */
   public int getLossSequence() {
-    return lossSequence;
+    return generation.loss().sequence();
+  }
+
+  /** Thread-safe. */
+  public Generation getGeneration() {
+    return generation;
   }
 
   /** Thread-safe. */

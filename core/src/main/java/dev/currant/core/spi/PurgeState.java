@@ -56,6 +56,10 @@ public record PurgeState(
         /* readReplicaEpoch= */ 0);
   }
 
+  public Generation getGeneration() {
+    return new Generation(Generation.UPGRADED_IDENTITY, loss);
+  }
+
   public PurgeState mergeState(PurgeState other) {
     long highestBound = Math.max(bound, other.bound);
     LossProposal mergedProposal = proposal.mergeProposal(other.proposal);

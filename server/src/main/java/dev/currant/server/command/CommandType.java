@@ -13,6 +13,7 @@ enum CommandType {
   STRLEN(2, Access.READ, 1, 1, 1),
   TYPE(2, Access.READ, 1, 1, 1),
   DBSIZE(1, Access.READ, 0, 0, 0),
+  GENERATION(-1, Access.READ, 0, 0, 0),
   CGET(-2, Access.READ, 1, 1, 1),
   /** Reports its first key only: the others follow a count, and any node serves any key. */
   CMGET(-3, Access.READ, 2, 2, 1),

@@ -13,6 +13,7 @@ import dev.currant.server.request.BlockingTasks;
 import dev.currant.server.request.ChangesRequest;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.ExplainRequest;
+import dev.currant.server.request.GenerationRequest;
 import dev.currant.server.request.KeyCountRequest;
 import dev.currant.server.request.LocalReplicaView;
 import dev.currant.server.request.ReadFormat;
@@ -98,6 +99,11 @@ final class KeyCommands {
         optionParser.parseOptions(session, 1, false);
         LeaseCommand.executeLease(session, dispatcher.getServingView(), settings.options, writer);
         return null;
+      }
+      case GENERATION -> {
+        optionParser.parseOptions(session, 1, false);
+        dispatcher.prepareRead(settings, session.readOnly);
+        return new GenerationRequest(session.connection.getReplies(), dispatcher, settings);
       }
       case CHANGES -> {
         return createChangesRequest(session);
