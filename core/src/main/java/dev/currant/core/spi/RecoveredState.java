@@ -14,13 +14,33 @@ import java.util.List;
  *     oldestPendingClock} and not logged as committed afterwards; the replica logs them again in
  *     its first batch
  * @param purgeState merged from all durable batches and {@link RowStore#discardDisk}
+ * @param hasShardData whether the disk has created its shard, or has ever caught up from one with
+ *     the shard's data. It may be old or damaged.
  */
 public record RecoveredState(
     long clock,
     long visibleThrough,
     boolean diskComplete,
     List<Entry> pendingEntries,
-    PurgeState purgeState) {
+    PurgeState purgeState,
+    boolean hasShardData) {
+
+  /** Describes a disk without damage. */
+  public RecoveredState(
+      long clock,
+      long visibleThrough,
+      boolean diskComplete,
+      List<Entry> pendingEntries,
+      PurgeState purgeState) {
+    this(
+        clock,
+        visibleThrough,
+        diskComplete,
+        pendingEntries,
+        purgeState,
+        diskComplete || visibleThrough > 0);
+  }
+
   /** Describes a disk that knows of no purge. */
   public RecoveredState(
       long clock, long visibleThrough, boolean diskComplete, List<Entry> pendingEntries) {

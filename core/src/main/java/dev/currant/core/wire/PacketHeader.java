@@ -16,6 +16,7 @@ public final class PacketHeader {
   private static final int HAS_PURGE_STATE = 4;
   private static final int OMITS_PURGE_STATE = 8;
   private static final int LACKS_KEPT_ENTRIES = 16;
+  private static final int HAS_SHARD_DATA = 32;
 
   public long shardFingerprint;
   public int senderIndex;
@@ -52,6 +53,9 @@ public final class PacketHeader {
   /** Whether the sender's {@code visibleThrough} is below the {@code keptClock} of its record. */
   public boolean lacksKeptEntries;
 
+  /** See {@code RecoveredState.hasShardData}. */
+  public boolean hasShardData;
+
   public PacketHeader(int replicaCount) {
     this.incarnations = new long[replicaCount];
   }
@@ -69,7 +73,7 @@ public final class PacketHeader {
             || purgeState.proposal().number() != 0
             || purgeState.readReplicaEpoch() != 0;
     int flags = (serving ? SERVING : 0) | (votesForPurgeBound ? VOTES_FOR_PURGE_BOUND : 0);
-    flags |= lacksKeptEntries ? LACKS_KEPT_ENTRIES : 0;
+    flags |= (lacksKeptEntries ? LACKS_KEPT_ENTRIES : 0) | (hasShardData ? HAS_SHARD_DATA : 0);
     if (hasPurgeState && buffer.remaining() <= purgeState.getEncodedBytes()) {
       flags |= OMITS_PURGE_STATE;
       hasPurgeState = false;
@@ -109,6 +113,7 @@ public final class PacketHeader {
     omitsPurgeState = (flags & OMITS_PURGE_STATE) != 0;
     votesForPurgeBound = (flags & VOTES_FOR_PURGE_BOUND) != 0;
     lacksKeptEntries = (flags & LACKS_KEPT_ENTRIES) != 0;
+    hasShardData = (flags & HAS_SHARD_DATA) != 0;
     purgeState = (flags & HAS_PURGE_STATE) == 0 ? PurgeState.NONE : PurgeState.decodeFrom(buffer);
   }
 }
