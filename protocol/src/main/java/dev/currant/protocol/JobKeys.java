@@ -1,0 +1,34 @@
+package dev.currant.protocol;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+
+/**
+ * The reserved keys under which {@code import}, {@code delete} and {@code restore} record their
+ * progress. Their rows are replicated and moved like all others, but scans, {@code DBSIZE} and
+ * {@code CHANGES} omit them. See journal/import-job-records.md.
+ */
+public final class JobKeys {
+  /** No UTF-8 text starts with the byte 0xff. */
+  private static final String PREFIX_TEXT = "\377\0currant-job:";
+
+  private static final byte[] PREFIX = PREFIX_TEXT.getBytes(ISO_8859_1);
+
+  private JobKeys() {}
+
+  /** Returns the reserved key for {@code name}, which must be ASCII and may have a hash tag. */
+  public static byte[] createKey(String name) {
+    return (PREFIX_TEXT + name).getBytes(ISO_8859_1);
+  }
+
+  public static boolean isJobKey(byte[] key) {
+    return isJobKey(key, 0, key.length);
+  }
+
+  /** Tests the key that occupies {@code buffer} from {@code startIndex} to {@code endIndex}. */
+  public static boolean isJobKey(byte[] buffer, int startIndex, int endIndex) {
+    return endIndex - startIndex >= PREFIX.length
+        && Arrays.equals(buffer, startIndex, startIndex + PREFIX.length, PREFIX, 0, PREFIX.length);
+  }
+}
