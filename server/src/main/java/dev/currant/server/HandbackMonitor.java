@@ -3,30 +3,29 @@ package dev.currant.server;
 import dev.currant.server.command.NodeServices;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Topology;
-import dev.currant.server.io.IoThread;
-import java.util.List;
+import dev.currant.server.request.HandbackFence;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
-/** Feeds a voter's {@link HandbackFence}. Its thread sleeps while the fence is disabled. */
-final class HandbackMonitor implements AutoCloseable {
-  private static final long CHECK_INTERVAL_NANOS = 25_000_000;
+/** Feeds a voter's {@link HandbackFence}. It schedules no check while the fence is disabled. */
+final class HandbackMonitor {
+  private static final long CHECK_INTERVAL_MILLIS = 25;
 
   private final NodeServices services;
-  private final List<IoThread> ioThreads;
-  private final MonitorThread thread = new MonitorThread("currant-handback", this::runCheck);
+  private final ScheduledExecutorService scheduler;
 
-  HandbackMonitor(NodeServices services, List<IoThread> ioThreads) {
+  /** Owned by the scheduler's thread. */
+  private boolean checking;
+
+  HandbackMonitor(NodeServices services, ScheduledExecutorService scheduler) {
     this.services = services;
-    this.ioThreads = ioThreads;
-    updateConfig(services.config());
-    services.membership().addListener(this::updateConfig);
-    thread.startThread();
+    this.scheduler = scheduler;
   }
 
-  @Override
-  public void close() {
-    thread.close();
+  void startMonitor() {
+    updateConfig(services.config());
+    services.membership().addListener(this::updateConfig);
   }
 
   private void updateConfig(NodeConfig config) {
@@ -37,22 +36,32 @@ final class HandbackMonitor implements AutoCloseable {
     services
         .handbackFence()
         .setEnabled(hasReadReplica, services.isPreferred(), services.clock().getMonotonicNanos());
-    thread.unparkThread();
+    scheduler.execute(
+        () -> {
+          if (!checking) {
+            startCheck();
+          }
+        });
   }
 
-  private void runCheck() {
-    if (services.handbackFence().isEnabled()) {
+  private void startCheck() {
+    checking = services.handbackFence().isEnabled();
+    if (checking) {
       long startNanos = services.clock().getMonotonicNanos();
-      ioThreads.stream()
-          .map(ioThread -> CompletableFuture.runAsync(() -> {}, ioThread.getEventLoop()))
-          .toList()
-          .forEach(CompletableFuture::join);
-      services
-          .handbackFence()
-          .recordCheck(services.isPreferred(), startNanos, services.clock().getMonotonicNanos());
-      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
-    } else {
-      LockSupport.park();
+      var _ =
+          CompletableFuture.allOf(
+                  services.ioThreads().stream()
+                      .map(
+                          ioThread -> CompletableFuture.runAsync(() -> {}, ioThread.getEventLoop()))
+                      .toArray(CompletableFuture<?>[]::new))
+              .thenRunAsync(() -> finishCheck(startNanos), scheduler);
     }
+  }
+
+  private void finishCheck(long startNanos) {
+    services
+        .handbackFence()
+        .recordCheck(services.isPreferred(), startNanos, services.clock().getMonotonicNanos());
+    var _ = scheduler.schedule(this::startCheck, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 }

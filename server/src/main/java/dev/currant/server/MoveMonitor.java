@@ -6,52 +6,61 @@ import dev.currant.server.command.VersionNotice;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.replica.ReplicaInstance;
 import java.io.IOException;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells clients of this shard's handoff, and records its end in the topology. Its thread sleeps
+ * Tells clients of this shard's handoff, and records its end in the topology. It schedules no check
  * between moves.
  */
-final class MoveMonitor implements AutoCloseable {
+final class MoveMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(MoveMonitor.class);
   private static final long CHECK_INTERVAL_NANOS = 10_000_000;
   private static final long RETRY_DELAY_NANOS = 5_000_000_000L;
 
   private final NodeServices services;
-  private final MonitorThread thread = new MonitorThread("currant-moves", this::runCheck);
+  private final ScheduledExecutorService scheduler;
 
+  // Owned by the scheduler's thread.
+  private boolean checking;
   private long notifiedVersion;
 
-  MoveMonitor(NodeServices services) {
+  MoveMonitor(NodeServices services, ScheduledExecutorService scheduler) {
     this.services = services;
-    services.membership().addListener(_ -> thread.unparkThread());
-    thread.startThread();
+    this.scheduler = scheduler;
   }
 
-  @Override
-  public void close() {
-    thread.close();
+  void startMonitor() {
+    services.membership().addListener(_ -> scheduler.execute(this::resumeChecks));
+    scheduler.execute(this::resumeChecks);
+  }
+
+  private void resumeChecks() {
+    if (!checking) {
+      runCheck();
+    }
   }
 
   private void runCheck() {
     NodeConfig config = services.membership().awaitConfig();
     SlotMove move = config.getTopology().findActiveMove(config.getNode().shard());
+    checking = move != null;
     if (move == null) {
-      LockSupport.park();
       return;
     }
+    long delayNanos = CHECK_INTERVAL_NANOS;
     try {
       checkMove(config, move);
-      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
     } catch (IOException exception) {
       LOG.warn(
           "cannot record the end of the move with epoch {}: {}",
           move.epoch(),
           exception.toString());
-      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      delayNanos = RETRY_DELAY_NANOS;
     }
+    var _ = scheduler.schedule(this::runCheck, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   private void checkMove(NodeConfig config, SlotMove move) throws IOException {

@@ -1,15 +1,8 @@
 package dev.currant.server;
 
 import dev.currant.core.spi.Clock;
-import dev.currant.server.command.ClientRedirector;
-import dev.currant.server.command.CommandExecutor;
-import dev.currant.server.command.NodeServices;
-import dev.currant.server.command.ReconnectWait;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
-import dev.currant.server.config.Topology;
-import dev.currant.server.forward.Forwarder;
-import dev.currant.server.forward.NodeHealth;
 import dev.currant.server.io.ClientListener;
 import dev.currant.server.io.ClientResources;
 import dev.currant.server.io.Connector;
@@ -18,9 +11,7 @@ import dev.currant.server.io.ListenerTls;
 import dev.currant.server.io.Transport;
 import dev.currant.server.membership.Membership;
 import dev.currant.server.membership.TopologySync;
-import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.monitoring.MonitoringServer;
-import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
 import dev.currant.server.replica.SystemClock;
 import dev.currant.server.request.HandbackFence;
@@ -36,19 +27,18 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One running node: its threads, sockets and replica. Many nodes can share a JVM. */
 public final class Node implements AutoCloseable {
-  private static final long DRAIN_TIMEOUT_NANOS = 2_000_000_000;
-  private static final long DRAIN_CHECK_NANOS = 2_000_000;
   private static final int WORKER_COUNT = 2;
   private static final int WORKER_QUEUE_LENGTH = 256;
 
@@ -61,16 +51,12 @@ public final class Node implements AutoCloseable {
   private final Membership membership;
   private final @Nullable PeerTls tls;
   private final ReplicaSupervisor supervisor;
-  private final Forwarder forwarder;
-  private final ClientRedirector redirector = new ClientRedirector();
+  private final RequestServer server;
+  private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
   private final HandbackFence handbackFence = new HandbackFence();
-  private final ReconnectWait reconnectWait;
   private final Channel portReservation;
-  private final List<ClientListener.Worker> listenerWorkers = new ArrayList<>();
+  private final List<ClientListener.Worker> listenerWorkers;
   private @Nullable TopologySync topologySync;
-  private volatile boolean draining;
-  private volatile boolean listening;
-  private volatile boolean leaving;
 
   /** Binds the peer and monitoring ports, and reserves the client port. */
   public Node(NodeConfig config) throws IOException {
@@ -79,7 +65,6 @@ public final class Node implements AutoCloseable {
 
   Node(NodeConfig config, Credentials credentials) throws IOException {
     membership = new Membership(config);
-    reconnectWait = new ReconnectWait(config.getSettings().getPath(Setting.DATA_DIRECTORY));
     resources =
         new ClientResources(
             clock,
@@ -108,15 +93,34 @@ public final class Node implements AutoCloseable {
       supervisor = new ReplicaSupervisor(config, clock, replicaLoop, ioThreads, secret, tls);
       membership.addListener(supervisor::updateMembers);
       closeSteps.push(supervisor::close);
-      forwarder =
-          new Forwarder(
-              config,
-              clock,
-              Connector.SYSTEM,
-              ioThreads.stream().map(IoThread::getEventLoop).toList(),
-              tls);
-      membership.addListener(forwarder::updateTargets);
-      createServices(config, workers, credentials);
+      server =
+          new RequestServer(
+              new RequestServer.Environment(
+                  ioThreads,
+                  workers,
+                  openScheduler("currant-timers"),
+                  openScheduler("currant-moves"),
+                  Connector.SYSTEM,
+                  tls,
+                  new SplittableRandom()),
+              membership,
+              credentials,
+              supervisor,
+              handbackFence);
+      listenerWorkers =
+          server.createListenerWorkers(
+              tls == null
+                  ? null
+                  : new ListenerTls(
+                      tls,
+                      credentials.clientTls(),
+                      openWorkers("currant-client-tls", resources.maxConnectionCount)));
+      InetSocketAddress metricsAddress = config.findMetricsAddress();
+      if (metricsAddress != null) {
+        // Closed last, so that a draining node reports that it is not ready.
+        closeSteps.addLast(
+            new MonitoringServer(metricsAddress, server.getServices(), ioThreads)::close);
+      }
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
@@ -135,17 +139,9 @@ public final class Node implements AutoCloseable {
     if (tls != null) {
       topologySync =
           new TopologySync(
-              membership,
-              tls,
-              supervisor::takeSilentPeerMask,
-              () -> forwarder.takeUnreachableFlag() || hasMissedMove());
+              membership, tls, supervisor::takeSilentPeerMask, server::takeOutdatedTopologyFlag);
       closeSteps.push(topologySync::close);
     }
-  }
-
-  private boolean hasMissedMove() {
-    ReplicaInstance instance = supervisor.getInstance();
-    return instance != null && forwarder.getRouting().hasMissedMove(instance.getSlotAccess());
   }
 
   /**
@@ -155,13 +151,16 @@ public final class Node implements AutoCloseable {
   public synchronized void startListener() throws IOException {
     if (!closeSteps.isEmpty()) {
       InetSocketAddress address = membership.getConfig().getClientListenAddress();
-      reconnectWait.recordStart(
-          clock.getMonotonicNanos(), TimeUnit.NANOSECONDS.toMillis(clock.getWallNanos()));
+      server
+          .getServices()
+          .reconnectWait()
+          .recordStart(
+              clock.getMonotonicNanos(), TimeUnit.NANOSECONDS.toMillis(clock.getWallNanos()));
       portReservation.close().awaitUninterruptibly();
       ClientListener listener = new ClientListener(address, listenerWorkers);
-      closeSteps.push(this::drainConnections);
+      closeSteps.push(() -> server.drainConnections().join());
       closeSteps.push(listener::close);
-      listening = true;
+      server.recordListenerStart();
       if (topologySync != null) {
         topologySync.recordListenerStart();
       }
@@ -178,20 +177,15 @@ public final class Node implements AutoCloseable {
    * probes and load balancers' checks move traffic away.
    */
   void closeAfterDelay(Duration delay) {
-    leaving = true;
     try {
-      if (listening) {
-        Thread.sleep(delay);
-        if (tryStartRedirects()) {
-          while (redirector.getRemainingNanos(clock.getMonotonicNanos()) > 0) {
-            TimeUnit.NANOSECONDS.sleep(DRAIN_CHECK_NANOS);
-          }
-          // A data directory that was never opened must stay empty.
-          if (redirector.hasRedirected() && supervisor.getInstance() != null) {
-            reconnectWait.recordStop();
-          }
-        }
+      // A concurrent close stops the timers of those steps.
+      CompletableFuture.anyOf(server.moveClientsAway(delay), closure).get();
+      // A data directory that was never opened must stay empty.
+      if (server.getServices().redirector().hasRedirected() && supervisor.getInstance() != null) {
+        server.getServices().reconnectWait().recordStop();
       }
+    } catch (ExecutionException exception) {
+      throw new IllegalStateException("cannot move the clients away", exception);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     } finally {
@@ -199,33 +193,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Returns false unless the region has another healthy copy of this node's shard. */
-  private synchronized boolean tryStartRedirects() {
-    if (closeSteps.isEmpty()) {
-      return false;
-    }
-    NodeConfig config = membership.getConfig();
-    int shardIndex = config.getNode().shard();
-    Map<String, NodeHealth> healthById =
-        forwarder
-            .probeShard(shardIndex)
-            .completeOnTimeout(Map.of(), DRAIN_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
-            .join();
-    // A degraded copy still answers, whereas this node's port is about to close.
-    for (NodeHealth health : List.of(NodeHealth.HEALTHY, NodeHealth.DEGRADED)) {
-      for (Topology.Node copy : config.getTopology().listMembers(shardIndex)) {
-        if (healthById.get(copy.id()) == health && !copy.equals(config.getNode())) {
-          redirector.startRedirects(copy.getAddress(copy.region()), clock.getMonotonicNanos());
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   /** Refuses new writes, gives requests in progress two seconds, and stops everything. */
   @Override
   public synchronized void close() {
+    closure.complete(true);
     while (!closeSteps.isEmpty()) {
       closeSteps.pop().run();
     }
@@ -265,53 +236,9 @@ public final class Node implements AutoCloseable {
     return workers;
   }
 
-  private void createServices(NodeConfig config, ExecutorService workers, Credentials credentials)
-      throws IOException {
-
-    NodeServices services =
-        new NodeServices(
-            membership,
-            credentials,
-            supervisor,
-            forwarder,
-            handbackFence,
-            redirector,
-            reconnectWait,
-            resources,
-            new RequestMetrics(clock, config.getSettings().getNanos(Setting.SLOW_LOG_THRESHOLD_MS)),
-            ioThreads,
-            workers,
-            () -> draining,
-            () -> leaving,
-            () -> !listening);
-    closeSteps.push(new HandbackMonitor(services, ioThreads)::close);
-    closeSteps.push(new MoveMonitor(services)::close);
-    ListenerTls listenerTls =
-        tls == null
-            ? null
-            : new ListenerTls(
-                tls,
-                credentials.clientTls(),
-                openWorkers("currant-client-tls", resources.maxConnectionCount));
-    for (IoThread thread : ioThreads) {
-      CommandExecutor executor = new CommandExecutor(services, thread);
-      listenerWorkers.add(new ClientListener.Worker(thread, executor::createHandler, listenerTls));
-    }
-    InetSocketAddress metricsAddress = config.findMetricsAddress();
-    if (metricsAddress != null) {
-      // Closed last, so that a draining node reports that it is not ready.
-      closeSteps.addLast(new MonitoringServer(metricsAddress, services, ioThreads)::close);
-    }
-  }
-
-  private void drainConnections() {
-    leaving = true;
-    draining = true;
-    ioThreads.forEach(IoThread::drainConnections);
-    long startNanos = clock.getMonotonicNanos();
-    while (resources.connectionCount.get() > 0
-        && clock.getMonotonicNanos() - startNanos < DRAIN_TIMEOUT_NANOS) {
-      LockSupport.parkNanos(DRAIN_CHECK_NANOS);
-    }
+  private ScheduledExecutorService openScheduler(String threadName) {
+    TimerThread scheduler = new TimerThread(threadName);
+    closeSteps.push(scheduler::stopThread);
+    return scheduler;
   }
 }

@@ -21,7 +21,7 @@ final class ClientSession implements CommandHandler {
   final ClientActivity activity;
   final LeaseCursor leaseCursor = new LeaseCursor();
   final ClientClockBaseline clockBaseline = new ClientClockBaseline();
-  final ClientClock clientClock = new ClientClock();
+  final ClientClock clientClock;
   final RefusedModes refusedModes = new RefusedModes();
   @Nullable String name;
 
@@ -43,12 +43,14 @@ final class ClientSession implements CommandHandler {
       SessionToken token,
       KeyOrder keyOrder,
       ClientActivity activity,
+      ClientClock clientClock,
       CommandExecutor executor) {
     this.id = id;
     this.connection = connection;
     this.token = token;
     this.keyOrder = keyOrder;
     this.activity = activity;
+    this.clientClock = clientClock;
     this.executor = executor;
   }
 

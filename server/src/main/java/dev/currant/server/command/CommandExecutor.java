@@ -19,6 +19,7 @@ import dev.currant.server.resp.CommandException;
 import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RespWriter;
 import dev.currant.server.security.Role;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the commands of all connections of one I/O thread, which owns it. */
@@ -44,7 +45,7 @@ public final class CommandExecutor {
   private final boolean[] taggedFlags = new boolean[ParsedCommands.MAX_COMMAND_COUNT];
   private boolean draining;
 
-  public CommandExecutor(NodeServices services, IoThread thread) {
+  public CommandExecutor(NodeServices services, IoThread thread, SplittableRandom random) {
     this.services = services;
     batch = thread.getBatch();
     arguments = new Arguments(batch);
@@ -59,7 +60,7 @@ public final class CommandExecutor {
     Topology topology = services.config().getTopology();
     taggedToken = new SessionToken(topology.clusterId(), topology.regions().size());
     settings = new RequestSettings(taggedToken);
-    recorder = new CommandRecorder(services.metrics(), arguments, dispatcher);
+    recorder = new CommandRecorder(services.metrics(), arguments, dispatcher, random);
     BlockingTasks blockingTasks = new BlockingTasks(services.workers(), thread.getEventLoop());
     keyCommands =
         new KeyCommands(
@@ -84,6 +85,7 @@ public final class CommandExecutor {
         token,
         new KeyOrder(dispatcher, connection.getAbandonmentDetector()),
         new ClientActivity(services.clock(), services.metrics().slowLog),
+        new ClientClock(dispatcher.createClientClockId()),
         this);
   }
 

@@ -23,11 +23,13 @@ final class CommandRecorder {
   private final RequestMetrics metrics;
   private final Arguments arguments;
   private final Dispatcher dispatcher;
-  private final SplittableRandom random = new SplittableRandom();
+  private final SplittableRandom random;
   private final RequestSampler sampler;
   private final int minTimedReplyBytes;
 
-  CommandRecorder(RequestMetrics metrics, Arguments arguments, Dispatcher dispatcher) {
+  CommandRecorder(
+      RequestMetrics metrics, Arguments arguments, Dispatcher dispatcher, SplittableRandom random) {
+    this.random = random;
     this.metrics = metrics;
     this.arguments = arguments;
     this.dispatcher = dispatcher;

@@ -22,7 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,7 +117,7 @@ final class NodeCommands {
   /** Creates the request of {@code INFO} or of an operator command. */
   PendingReply createRequest(ClientSession session, CommandType type) {
     ReplyQueue replies = session.connection.getReplies();
-    Executor ioExecutor = blockingTasks.ioExecutor();
+    ScheduledExecutorService ioExecutor = blockingTasks.ioExecutor();
     if (type == CommandType.INFO) {
       Set<String> sections = parseNames(1);
       return new TaskReply<>(
@@ -149,7 +149,7 @@ final class NodeCommands {
     }
     if (type == CommandType.DIGEST) {
       return new TaskReply<String>(
-          replies, blockingTasks, instance.storage()::computeDigest, RespWriter::writeBulk);
+          replies, blockingTasks, instance.storage().digestTask(), RespWriter::writeBulk);
     }
     if (instance.replica().getState() != ReplicaState.RECOVERING
         && instance.getSlotAccess().hasAllCopies()) {

@@ -11,7 +11,7 @@ import dev.currant.server.io.IoThread;
 import dev.currant.server.membership.Membership;
 import dev.currant.server.metrics.RequestMetrics;
 import dev.currant.server.replica.ReplicaInstance;
-import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.replica.ReplicaProvider;
 import dev.currant.server.request.HandbackFence;
 import dev.currant.server.security.Credentials;
 import java.util.List;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeServices(
     Membership membership,
     Credentials credentials,
-    ReplicaSupervisor supervisor,
+    ReplicaProvider supervisor,
     Forwarder forwarder,
     HandbackFence handbackFence,
     ClientRedirector redirector,
@@ -88,7 +88,8 @@ public record NodeServices(
       return "warming up";
     } else if (instance
         .storage()
-        .isWarmingCache(config().getSettings().getNanos(Setting.MAX_CACHE_FILL_WAIT_MS))) {
+        .cacheWarmingCheck()
+        .test(config().getSettings().getNanos(Setting.MAX_CACHE_FILL_WAIT_MS))) {
       return "filling the row cache";
     }
     return instance.replica().isResuming()

@@ -50,7 +50,7 @@ final class OptionParser {
   private final RequestSettings settings;
   private final Dispatcher dispatcher;
   private final RepeatedOptions repeatedOptions;
-  private final OriginClocks originClocks = new OriginClocks();
+  private final OriginClocks originClocks;
   private boolean hasOriginClock;
   private long queuedNanos;
 
@@ -63,6 +63,7 @@ final class OptionParser {
     this.arguments = arguments;
     this.settings = settings;
     this.dispatcher = dispatcher;
+    this.originClocks = new OriginClocks(dispatcher::createClientClockId);
     this.repeatedOptions = new RepeatedOptions(arguments, settings);
   }
 

@@ -2,8 +2,6 @@ package dev.currant.server.io;
 
 import dev.currant.core.spi.Clock;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,9 +10,6 @@ import java.util.concurrent.TimeUnit;
  * paused. Owned by the connection's I/O thread. See journal/bug-06-abandoned-write.md.
  */
 public final class AbandonmentDetector {
-  private static final int TCP_ESTABLISHED = 1;
-  private static final int TCP_CLOSE_WAIT = 8;
-
   /** Two ticks of the coarsest kernel clock. */
   private static final long MIN_CLIENT_TIMEOUT_MILLIS = 20;
 
@@ -81,8 +76,10 @@ public final class AbandonmentDetector {
    * means that all earlier input was executed, without backpressure.
    */
   void observeInput(long nowNanos, long gapNanos, boolean wasIdle) {
-    if (inputSequence == 1 && channel.isActive() && channel instanceof EpollSocketChannel socket) {
-      roundTripMicros = socket.tcpInfo().rtt();
+    boolean followsPause = Math.min(gapNanos, nowNanos - resumeNanos) >= MAX_PAUSED_WAIT_NANOS;
+    TcpStatus status = inputSequence == 1 || followsPause ? TcpStatus.queryChannel(channel) : null;
+    if (inputSequence == 1 && status != null) {
+      roundTripMicros = status.roundTripMicros();
     }
     if (wasIdle
         && TimeUnit.NANOSECONDS.toMillis(Math.min(nowNanos - inputNanos, nowNanos - resumeNanos))
@@ -96,11 +93,9 @@ public final class AbandonmentDetector {
     awaitsFirstReply = true;
     gapBeforeInputNanos = gapNanos;
     inputDelayed =
-        Math.min(gapNanos, nowNanos - resumeNanos) >= MAX_PAUSED_WAIT_NANOS
-            && channel.isActive()
-            && channel instanceof EpollSocketChannel socket
-            && TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
-                >= MAX_PAUSED_WAIT_NANOS;
+        followsPause
+            && status != null
+            && TimeUnit.MILLISECONDS.toNanos(status.millisSinceData()) >= MAX_PAUSED_WAIT_NANOS;
   }
 
   /**
@@ -204,19 +199,19 @@ public final class AbandonmentDetector {
 
   /** Call it at the end of the input, before acknowledgements of replies hide the FIN's time. */
   void checkSocket() {
-    if (channel.isActive() && channel instanceof EpollSocketChannel socket) {
-      long queryNanos = clock.getMonotonicNanos();
-      EpollTcpInfo info = socket.tcpInfo();
-      if (info.state() != TCP_CLOSE_WAIT) {
-        abandoned |= info.state() != TCP_ESTABLISHED;
+    long queryNanos = clock.getMonotonicNanos();
+    TcpStatus status = TcpStatus.queryChannel(channel);
+    if (status != null) {
+      if (status.state() != TcpStatus.State.CLOSE_WAIT) {
+        abandoned |= status.state() != TcpStatus.State.ESTABLISHED;
       } else if (!inputEnded) {
         inputEnded = true;
         // After a pause, a later command can hide how long a write has waited.
         abandoned =
-            measureSilenceMillis(info) >= MIN_CLIENT_TIMEOUT_MILLIS
+            measureSilenceMillis(status) >= MIN_CLIENT_TIMEOUT_MILLIS
                 || gapBeforeInputNanos >= MAX_PAUSED_WAIT_NANOS;
-        finNanos = queryNanos - TimeUnit.MILLISECONDS.toNanos(info.lastAckRecv());
-        lastDataNanos = queryNanos - TimeUnit.MILLISECONDS.toNanos(info.lastDataRecv());
+        finNanos = queryNanos - TimeUnit.MILLISECONDS.toNanos(status.millisSinceAcknowledgement());
+        lastDataNanos = queryNanos - TimeUnit.MILLISECONDS.toNanos(status.millisSinceData());
         checkCloseAfterQuit();
         checkCloseAfterSilence();
       }
@@ -227,11 +222,11 @@ public final class AbandonmentDetector {
    * Returns the time from the last command to the FIN. The kernel takes {@code close_notify} for
    * data, so with TLS this is the longest that the command may have waited.
    */
-  private long measureSilenceMillis(EpollTcpInfo info) {
+  private long measureSilenceMillis(TcpStatus status) {
     if (!encrypted) {
-      return info.lastDataRecv() - info.lastAckRecv();
+      return status.millisSinceData() - status.millisSinceAcknowledgement();
     }
     long waitNanos = clock.getMonotonicNanos() - inputNanos + gapBeforeInputNanos;
-    return Math.max(info.lastDataRecv(), TimeUnit.NANOSECONDS.toMillis(waitNanos));
+    return Math.max(status.millisSinceData(), TimeUnit.NANOSECONDS.toMillis(waitNanos));
   }
 }

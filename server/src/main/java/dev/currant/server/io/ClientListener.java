@@ -5,6 +5,7 @@ import dev.currant.server.resp.RespWriter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -39,8 +40,13 @@ public final class ClientListener implements AutoCloseable {
   public ClientListener(InetSocketAddress address, List<Worker> workers) throws IOException {
     serverChannel = Transport.createServerChannel();
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-    serverChannel.pipeline().addLast(new Acceptor(workers));
+    serverChannel.pipeline().addLast(createAcceptor(workers));
     Transport.bindChannel(serverChannel, workers.getFirst().thread().getEventLoop(), address);
+  }
+
+  /** Returns the handler of a server channel, which must run on the first worker's thread. */
+  public static ChannelHandler createAcceptor(List<Worker> workers) {
+    return new Acceptor(workers);
   }
 
   /** Stops accepting; existing connections stay open. */

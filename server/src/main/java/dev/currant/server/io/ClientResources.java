@@ -36,6 +36,10 @@ public final class ClientResources {
   public final int maxConnectionCount;
   public final AtomicInteger connectionCount = new AtomicInteger();
   public final AtomicLong lastConnectionId = new AtomicLong();
+
+  /** Numbers the clocks of clients, for {@code ORIGINCLOCK}. */
+  public final AtomicLong lastClientClockId = new AtomicLong();
+
   public final LongAdder evictedConnectionCount = new LongAdder();
   public final LongAdder rejectedConnectionCount = new LongAdder();
   public final LongAdder stallCount = new LongAdder();

@@ -17,16 +17,29 @@ final class DirectIo {
 
   private final boolean ringEnabled;
   private final IntObjectHashMap<SocketInput> inputsByDescriptor = new IntObjectHashMap<>();
-  private final SocketBatch receives =
-      new SocketBatch(false, SocketBatch.MAX_SOCKET_COUNT * IoThread.READ_BYTES);
-  private final SocketBatch sends = new SocketBatch(true, 2 * SocketOutput.CHUNK_BYTES);
+  private final SocketBatch receives;
+  private final SocketBatch sends;
   private final List<SocketInput> readyInputs = new ArrayList<>();
   private final List<SocketOutput> queuedOutputs = new ArrayList<>();
   private @Nullable IoUring ring;
   private boolean executingInput;
 
   DirectIo(boolean ringEnabled) {
+    this(
+        ringEnabled,
+        SocketBatch.MAX_SOCKET_COUNT * IoThread.READ_BYTES,
+        2 * SocketOutput.CHUNK_BYTES);
+  }
+
+  private DirectIo(boolean ringEnabled, int receiveBytes, int sendBytes) {
     this.ringEnabled = ringEnabled;
+    this.receives = new SocketBatch(false, receiveBytes);
+    this.sends = new SocketBatch(true, sendBytes);
+  }
+
+  /** Returns an instance without buffers, for an event loop whose channels have no descriptor. */
+  static DirectIo createUnused() {
+    return new DirectIo(false, 0, 0);
   }
 
   void openRing() {

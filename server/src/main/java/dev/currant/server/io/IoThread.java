@@ -4,7 +4,7 @@ import dev.currant.core.spi.Clock;
 import dev.currant.server.resp.ParsedCommands;
 import dev.currant.server.resp.RespWriter;
 import io.netty.channel.EventLoop;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +24,7 @@ public final class IoThread {
   final PollPacer pollPacer;
   final ForwardedValueWindow forwardedValueWindow;
   final RefusalLimiter refusalLimiter;
-  final Set<Connection> connections = new HashSet<>();
+  final Set<Connection> connections = new LinkedHashSet<>();
 
   private final EventLoop eventLoop;
   private final ParsedCommands batch = new ParsedCommands();
@@ -39,14 +39,33 @@ public final class IoThread {
       ClientResources resources,
       boolean ioUringEnabled,
       long pollIntervalNanos) {
+    PollPacer pacer = new PollPacer(pollIntervalNanos, resources.clock.getMonotonicNanos());
+    DirectIo socketIo = new DirectIo(ioUringEnabled);
+    this(
+        Transport.createEventLoop(
+            threadName, handler -> new DirectIoHandler(handler, socketIo, pacer, resources.clock)),
+        resources,
+        socketIo,
+        pacer);
+  }
+
+  /** Runs on {@code eventLoop}, and moves all bytes through Netty's pipeline. */
+  public IoThread(EventLoop eventLoop, ClientResources resources) {
+    this(
+        eventLoop,
+        resources,
+        DirectIo.createUnused(),
+        new PollPacer(0, resources.clock.getMonotonicNanos()));
+  }
+
+  private IoThread(
+      EventLoop eventLoop, ClientResources resources, DirectIo directIo, PollPacer pollPacer) {
     this.clock = resources.clock;
     this.lastTickNanos = clock.getMonotonicNanos();
     this.refusalLimiter = new RefusalLimiter(lastTickNanos);
-    this.pollPacer = new PollPacer(pollIntervalNanos, lastTickNanos);
-    this.directIo = new DirectIo(ioUringEnabled);
-    this.eventLoop =
-        Transport.createEventLoop(
-            threadName, handler -> new DirectIoHandler(handler, directIo, pollPacer, clock));
+    this.pollPacer = pollPacer;
+    this.directIo = directIo;
+    this.eventLoop = eventLoop;
     this.resources = resources;
     this.forwardedValueWindow = new ForwardedValueWindow(resources.forwardedValueBudget);
     this.stallDetector = new StallDetector(lastTickNanos, resources.stallCount::increment);

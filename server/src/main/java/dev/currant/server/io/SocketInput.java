@@ -87,13 +87,15 @@ final class SocketInput extends ChannelInboundHandlerAdapter {
         data.readBytes(thread.inputBuffer, 0, length);
         connection.receiveInput(length);
       }
+      connection.sendImmediateReplies();
+      if (!encrypted) {
+        connection.observeSocketRead(byteCount);
+        startDirectIo();
+      }
+    } catch (RuntimeException | Error failure) {
+      channel.pipeline().fireExceptionCaught(failure);
     } finally {
       data.release();
-    }
-    connection.sendImmediateReplies();
-    if (!encrypted) {
-      connection.observeSocketRead(byteCount);
-      startDirectIo();
     }
   }
 

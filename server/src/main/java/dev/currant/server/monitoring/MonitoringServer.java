@@ -7,7 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.currant.server.command.InfoReport;
 import dev.currant.server.command.NodeServices;
 import dev.currant.server.io.IoThread;
-import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.replica.ReplicaProvider;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -117,7 +117,7 @@ public final class MonitoringServer implements AutoCloseable {
 
   private Map<String, String> fetchInfo()
       throws InterruptedException, ExecutionException, TimeoutException {
-    ReplicaSupervisor supervisor = services.supervisor();
+    ReplicaProvider supervisor = services.supervisor();
     Map<String, String> status =
         CompletableFuture.supplyAsync(supervisor::describeStatus, supervisor.getReplicaThread())
             .get(THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS);

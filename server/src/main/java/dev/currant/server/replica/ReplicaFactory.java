@@ -96,7 +96,7 @@ final class ReplicaFactory {
     ReplicaInstance started =
         new ReplicaInstance(
             replica,
-            storage,
+            new ReplicaStorage(storage),
             loop,
             () -> yieldsWhenSaturated && ioThreads.stream().anyMatch(IoThread::isLagging));
     storage.startPeerServices(network, started);

@@ -9,7 +9,6 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.SlotMap;
-import dev.currant.storage.NodeStorage;
 import dev.currant.storage.peer.ReplicaAccess;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,7 +21,7 @@ import java.util.function.BooleanSupplier;
  * @param overloadSignal true while client requests wait for an I/O thread
  */
 public record ReplicaInstance(
-    Replica replica, NodeStorage storage, Executor executor, BooleanSupplier overloadSignal)
+    Replica replica, ReplicaStorage storage, Executor executor, BooleanSupplier overloadSignal)
     implements ReplicaAccess {
 
   @Override
@@ -46,7 +45,7 @@ public record ReplicaInstance(
   }
 
   /** Tells the replica its shard's moves, and the size of the cluster. */
-  void applyTopology(NodeConfig config) {
+  public void applyTopology(NodeConfig config) {
     executor.execute(createTopologyUpdate(replica, config));
   }
 

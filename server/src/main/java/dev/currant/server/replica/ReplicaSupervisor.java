@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * discards the replica and the storage and opens both again with backoff; the node forwards
  * meanwhile. Opening and closing run on the supervisor's own thread. Thread-safe.
  */
-public final class ReplicaSupervisor implements AutoCloseable {
+public final class ReplicaSupervisor implements ReplicaProvider, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
   private static final long CHECK_INTERVAL_MILLIS = 100;
   private static final long MIN_BACKOFF_MILLIS = 100;
@@ -89,10 +89,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     thread.start();
   }
 
-  /**
-   * Returns the current replica, or null. An I/O thread may use its row cache until the end of the
-   * current task or socket read.
-   */
+  @Override
   public @Nullable ReplicaInstance getInstance() {
     return instance;
   }
@@ -102,7 +99,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     return refusal;
   }
 
-  /** Says why the node does not serve from its own copy. */
+  @Override
   public String describeOutage() {
     return Objects.requireNonNullElse(waitReasons.get(), outageReason);
   }
@@ -117,6 +114,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     return links.takeSilentPeerMask();
   }
 
+  @Override
   public Executor getReplicaThread() {
     return eventLoop;
   }
@@ -139,7 +137,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     links.socket.close();
   }
 
-  /** Returns the replica's and the storage's {@code INFO} fields. Replica thread only. */
+  @Override
   public SequencedMap<String, String> describeStatus() {
     SequencedMap<String, String> status = new LinkedHashMap<>();
     ReplicaInstance current = instance;
@@ -148,7 +146,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       status.put("waiting_for", outageReason);
     } else {
       status.putAll(current.replica().describeStatus());
-      status.putAll(current.storage().describeStatus());
+      status.putAll(current.storage().statusReporter().get());
     }
     for (String name : READ_COUNTERS) {
       long count = retiredCounters.getOrDefault(name, 0L) + getCounter(status, name);
@@ -224,7 +222,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         ReplicaInstance started = factory.startReplica(storage, loop);
         outageReason = CATCHING_UP;
         instance = started;
-        watchReplica(started, failure);
+        watchReplica(started, storage, failure);
         return closeRequested.getCount() == 0;
       } finally {
         retireReplica(loop);
@@ -233,10 +231,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
     }
   }
 
-  private void watchReplica(ReplicaInstance watched, AtomicReference<@Nullable Throwable> failure)
+  private void watchReplica(
+      ReplicaInstance watched, NodeStorage storage, AtomicReference<@Nullable Throwable> failure)
       throws IOException {
     Replica replica = watched.replica();
-    NodeStorage storage = watched.storage();
     NodeConfig moveConfig = null;
     ReplicaState loggedState = null;
     long startNanos = System.nanoTime();

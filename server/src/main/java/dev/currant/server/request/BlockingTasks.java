@@ -6,7 +6,9 @@ import dev.currant.server.resp.CommandException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -17,7 +19,7 @@ import java.util.function.Consumer;
  * @param workers has a bounded queue
  * @param ioExecutor runs the callbacks
  */
-public record BlockingTasks(Executor workers, Executor ioExecutor) {
+public record BlockingTasks(Executor workers, ScheduledExecutorService ioExecutor) {
   /** An idle worker starts a task within this time. */
   private static final long MIN_QUEUE_TIMEOUT_NANOS = 100_000_000;
 
@@ -67,15 +69,15 @@ public record BlockingTasks(Executor workers, Executor ioExecutor) {
   /** Calls exactly one of the callbacks, and occupies no worker. {@code future} must not fail. */
   <T> void awaitFuture(
       CompletableFuture<T> future, long timeoutNanos, Consumer<T> onSuccess, Runnable onTimeout) {
-    CompletableFuture<Boolean> timer =
-        new CompletableFuture<Boolean>()
-            .completeOnTimeout(true, timeoutNanos, TimeUnit.NANOSECONDS);
+    CompletableFuture<Boolean> timer = new CompletableFuture<>();
+    Future<?> timerTask =
+        ioExecutor.schedule(() -> timer.complete(true), timeoutNanos, TimeUnit.NANOSECONDS);
     // Unlike other dependents, that of anyOf leaves a shared future once the timer has expired.
     var _ =
         CompletableFuture.anyOf(future, timer)
             .thenRunAsync(
                 () -> {
-                  timer.complete(false);
+                  timerTask.cancel(false);
                   if (future.isDone()) {
                     onSuccess.accept(future.resultNow());
                   } else {

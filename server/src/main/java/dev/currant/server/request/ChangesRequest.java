@@ -111,7 +111,7 @@ public final class ChangesRequest extends ShardPageRequest {
       scanMovedRows(moved, span);
     } else if (range.epoch() == span.epoch()
         && !isLogOnly
-        && replica.instance().storage().getChangeReader().wasRebuiltAfter(range.position())) {
+        && replica.instance().storage().changeReader().wasRebuiltAfter(range.position())) {
       readPeerLog(moved, span);
     } else if (range.epoch() == span.epoch() || range.position().equals(ChangePosition.NOW)) {
       awaitFlush(
@@ -199,7 +199,7 @@ public final class ChangesRequest extends ShardPageRequest {
     // A later bound may lie above a row that the page missed.
     long bound = replica.instance().replica().getCommittedPurgeBound();
     return Optional.ofNullable(
-            replica.instance().storage().getChangeReader().readPage(cursor, flushedClock, rowLimit))
+            replica.instance().storage().changeReader().readPage(cursor, flushedClock, rowLimit))
         .map(
             page ->
                 new ChangeReader.Page(

@@ -19,7 +19,7 @@ import dev.currant.server.config.SlotMap;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaInstance;
-import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.replica.ReplicaProvider;
 import dev.currant.server.resp.Confidence;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class Dispatcher {
 
   private final Clock clock;
   private final IoThread thread;
-  private final ReplicaSupervisor supervisor;
+  private final ReplicaProvider supervisor;
   private final RemoteCalls remoteCalls;
 
   /** The fence of this node's own shard, whose writes may also be forwarded. */
@@ -70,7 +70,7 @@ public final class Dispatcher {
   public Dispatcher(
       NodeConfig config,
       IoThread thread,
-      ReplicaSupervisor supervisor,
+      ReplicaProvider supervisor,
       Forwarder forwarder,
       HandbackFence handbackFence) {
     this.handbackFence = handbackFence;
@@ -113,13 +113,18 @@ public final class Dispatcher {
           new LocalReplicaView(
               instance,
               instance.replica().createReader(thread.getEventLoop()),
-              instance.storage().createPrefetcher(),
+              instance.storage().prefetcherFactory().get(),
               instance.replica().getSlotAccess());
     }
     serving = view != null && view.instance().isServing();
     if (view != null && serving) {
       view.reader().beginPipeline();
     }
+  }
+
+  /** Returns an id that no other client clock of this node has. */
+  public long createClientClockId() {
+    return thread.getResources().lastClientClockId.incrementAndGet();
   }
 
   public Clock getClock() {
@@ -468,7 +473,7 @@ public final class Dispatcher {
     }
 
     private void fetchValue(Outcome gated) {
-      RowStore store = replica.instance().storage().getRowStore();
+      RowStore store = replica.instance().storage().rowStore();
       Row row = new Row();
       row.clientId = operation.request.settings.options.clientId;
       if (store.readCachedRow(operation.key, 0, operation.key.length, row)) {

@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -78,7 +78,7 @@ final class HandoffQueue {
   private final Map<ConnectionSlot, ForwardedWrites> forwardedWrites = new HashMap<>();
 
   /** Those with waiting writes. */
-  private final Set<ForwardedWrites> awaitedForwards = new HashSet<>();
+  private final Set<ForwardedWrites> awaitedForwards = new LinkedHashSet<>();
 
   private long lastExpiryNanos;
 

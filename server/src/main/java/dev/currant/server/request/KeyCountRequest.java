@@ -113,7 +113,7 @@ public final class KeyCountRequest extends BarrierReply {
     return replica
         .instance()
         .storage()
-        .getScanner()
+        .scanner()
         .visitPage(
             position,
             RowCodec.END_POSITION,

@@ -44,7 +44,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
         return Optional.empty();
       }
       rows.add(
-          applyPurgeBound(replica.instance().storage().getChangeReader().peekRow(change.getKey())));
+          applyPurgeBound(replica.instance().storage().changeReader().peekRow(change.getKey())));
       sizeBytes += rows.getLast().getSizeBytes();
     }
     ChangePosition position = logged.position();
@@ -71,7 +71,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
         replica
             .instance()
             .storage()
-            .getScanner()
+            .scanner()
             .visitPage(
                 Math.clamp(scannedEnd, RowCodec.getSlotPosition(range.firstSlot()), end),
                 end,
@@ -84,7 +84,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
             .reduce(replica.instance().replica().getPurgeBound(), Math::max);
     if (position.sinceClock() < purgedClock
         || (range.epoch() == epoch
-            && replica.instance().storage().getChangeReader().mayLackDeletesAfter(position))) {
+            && replica.instance().storage().changeReader().mayLackDeletesAfter(position))) {
       return Optional.empty();
     }
     ChangePosition scanned =
@@ -117,7 +117,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
     if (range.epoch() != epoch) {
       return getHandoffClock();
     }
-    long installedThrough = replica.instance().storage().getChangeReader().getInstalledThrough();
+    long installedThrough = replica.instance().storage().changeReader().getInstalledThrough();
     return isScanning()
         ? Math.min(range.position().endClock(), installedThrough)
         : installedThrough;

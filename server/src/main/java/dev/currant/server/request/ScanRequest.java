@@ -126,7 +126,8 @@ public final class ScanRequest extends ShardPageRequest {
 
   /** Runs on a worker thread. */
   private Page readPage(LocalReplicaView replica, int endSlot) throws IOException {
-    ScanPage page = replica.instance().storage().scanRows(cursor, endSlot, query.rowLimit());
+    ScanPage page =
+        replica.instance().storage().scanner().scanRows(cursor, endSlot, query.rowLimit());
     List<byte[]> elements = new ArrayList<>();
     for (Entry row : page.rows()) {
       byte[] value = row.getValue();

@@ -4,6 +4,7 @@ import static dev.currant.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.protocol.ErrorCode;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ final class BlockingTasksTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final List<Runnable> queuedTasks = new ArrayList<>();
-  private final BlockingTasks tasks = new BlockingTasks(queuedTasks::add, Runnable::run);
+  private final BlockingTasks tasks =
+      new BlockingTasks(queuedTasks::add, GlobalEventExecutor.INSTANCE);
   private final CompletableFuture<Object> outcome = new CompletableFuture<>();
 
   @Test

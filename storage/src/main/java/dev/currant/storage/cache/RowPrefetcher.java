@@ -9,7 +9,7 @@ import java.lang.ref.Reference;
  * Loads the memory of a batch of keys into the processor's cache, so that their memory latencies
  * overlap. It changes no result. One thread owns it, and it allocates nothing.
  */
-public final class RowPrefetcher {
+public final class RowPrefetcher implements KeyPrefetcher {
   /** More keys than this start a prefetch by themselves. */
   public static final int BATCH_KEY_COUNT = 64;
 
@@ -32,6 +32,7 @@ public final class RowPrefetcher {
     this.cache = cache;
   }
 
+  @Override
   public void addKey(byte[] keyBuffer, int keyOffset, int keyLength) {
     if (keyCount == BATCH_KEY_COUNT) {
       prefetchRows();
@@ -40,6 +41,7 @@ public final class RowPrefetcher {
   }
 
   /** Loads the index cells, then the records, of the keys added since the last call. */
+  @Override
   public void prefetchRows() {
     try {
       loadCellsAndRecords();

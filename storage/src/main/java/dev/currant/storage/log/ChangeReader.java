@@ -26,15 +26,17 @@ public final class ChangeReader {
   /** Rows and tombstones with distinct keys, and where to continue. */
   public record Page(List<Entry> rows, ChangePosition position) {}
 
-  private final WriteAheadLog log;
-  private final CachedRowStore rowStore;
-  private final ImportProgress importProgress;
-  private final long logId = new SecureRandom().nextLong();
+  private final ChangeSource source;
+  private final long logId;
 
   public ChangeReader(WriteAheadLog log, CachedRowStore rowStore, ImportProgress importProgress) {
-    this.log = log;
-    this.rowStore = rowStore;
-    this.importProgress = importProgress;
+    this(new StoredChangeSource(log, rowStore, importProgress), new SecureRandom().nextLong());
+  }
+
+  /** {@code logId} must differ among all incarnations of all replicas. */
+  public ChangeReader(ChangeSource source, long logId) {
+    this.source = source;
+    this.logId = logId;
   }
 
   /**
@@ -46,8 +48,8 @@ public final class ChangeReader {
   public @Nullable Page readPage(ChangeCursor cursor, long flushedClock, int rowLimit)
       throws IOException {
     // In this order: an import raises its clock before any batch's visibleThrough relies on it.
-    LogReplay replay = log.openReplay();
-    long floorClock = Math.max(replay.getDeletedThrough(), importProgress.getMinimumClock());
+    ChangeSource.Replay replay = source.openReplay();
+    long floorClock = Math.max(replay.getDeletedThrough(), source.getImportedThrough());
     ChangeCursor.Range range = cursor.getCurrentRange();
     ChangePosition start = range.position();
     if (start.equals(ChangePosition.NOW)) {
@@ -55,43 +57,43 @@ public final class ChangeReader {
       return new Page(
           List.of(), new ChangePosition(sinceClock, logId, flushedClock, 0, Integer.MAX_VALUE, 0));
     }
-    if (start.sinceClock() < Math.max(floorClock, log.getPurgeState().bound())) {
+    if (start.sinceClock() < Math.max(floorClock, source.getPurgeState().bound())) {
       return null;
     }
     start = cursor.findPosition(logId);
     long endClock =
         start.isPassComplete() ? flushedClock : Math.min(flushedClock, start.endClock());
     PageBuilder builder = new PageBuilder(range, start, endClock, rowLimit);
-    replay.visitRecords(start.batchClock(), start.batchOffset(), builder::addRecord);
+    replay.visitBatchesFrom(start.batchClock(), start.batchOffset(), builder::addRecord);
     return new Page(List.copyOf(builder.rowsByKey.values()), builder.position);
   }
 
   /** Returns whether a snapshot or damage, and not the retention, keeps the log from a position. */
   public boolean wasRebuiltAfter(ChangePosition position) {
-    LogReplay replay = log.openReplay();
+    ChangeSource.Replay replay = source.openReplay();
     long sinceClock = position.sinceClock();
     return !mayLackDeletesAfter(position)
         && (sinceClock < replay.getDeletedThrough()
             ? !replay.isTrimmed()
-            : sinceClock < importProgress.getMinimumClock());
+            : sinceClock < source.getImportedThrough());
   }
 
   /**
    * A purged delete can have been committed long after its version, but not after the reader clock.
    */
   public boolean mayLackDeletesAfter(ChangePosition position) {
-    PurgeState state = log.getPurgeState();
+    PurgeState state = source.getPurgeState();
     return position.sinceClock() < Math.max(state.bound(), state.readerClock());
   }
 
   /** Returns a clock by which the rows include every committed entry. */
   public long getInstalledThrough() {
-    return Math.max(log.getInstalledThrough(), importProgress.getMinimumClock());
+    return Math.max(source.getInstalledThrough(), source.getImportedThrough());
   }
 
   /** Returns the current row or tombstone of a key, as a page has it. Waits for the disk. */
   public Entry peekRow(byte[] key) throws IOException {
-    return rowStore.peekRow(key);
+    return source.peekRow(key);
   }
 
   private final class PageBuilder {
@@ -111,11 +113,10 @@ public final class ChangeReader {
     }
 
     /** Returns whether the page needs another record. */
-    boolean addRecord(LogRecord record, long offset) throws IOException {
-      LogBatchHeader batch = record.getHeader();
+    boolean addRecord(LogBatchHeader batch, ByteBuffer entries, int sizeBytes, long offset)
+        throws IOException {
       boolean isResumed = batch.clock() == position.batchClock();
       int skippedCount = isResumed ? position.entryCount() : 0;
-      ByteBuffer entries = record.getCommittedEntries();
       int entryCount = 0;
       while (entries.hasRemaining() && !isFull()) {
         if (entryCount++ < skippedCount) {
@@ -124,7 +125,7 @@ public final class ChangeReader {
           addEntry(EntryCodec.readEntry(entries));
         }
       }
-      logBytes += isResumed ? 0 : record.bytes().limit();
+      logBytes += isResumed ? 0 : sizeBytes;
       boolean isWhole = !entries.hasRemaining();
       long coveredClock = isWhole ? Math.min(batch.visibleThrough(), batch.clock()) : 0;
       position =
@@ -158,7 +159,7 @@ public final class ChangeReader {
         return;
       }
       remainingRowCount--;
-      Entry current = rowStore.peekRow(logged.getKey());
+      Entry current = source.peekRow(logged.getKey());
       rowsByKey.put(key, current);
       rowBytes += current.getSizeBytes();
     }

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * The batches that were durable at one moment, for a catch-up or a reader of changes. One thread
  * owns it.
  */
-public final class LogReplay {
+public final class LogReplay implements ChangeSource.Replay {
   /**
    * Every snapshot covers this clock, which precedes all entries. A peer at clock 0 thus gets the
    * rows of a disk whose replaced log vouches for none.
@@ -44,12 +44,12 @@ public final class LogReplay {
     this.failureListener = failureListener;
   }
 
-  /** Returns the {@code visibleThrough} of the last batch. */
+  @Override
   public long getVisibleThrough() {
     return view.durableBatch().visibleThrough();
   }
 
-  /** Returns the clock of the last batch that is no longer in the log, or 0. */
+  @Override
   public long getDeletedThrough() {
     return view.getDeletedThrough();
   }
@@ -62,8 +62,8 @@ public final class LogReplay {
         : Math.min(getDeletedThrough(), Math.max(MIN_SNAPSHOT_CLOCK, getVisibleThrough()));
   }
 
-  /** Returns whether the retention has deleted a segment of this log. */
-  boolean isTrimmed() {
+  @Override
+  public boolean isTrimmed() {
     return view.segments().getFirst().segment().sequence() > 0;
   }
 
@@ -101,6 +101,17 @@ public final class LogReplay {
           }
           return true;
         });
+  }
+
+  @Override
+  public void visitBatchesFrom(long firstClock, long offsetHint, ChangeSource.BatchVisitor visitor)
+      throws IOException {
+    visitRecords(
+        firstClock,
+        offsetHint,
+        (record, offset) ->
+            visitor.visitBatch(
+                record.getHeader(), record.getCommittedEntries(), record.bytes().limit(), offset));
   }
 
   /**

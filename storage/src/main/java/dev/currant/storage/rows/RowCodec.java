@@ -38,7 +38,7 @@ public final class RowCodec {
     return (long) buffer.getChar() << 32 | Integer.toUnsignedLong(buffer.getInt());
   }
 
-  static long computePosition(int slot, byte[] keyBuffer, int keyOffset, int keyLength) {
+  public static long computePosition(int slot, byte[] keyBuffer, int keyOffset, int keyLength) {
     CRC32C checksum = new CRC32C();
     checksum.update(keyBuffer, keyOffset, keyLength);
     return getSlotPosition(slot) | checksum.getValue();

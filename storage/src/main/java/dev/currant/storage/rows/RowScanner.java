@@ -13,19 +13,32 @@ public final class RowScanner {
   public static final int MAX_PAGE_BYTES = 4 << 20;
   private static final long DIGEST_SEED = 0x43757272616e7421L;
 
-  private final RowDatabase database;
-  private final UnwrittenRows unwrittenRows;
+  /** The stored rows of a replica. Thread-safe. */
+  public interface RowSource {
+    /** Visits a range in position order. It may miss rows stamped after {@code requiredClock}. */
+    void visitRows(
+        long requiredClock, long startPosition, long endPosition, RowDatabase.RowVisitor visitor)
+        throws IOException;
+  }
 
+  private final RowSource source;
   private final long requiredClock;
 
   RowScanner(RowDatabase database, UnwrittenRows unwrittenRows) {
-    this(database, unwrittenRows, Long.MAX_VALUE);
+    this(
+        (clock, startPosition, endPosition, visitor) -> {
+          unwrittenRows.writeRowsThrough(clock);
+          database.visitRows(startPosition, endPosition, visitor);
+        });
   }
 
-  private RowScanner(RowDatabase database, UnwrittenRows unwrittenRows, long requiredClock) {
+  public RowScanner(RowSource source) {
+    this(source, Long.MAX_VALUE);
+  }
+
+  private RowScanner(RowSource source, long requiredClock) {
+    this.source = source;
     this.requiredClock = requiredClock;
-    this.database = database;
-    this.unwrittenRows = unwrittenRows;
   }
 
   /**
@@ -33,14 +46,13 @@ public final class RowScanner {
    * them early.
    */
   public RowScanner limitToClock(long clock) {
-    return new RowScanner(database, unwrittenRows, clock);
+    return new RowScanner(source, clock);
   }
 
   /** Visits the rows of a range, including tombstones and all rows installed before the call. */
   public void visitRows(long startPosition, long endPosition, RowDatabase.RowVisitor visitor)
       throws IOException {
-    unwrittenRows.writeRowsThrough(requiredClock);
-    database.visitRows(startPosition, endPosition, visitor);
+    source.visitRows(requiredClock, startPosition, endPosition, visitor);
   }
 
   /**

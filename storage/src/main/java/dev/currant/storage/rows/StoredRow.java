@@ -74,6 +74,24 @@ public final class StoredRow {
     source.get(key, 0, keyLength).get(value, 0, valueLength);
   }
 
+  public void copyFrom(Entry entry) {
+    byte[] entryKey = entry.getKey();
+    byte[] entryValue = entry.getValue();
+    byte[] storedKey =
+        RowCodec.encodeKey(
+            RowCodec.computePosition(entry.getSlot(), entryKey, 0, entryKey.length),
+            entryKey,
+            0,
+            entryKey.length);
+    keyLength = storedKey.length;
+    System.arraycopy(storedKey, 0, key, 0, keyLength);
+    value =
+        entryValue == null
+            ? RowCodec.encodeValue(entry.getVersion(), entryKey, 0, -1)
+            : RowCodec.encodeValue(entry.getVersion(), entryValue, 0, entryValue.length);
+    valueLength = value.length;
+  }
+
   byte[] copyStoredKey() {
     return Arrays.copyOf(key, keyLength);
   }
