@@ -53,11 +53,6 @@
       <version>8.0.2</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.lettuce</groupId>
-      <artifactId>lettuce-core</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

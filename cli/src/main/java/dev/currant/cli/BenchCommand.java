@@ -95,6 +95,18 @@ final class BenchCommand implements Callable<Integer> {
   private @Nullable List<Double> confidences;
 
   @Option(
+      names = "--client",
+      paramLabel = "MODE",
+      description = "java, or plain commands through a stock client: shared, pool or mixed.")
+  private @Nullable String clientMode;
+
+  @Option(
+      names = "--stock-routing",
+      paramLabel = "MODE",
+      description = "How a stock client splits a page: shard, slot or forward.")
+  private @Nullable String stockRouting;
+
+  @Option(
       names = "--near-cache-mb",
       paramLabel = "MB",
       description = "The size of each client's near cache; 0 for none.")
@@ -240,6 +252,8 @@ final class BenchCommand implements Callable<Integer> {
             .setField(Overrides.Section.TOP_LEVEL, "duration_s", durationSeconds)
             .setField(Overrides.Section.TOP_LEVEL, "warm_up_s", warmUpSeconds)
             .setField(Overrides.Section.TOP_LEVEL, "confidence", confidences)
+            .setField(Overrides.Section.TOP_LEVEL, "client", clientMode)
+            .setField(Overrides.Section.TOP_LEVEL, "stock_routing", stockRouting)
             .setField(Overrides.Section.TOP_LEVEL, "near_cache_mb", nearCacheMegabytes)
             .setField(Overrides.Section.CLUSTER, "read_replicas", readReplicaCount)
             .setField(Overrides.Section.CATALOG, "keys", keyCount)

@@ -63,7 +63,8 @@ final class CredentialOptions {
     return new ClientCredentials(
         findPassword(defaultPasswordFile),
         trustedFile == null ? null : TlsTrust.readCaFile(trustedFile),
-        withoutTls);
+        withoutTls,
+        trustedFile);
   }
 
   private @Nullable String findPassword(@Nullable Path defaultFile) {

@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +28,8 @@ class BenchCommandTest {
         - {kind: standard, reads_per_s: 1000, writes_per_s: 100, delete_percent: 10}
         - {kind: sessions, reads_per_s: 50, writes_per_s: 50, keys: 5, confidence: 0}
         - {kind: followers, keys: 200, writes_per_s: 100, write_regions: a, confidence: 0}
+        - {name: shared, kind: standard, reads_per_s: 100, client: shared, writes_per_s: 30, delete_percent: 50}
+        - {name: pool, kind: standard, reads_per_s: 100, client: pool, writes_per_s: 30}
       faults:
         - {kind: pause, node: b0, start_s: 2, duration_s: 0.5}
       limits: {read_p99_ms: off, fault_read_p99_ms: off, error_percent: off, min_fault_success_percent: off}
@@ -58,6 +61,16 @@ class BenchCommandTest {
 
     assertThat(exitCode).as(output.toString()).isEqualTo(1);
     assertThat(output.toString()).doesNotContain("BROKEN").contains("pause b0", "FAILED");
+    for (String mode : List.of("shared", "pool")) {
+      // Each region has a row of reads and a row of writes, with requests and without errors.
+      assertThat(
+              output
+                  .toString()
+                  .lines()
+                  .filter(line -> line.matches(" *no fault +" + mode + " +[abc] +[1-9]\\d* +0 .*")))
+          .as(output.toString())
+          .hasSize(6);
+    }
     JsonNode limits = Json.MAPPER.readTree(Files.readString(resultFile)).get("limits");
     assertThat(
             limits

@@ -7,6 +7,7 @@ import dev.currant.server.config.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,22 @@ import org.jspecify.annotations.Nullable;
  * @param password null to send no {@code AUTH}
  * @param tlsTrust null for plaintext
  * @param allowsPlaintextPassword whether the password may be sent without TLS beyond loopback
+ * @param caFile the source of {@code tlsTrust}, for a library that reads certificates itself
  */
 public record ClientCredentials(
-    @Nullable String password, @Nullable TlsTrust tlsTrust, boolean allowsPlaintextPassword) {
+    @Nullable String password,
+    @Nullable TlsTrust tlsTrust,
+    boolean allowsPlaintextPassword,
+    @Nullable Path caFile) {
   public static final ClientCredentials NONE = new ClientCredentials(null, null);
 
   public ClientCredentials(@Nullable String password, @Nullable TlsTrust tlsTrust) {
     this(password, tlsTrust, false);
+  }
+
+  public ClientCredentials(
+      @Nullable String password, @Nullable TlsTrust tlsTrust, boolean allowsPlaintextPassword) {
+    this(password, tlsTrust, allowsPlaintextPassword, null);
   }
 
   public ClientConfig.Builder configureClient(ClientConfig.Builder builder) {

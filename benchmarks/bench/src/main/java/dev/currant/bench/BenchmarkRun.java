@@ -77,7 +77,7 @@ public final class BenchmarkRun {
             * Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
     // The tasks close first, so that no thread uses a closed client.
     try (ClientSet clients =
-            deployment.connectClients(allRegions, dataset, analyzer, scenario::configureClient);
+            deployment.connectMeasuredClients(allRegions, dataset, analyzer, scenario);
         ClientSet bulkClients =
             deployment.connectClients(
                 allRegions, dataset, analyzer, builder -> builder.setHedgeBudgetRatio(0));

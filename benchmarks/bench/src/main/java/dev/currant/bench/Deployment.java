@@ -115,6 +115,19 @@ public final class Deployment implements AutoCloseable {
                 credentials.configureClient(builder).setIoThreadCount(ioThreadCount)));
   }
 
+  /** Connects the clients that send the measured requests of {@code scenario}. */
+  public ClientSet connectMeasuredClients(
+      List<Integer> regionIndexes, Dataset dataset, Analyzer analyzer, Scenario scenario) {
+    ClientSet clients = connectClients(regionIndexes, dataset, analyzer, scenario::configureClient);
+    try {
+      clients.connectStockClients(readTopology(), scenario, credentials);
+      return clients;
+    } catch (RuntimeException exception) {
+      clients.close();
+      throw exception;
+    }
+  }
+
   public Topology readTopology() {
     return TopologyFile.readTopology(
         topologyFile != null ? topologyFile : directory.resolve("topology.json"));

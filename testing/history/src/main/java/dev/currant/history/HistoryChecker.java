@@ -3,7 +3,9 @@ package dev.currant.history;
 import dev.currant.protocol.ReadPath;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,11 @@ public final class HistoryChecker {
 
   private final DurabilityCheck durability;
   private final WrittenValuesCheck writtenValues;
+  private final PlainReadResolver plainReads;
+
+  /** For each plain nil in flight, the lowest version that it may have. */
+  private final Map<ReadRecord, Long> minVersionsOfNils = new HashMap<>();
+
   private final boolean assumesTiming;
   private final RecentAcknowledgements recentAcknowledgements = new RecentAcknowledgements();
   private final SessionCheck sessions = new SessionCheck();
@@ -75,6 +82,7 @@ public final class HistoryChecker {
     this.part = part;
     durability = new DurabilityCheck(checksVersionOrder, part);
     writtenValues = new WrittenValuesCheck(durability, part != null, checksVersionOrder);
+    plainReads = new PlainReadResolver(writtenValues);
   }
 
   /** Copies completed operations, in any order. */
@@ -155,13 +163,40 @@ public final class HistoryChecker {
       case WriteRecord write -> {
         durability.checkWriteSent(write);
         writtenValues.addSentWrite(write);
+        plainReads.addSentWrite(write);
       }
+      case ReadRecord read when !read.isPlain() -> checkSentRead(read);
+      case ReadRecord read when read.writeId() != ReadRecord.MISSING_VALUE ->
+          checkSentRead(read.withVersion(plainReads.resolveValue(read).highest()));
       case ReadRecord read -> {
-        sessions.checkSentRead(read);
-        checkConfidence(read);
-        checkStaleness(read);
+        long acknowledgedVersion =
+            recentAcknowledgements.findCertainVersion(
+                read, durability.getAcknowledgedVersion(read.keyIndex()));
+        minVersionsOfNils.put(read, Math.max(acknowledgedVersion, sessions.getSeenVersion(read)));
       }
     }
+  }
+
+  private void checkSentRead(ReadRecord read) {
+    sessions.checkSentRead(read);
+    if (!read.isPlain()) {
+      checkConfidence(read);
+    }
+    checkStaleness(read);
+  }
+
+  /**
+   * A plain nil is checked at its receipt, since a delete that was sent after it can explain it.
+   */
+  private void checkPlainNil(ReadRecord read) {
+    Long minVersion = minVersionsOfNils.remove(read);
+    if (minVersion == null) {
+      return; // The page repeats the key, and the equal item was checked.
+    }
+    PlainReadResolver.VersionRange range = plainReads.resolveNil(read.keyIndex(), minVersion);
+    checkSentRead(
+        read.withVersion(range.highest() < minVersion ? range.highest() : Long.MAX_VALUE));
+    sessions.addSeenVersion(read.withVersion(range.lowest()));
   }
 
   private void replayReceipt(Operation operation) {
@@ -175,6 +210,12 @@ public final class HistoryChecker {
         } else {
           durability.addFailure(write);
         }
+      }
+      case ReadRecord read when read.isPlain() && read.writeId() == ReadRecord.MISSING_VALUE ->
+          checkPlainNil(read);
+      case ReadRecord read when read.isPlain() -> {
+        writtenValues.checkReceivedRead(read);
+        sessions.addSeenVersion(read.withVersion(plainReads.resolveValue(read).lowest()));
       }
       case ReadRecord read -> {
         writtenValues.checkReceivedRead(read);

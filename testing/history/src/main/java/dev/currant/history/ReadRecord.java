@@ -31,6 +31,50 @@ public record ReadRecord(
   /** The reply was an intact value of this key from before the history; see {@link HistoryPart}. */
   public static final int EARLIER_VALUE = -3;
 
+  /** Plain reads form one session, since they are ordered across connections and regions. */
+  private static final int PLAIN_SESSION_ID = Integer.MAX_VALUE;
+
+  private static final double DEFAULT_CONFIDENCE = 0.999;
+
+  /**
+   * Creates an item of {@code GET} or {@code MGET}. Its reply has no version, which the checker
+   * infers, and is never an estimate.
+   */
+  public static ReadRecord createPlainRead(
+      long sentNanos, long receivedNanos, int keyIndex, int regionIndex, int writeId) {
+    return new ReadRecord(
+        sentNanos,
+        receivedNanos,
+        keyIndex,
+        PLAIN_SESSION_ID,
+        regionIndex,
+        Mode.DYNAMIC,
+        DEFAULT_CONFIDENCE,
+        writeId,
+        0,
+        1,
+        ReadPath.WATERMARK);
+  }
+
+  boolean isPlain() {
+    return sessionId == PLAIN_SESSION_ID;
+  }
+
+  ReadRecord withVersion(long newVersion) {
+    return new ReadRecord(
+        sentNanos,
+        receivedNanos,
+        keyIndex,
+        sessionId,
+        regionIndex,
+        mode,
+        requestedConfidence,
+        writeId,
+        newVersion,
+        statedConfidence,
+        path);
+  }
+
   /** What the client requested. */
   public enum Mode {
     /** A read through the gate at the requested confidence. */

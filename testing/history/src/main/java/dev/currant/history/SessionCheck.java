@@ -12,10 +12,14 @@ final class SessionCheck {
       return;
     }
     verdict.countCheck();
-    long seenVersion = seenVersions.get(read.packSessionAndKey());
+    long seenVersion = getSeenVersion(read);
     if (read.version() < seenVersion) {
       verdict.addViolation("the session had seen version " + seenVersion, read);
     }
+  }
+
+  long getSeenVersion(ReadRecord read) {
+    return seenVersions.get(read.packSessionAndKey());
   }
 
   void addSeenVersion(Operation operation) {

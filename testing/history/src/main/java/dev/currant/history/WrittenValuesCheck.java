@@ -75,7 +75,18 @@ final class WrittenValuesCheck {
       verdict.addViolation("no client wrote this value to this key", read);
     } else if (state == REJECTED_VALUE) {
       durability.addRejectedWriteRead(read);
-    } else if (state == UNKNOWN_VALUE && versions.getValue(read.writeId()) == 0) {
+    } else if (!read.isPlain()) {
+      checkVersion(read, state);
+    }
+  }
+
+  /** Returns the version of the value that {@code read} returned, or 0 if it is not known yet. */
+  long findVersion(ReadRecord read) {
+    return read.writeId() < 0 ? Versions.NEVER_WRITTEN : versions.getValue(read.writeId());
+  }
+
+  private void checkVersion(ReadRecord read, int state) {
+    if (state == UNKNOWN_VALUE && versions.getValue(read.writeId()) == 0) {
       versions.setValue(read.writeId(), read.version());
       durability.checkRevealedVersion(read);
       addRevealedVersion(new KeyVersion(read.keyIndex(), read.version()));

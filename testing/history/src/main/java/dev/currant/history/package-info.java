@@ -25,5 +25,8 @@
  *   <li>{@code certain_reads}: A read with path {@code watermark} or {@code quorum}, or with
  *       confidence 1, is stale.
  * </ul>
+ *
+ * <p>A plain read has the version of the write whose value it returned. All plain reads form one
+ * session. The value of an {@code UNKNOWN} write has no version until another read reveals it.
  */
 package dev.currant.history;

@@ -24,6 +24,7 @@ public final class Demo {
   static final String QUORUM = "quorum";
   static final String DYNAMIC = "dynamic";
   static final String RELAXED_DYNAMIC = "dynamic 99%";
+  static final String PLAIN = "plain GET";
   static final String WRITES = "writes";
 
   static final Map<String, Double> CONFIDENCE_BY_READER =
@@ -41,13 +42,14 @@ public final class Demo {
           a ---- 12 ms ---- b ---- 62 ms ---- c          (round trips; a to c is 70 ms)
 
       A write is committed once two of the three copies have it, so the far region c can be behind.
-      Clients in every region read the same keys in four ways at once:
+      Clients in every region read the same keys in five ways at once:
 
         first replica   takes the local copy as it is
         quorum          always asks a second region
         dynamic         takes the local copy when it is at least 99.9% sure to be current,
                         and otherwise waits for another region
         dynamic 99%     the same at 99%, where this short run gives the estimator enough evidence
+        plain GET       GET and MGET from a stock Redis client, which does not fail over
 
       A flash sale starts at 8 s, and the node in c is frozen from 18 s to 26 s. The run happens
       three times: without the hold; with it, which delays a write's acknowledgement until c can know
@@ -109,9 +111,10 @@ public final class Demo {
                 ackHold,
                 nearCacheMegabytes,
                 KEY_COUNT_PER_CORE * scale,
-                4 * readRate * 3 / 100,
+                5 * readRate * 3 / 100,
                 readRate / 4));
-    Map<String, String> readers = new TreeMap<>(Map.of(QUORUM, "quorum: true"));
+    Map<String, String> readers =
+        new TreeMap<>(Map.of(QUORUM, "quorum: true", PLAIN, "client: shared"));
     CONFIDENCE_BY_READER.forEach(
         (name, confidence) -> readers.put(name, "confidence: " + confidence));
     readers.forEach(

@@ -14,13 +14,14 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** Prints the demo's three runs side by side, from the far region's point of view. */
 record DemoReport(Measurements withoutHold, Measurements withHold, Measurements withNearCache) {
   private static final int FAR_REGION_INDEX = 2;
   private static final List<String> READERS =
-      List.of(Demo.FIRST_REPLICA, Demo.QUORUM, Demo.DYNAMIC, Demo.RELAXED_DYNAMIC);
+      List.of(Demo.FIRST_REPLICA, Demo.QUORUM, Demo.DYNAMIC, Demo.RELAXED_DYNAMIC, Demo.PLAIN);
   private static final RequestSummary NO_REQUESTS =
       new RequestSummary(0, 0, 0, 0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
 
@@ -117,16 +118,20 @@ record DemoReport(Measurements withoutHold, Measurements withHold, Measurements 
       RequestSummary normal = findSummary(run, reader, FAR_REGION_INDEX, Condition.NO_FAULT);
       RequestSummary frozen =
           findSummary(run, reader, FAR_REGION_INDEX, Condition.FAULTY_NODE_KEYS);
+      // A plain reply does not state its path.
+      LongFunction<String> formatShare =
+          count ->
+              reader.equals(Demo.PLAIN) ? "-" : TextTable.formatPercent(count, normal.itemCount());
       reads.addRow(
           hold,
           reader,
           normal.p50Millis(),
           normal.p99Millis(),
           countWorstStaleReads(run, reader),
-          TextTable.formatPercent(normal.countWatermarkItems(), normal.itemCount()),
-          TextTable.formatPercent(normal.estimateItemCount(), normal.itemCount()),
-          TextTable.formatPercent(normal.quorumItemCount(), normal.itemCount()),
-          TextTable.formatPercent(normal.leaseItemCount(), normal.itemCount()),
+          formatShare.apply(normal.countWatermarkItems()),
+          formatShare.apply(normal.estimateItemCount()),
+          formatShare.apply(normal.quorumItemCount()),
+          formatShare.apply(normal.leaseItemCount()),
           frozen.p99Millis(),
           normal.failedRequestCount() + frozen.failedRequestCount());
     }
@@ -134,9 +139,9 @@ record DemoReport(Measurements withoutHold, Measurements withHold, Measurements 
         hold, formatWriteLatency(run, 0), formatWriteLatency(run, 1), formatWriteLatency(run, 2));
   }
 
-  /** Quorum reads have no window: their figure is all stale reads that claimed to be certain. */
+  /** The figure of quorum and plain reads is all stale reads that had to be current. */
   private static long countWorstStaleReads(Measurements run, String reader) {
-    if (reader.equals(Demo.QUORUM)) {
+    if (reader.equals(Demo.QUORUM) || reader.equals(Demo.PLAIN)) {
       return run.history().verdicts().stream()
           .filter(verdict -> verdict.promise() == Promise.CERTAIN_READS)
           .mapToLong(Verdict::violationCount)

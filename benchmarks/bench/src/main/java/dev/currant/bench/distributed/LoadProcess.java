@@ -113,7 +113,7 @@ public final class LoadProcess {
     List<Integer> region = List.of(plan.getRegionIndex(writer.processIndex()));
     // No bulk pass overlaps the traffic, and a second client would double the connections.
     try (ClientSet clients =
-        deployment.connectClients(region, dataset, analyzer, scenario::configureClient)) {
+        deployment.connectMeasuredClients(region, dataset, analyzer, scenario)) {
       return runPhases(clients, new BulkOperations(clients, tasks, MAX_BULK_KEYS_IN_FLIGHT));
     }
   }

@@ -105,7 +105,7 @@ public final class BulkOperations {
                   .toArray();
           RecordingClient client = selectClient(regionIndexes, pageIndex);
           return client
-              .sendRead(client.createUnmeasuredCall(options), page, ReadRecord.Mode.FINAL)
+              .sendJavaRead(client.createUnmeasuredCall(options), page, ReadRecord.Mode.FINAL)
               .thenApply(items -> Arrays.stream(items).allMatch(Objects::nonNull));
         });
   }

@@ -1,10 +1,15 @@
 package dev.currant.bench.load;
 
 import dev.currant.bench.measure.Analyzer;
+import dev.currant.bench.scenario.ClientMode;
+import dev.currant.bench.scenario.Scenario;
+import dev.currant.bench.scenario.Traffic;
+import dev.currant.bench.stock.StockClient;
 import dev.currant.client.ClientConfig;
 import dev.currant.client.ClientStatistics;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
+import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.server.config.Topology;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -46,6 +51,25 @@ public final class ClientSet implements AutoCloseable {
       set.close();
       throw new IllegalStateException(
           "cannot connect to the cluster: " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Connects the stock clients that the traffic of {@code scenario} needs. */
+  public void connectStockClients(
+      Topology topology, Scenario scenario, ClientCredentials credentials) {
+    for (ClientMode mode : scenario.traffic().stream().map(Traffic::client).distinct().toList()) {
+      if (mode != ClientMode.JAVA) {
+        clients.forEach(
+            (regionIndex, client) ->
+                client.addStockClient(
+                    mode,
+                    new StockClient(
+                        topology,
+                        topology.regions().get(regionIndex),
+                        mode,
+                        scenario.stockRouting(),
+                        credentials)));
+      }
     }
   }
 

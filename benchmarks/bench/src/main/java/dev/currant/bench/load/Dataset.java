@@ -55,6 +55,12 @@ public final class Dataset {
     return createKey(salt, keyIndex);
   }
 
+  byte[][] createKeys(int[] keyIndexes) {
+    byte[][] keys = new byte[keyIndexes.length][];
+    Arrays.setAll(keys, index -> createKey(keyIndexes[index]));
+    return keys;
+  }
+
   /** Returns the first salt from {@code firstSalt} on with which a key is in {@code slot}. */
   public static long findSalt(long firstSalt, int keyIndex, int slot) {
     long salt = firstSalt;

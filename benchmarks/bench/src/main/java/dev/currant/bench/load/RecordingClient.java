@@ -4,6 +4,8 @@ import dev.currant.bench.measure.Analyzer;
 import dev.currant.bench.measure.ErrorCounter;
 import dev.currant.bench.measure.Recorder;
 import dev.currant.bench.measure.RequestSample;
+import dev.currant.bench.scenario.ClientMode;
+import dev.currant.bench.stock.StockClient;
 import dev.currant.client.BatchResult;
 import dev.currant.client.BulkWriter;
 import dev.currant.client.ClientStatistics;
@@ -21,6 +23,9 @@ import dev.currant.protocol.ReadPath;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntUnaryOperator;
@@ -37,6 +42,7 @@ final class RecordingClient implements AutoCloseable {
    * @param trafficIndex the entry that its latency counts for, or {@link RequestSample#UNMEASURED}
    */
   record Call(
+      ClientMode mode,
       Commands commands,
       int sessionId,
       RequestOptions options,
@@ -48,6 +54,8 @@ final class RecordingClient implements AutoCloseable {
   private final Dataset dataset;
   private final Recorder recorder;
   private final ErrorCounter errors;
+  private final PlainReader plainReader;
+  private final Map<ClientMode, StockClient> stockClients = new EnumMap<>(ClientMode.class);
 
   RecordingClient(CurrantClient client, int regionIndex, Dataset dataset, Analyzer analyzer) {
     this.client = client;
@@ -55,6 +63,12 @@ final class RecordingClient implements AutoCloseable {
     this.dataset = dataset;
     this.recorder = analyzer.createRecorder();
     this.errors = analyzer.getErrors();
+    this.plainReader = new PlainReader(regionIndex, dataset, recorder, errors);
+  }
+
+  /** Takes over the client for calls in {@code mode}. Call it before any request is sent. */
+  void addStockClient(ClientMode mode, StockClient stockClient) {
+    stockClients.put(mode, stockClient);
   }
 
   ClientStatistics getStatistics() {
@@ -65,23 +79,40 @@ final class RecordingClient implements AutoCloseable {
     return client.createSession();
   }
 
-  /** Returns a call in the client's default session, whose id is the region's index. */
-  Call createCall(RequestOptions options, int trafficIndex, long scheduledNanos) {
-    return new Call(client, regionIndex, options, trafficIndex, scheduledNanos);
+  /** Returns a call. The Java client's default session has the region's index as its id. */
+  Call createCall(ClientMode mode, RequestOptions options, int trafficIndex, long scheduledNanos) {
+    return new Call(
+        mode,
+        client,
+        mode == ClientMode.JAVA ? regionIndex : Operation.NO_SESSION,
+        options,
+        trafficIndex,
+        scheduledNanos);
   }
 
   /** Returns a call without a session or a latency sample. */
   Call createUnmeasuredCall(RequestOptions options) {
-    return new Call(createSession(), Operation.NO_SESSION, options, RequestSample.UNMEASURED, 0);
+    return new Call(
+        ClientMode.JAVA,
+        createSession(),
+        Operation.NO_SESSION,
+        options,
+        RequestSample.UNMEASURED,
+        0);
   }
 
-  /** Reads one key or a page. The future holds each item's result, or null for a failed item. */
-  CompletableFuture<@Nullable ReadResult[]> sendRead(
+  /** Reads one key or a page. */
+  CompletableFuture<?> sendRead(Call call, int[] keyIndexes, ReadRecord.Mode mode) {
+    return call.mode() == ClientMode.JAVA
+        ? sendJavaRead(call, keyIndexes, mode)
+        : plainReader.sendRead(
+            getStockClient(call), keyIndexes, call.trafficIndex(), call.scheduledNanos());
+  }
+
+  /** The future holds each item's result, or null for a failed item. */
+  CompletableFuture<@Nullable ReadResult[]> sendJavaRead(
       Call call, int[] keyIndexes, ReadRecord.Mode mode) {
-    byte[][] keys = new byte[keyIndexes.length][];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = dataset.createKey(keyIndexes[index]);
-    }
+    byte[][] keys = dataset.createKeys(keyIndexes);
     BitSet shards = dataset.findShards(keys);
     long sentNanos = recorder.startRequest();
     CompletableFuture<@Nullable ReadResult[]> results =
@@ -98,43 +129,41 @@ final class RecordingClient implements AutoCloseable {
   CompletableFuture<Long> sendWrite(Call call, int keyIndex, boolean isDelete) {
     byte[] key = dataset.createKey(keyIndex);
     int writeId = dataset.allocateWriteId();
+    byte[] value = isDelete ? null : dataset.createValue(keyIndex, writeId);
     long sentNanos = recorder.startRequest();
-    CompletableFuture<WriteResult> reply =
-        isDelete
-            ? call.commands().deleteAsync(key, call.options())
-            : call.commands().setAsync(key, dataset.createValue(keyIndex, writeId), call.options());
-    return reply.handle(
-        (result, failure) -> {
-          long receivedNanos = System.nanoTime();
-          long version = result == null ? FAILED : result.version();
-          var write =
-              new WriteRecord(
-                  sentNanos,
-                  receivedNanos,
-                  keyIndex,
-                  call.sessionId(),
-                  writeId,
-                  isDelete,
-                  classifyOutcome(failure),
-                  version);
-          recorder.addWrite(write);
-          countFailure(failure);
-          recorder.finishRequest(
-              new RequestSample(
-                  call.trafficIndex(),
-                  regionIndex,
-                  true,
-                  call.scheduledNanos(),
-                  sentNanos,
-                  receivedNanos,
-                  dataset.findShards(key),
-                  1,
-                  result == null ? 1 : 0,
-                  0,
-                  0,
-                  0));
-          return version;
-        });
+    return writeValue(call, key, value)
+        .handle(
+            (result, failure) -> {
+              long receivedNanos = System.nanoTime();
+              long version = result == null ? FAILED : result;
+              var write =
+                  new WriteRecord(
+                      sentNanos,
+                      receivedNanos,
+                      keyIndex,
+                      call.sessionId(),
+                      writeId,
+                      isDelete,
+                      classifyOutcome(failure),
+                      version);
+              recorder.addWrite(write);
+              countFailure(failure);
+              recorder.finishRequest(
+                  new RequestSample(
+                      call.trafficIndex(),
+                      regionIndex,
+                      true,
+                      call.scheduledNanos(),
+                      sentNanos,
+                      receivedNanos,
+                      dataset.findShards(key),
+                      1,
+                      result == null ? 1 : 0,
+                      0,
+                      0,
+                      0));
+              return version;
+            });
   }
 
   /**
@@ -158,7 +187,29 @@ final class RecordingClient implements AutoCloseable {
 
   @Override
   public void close() {
+    stockClients.values().forEach(StockClient::close);
     client.close();
+  }
+
+  static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException
+        ? Objects.requireNonNull(failure.getCause())
+        : failure;
+  }
+
+  private StockClient getStockClient(Call call) {
+    return Objects.requireNonNull(stockClients.get(call.mode()));
+  }
+
+  private CompletableFuture<Long> writeValue(Call call, byte[] key, byte @Nullable [] value) {
+    if (call.mode() != ClientMode.JAVA) {
+      return getStockClient(call).writeValue(key, value);
+    }
+    CompletableFuture<WriteResult> reply =
+        value == null
+            ? call.commands().deleteAsync(key, call.options())
+            : call.commands().setAsync(key, value, call.options());
+    return reply.thenApply(WriteResult::version);
   }
 
   private void recordRead(
@@ -231,7 +282,7 @@ final class RecordingClient implements AutoCloseable {
 
   private void countFailure(@Nullable Throwable failure) {
     if (failure != null) {
-      errors.addError(failure);
+      errors.addError(unwrapFailure(failure));
     }
   }
 
@@ -239,10 +290,11 @@ final class RecordingClient implements AutoCloseable {
     if (failure == null) {
       return WriteRecord.Outcome.ACKNOWLEDGED;
     }
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = unwrapFailure(failure);
     boolean isRejected =
         cause instanceof CurrantException.UnavailableException
-            || cause instanceof CurrantException.BusyException;
+            || cause instanceof CurrantException.BusyException
+            || StockClient.isRejection(cause);
     return isRejected ? WriteRecord.Outcome.REJECTED : WriteRecord.Outcome.UNKNOWN;
   }
 }

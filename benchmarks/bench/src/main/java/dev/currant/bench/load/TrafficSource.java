@@ -3,6 +3,7 @@ package dev.currant.bench.load;
 import dev.currant.bench.mix.KeyDistribution;
 import dev.currant.bench.mix.OpenLoop;
 import dev.currant.bench.runtime.TaskGroup;
+import dev.currant.bench.scenario.ClientMode;
 import dev.currant.bench.scenario.Traffic;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.Session;
@@ -92,7 +93,9 @@ final class TrafficSource {
     } else {
       tasks.watchFuture(
           client.sendRead(
-              client.createCall(options, trafficIndex, scheduledNanos), keyIndexes, readMode));
+              client.createCall(traffic.client(), options, trafficIndex, scheduledNanos),
+              keyIndexes,
+              readMode));
     }
   }
 
@@ -101,7 +104,8 @@ final class TrafficSource {
         offsetRanks(getDistribution().createWriteRankSampler(traffic.keyCount(), random));
     return scheduledNanos -> {
       boolean isDelete = random.nextDouble() < traffic.deleteShare();
-      var call = client.createCall(RequestOptions.DEFAULT, trafficIndex, scheduledNanos);
+      var call =
+          client.createCall(traffic.client(), RequestOptions.DEFAULT, trafficIndex, scheduledNanos);
       switch (traffic.kind()) {
         case SESSIONS ->
             sendSessionRequest(
@@ -137,7 +141,8 @@ final class TrafficSource {
         write.thenAccept(
             version -> {
               if (version != RecordingClient.FAILED) {
-                var followerCall = follower.createCall(options, trafficIndex, System.nanoTime());
+                var followerCall =
+                    follower.createCall(traffic.client(), options, trafficIndex, System.nanoTime());
                 tasks.watchFuture(follower.sendRead(followerCall, new int[] {keyIndex}, readMode));
               }
             }));
@@ -157,7 +162,8 @@ final class TrafficSource {
       session.importToken(idle.token());
     }
     var call =
-        new RecordingClient.Call(session, idle.sessionId(), options, trafficIndex, scheduledNanos);
+        new RecordingClient.Call(
+            ClientMode.JAVA, session, idle.sessionId(), options, trafficIndex, scheduledNanos);
     int keyIndex = traffic.firstKeyIndex() + idle.sessionId() % traffic.keyCount();
     tasks.watchFuture(
         request

@@ -5,6 +5,7 @@ import dev.currant.bench.measure.Condition;
 import dev.currant.bench.measure.RequestGroup;
 import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
+import dev.currant.bench.scenario.ClientMode;
 import dev.currant.bench.scenario.Limit;
 import dev.currant.bench.scenario.Scenario;
 import dev.currant.bench.scenario.Traffic;
@@ -88,10 +89,10 @@ public final class LimitChecker {
 
   private List<Observation> listObservations(Limit limit) {
     return switch (limit) {
-      case READ_P99_MS -> selectReads(Condition.NO_FAULT).map(this::observeWorstWindow).toList();
+      case READ_P99_MS -> observeWorstWindows(selectReads(Condition.NO_FAULT));
       case WRITE_P99_MS -> observeWrites(RequestSummary::p99Millis);
       case WRITE_MAX_MS -> observeWrites(RequestSummary::maxMillis);
-      case FAULT_READ_P99_MS -> selectNodeFaultReads().map(this::observeWorstWindow).toList();
+      case FAULT_READ_P99_MS -> observeWorstWindows(selectNodeFaultReads());
       case FAULT_FAILED_READS ->
           selectNodeFaultReads()
               .filter(row -> scenario.countReadReplicas(row.group().regionIndex()) > 0)
@@ -211,16 +212,24 @@ public final class LimitChecker {
   private double computeToleranceMillis(RequestRow row) {
     RequestGroup group = row.group();
     boolean importsTokens =
-        scenario.traffic().stream()
-            .anyMatch(
-                traffic ->
-                    traffic.kind() == Traffic.Kind.SESSIONS
-                        && traffic.name().equals(group.trafficName()));
+        selectTraffic(row).anyMatch(traffic -> traffic.kind() == Traffic.Kind.SESSIONS);
     return (group.condition() == Condition.FAULTY_NODE_KEYS
                 && scenario.countReadReplicas(group.regionIndex()) == 0
             ? scenario.findNearestRttMillis(group.regionIndex())
             : 0)
         + (importsTokens ? scenario.findLongestDelayMillis(group.regionIndex()) : 0);
+  }
+
+  private Stream<Traffic> selectTraffic(RequestRow row) {
+    return scenario.streamTraffic(row.group().trafficName());
+  }
+
+  /** Reads on a mixed connection wait behind its writes, so they have no latency limit. */
+  private List<Observation> observeWorstWindows(Stream<RequestRow> rows) {
+    return rows.filter(
+            row -> selectTraffic(row).noneMatch(traffic -> traffic.client() == ClientMode.MIXED))
+        .map(this::observeWorstWindow)
+        .toList();
   }
 
   private Observation observeWorstWindow(RequestRow row) {

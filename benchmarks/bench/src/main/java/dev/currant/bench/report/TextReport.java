@@ -5,6 +5,7 @@ import dev.currant.bench.measure.Condition;
 import dev.currant.bench.measure.RequestGroup;
 import dev.currant.bench.measure.RequestRow;
 import dev.currant.bench.measure.RequestSummary;
+import dev.currant.bench.scenario.ClientMode;
 import dev.currant.bench.scenario.Limit;
 import dev.currant.history.CalibrationBucket;
 import dev.currant.history.HistoryReport;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
 
 /** Prints a {@link BenchmarkResult} for a terminal. The JSON result file has every window. */
 public final class TextReport {
@@ -115,6 +117,14 @@ public final class TextReport {
             summary.p99Millis(),
             summary.p999Millis());
       } else {
+        // A plain reply does not state its path.
+        boolean hasPaths =
+            result
+                .scenario()
+                .streamTraffic(group.trafficName())
+                .allMatch(traffic -> traffic.client() == ClientMode.JAVA);
+        LongFunction<String> formatShare =
+            count -> hasPaths ? TextTable.formatPercent(count, itemCount) : "-";
         reads.addRow(
             group.condition().getLabel(),
             group.trafficName(),
@@ -125,10 +135,10 @@ public final class TextReport {
             summary.p99Millis(),
             measurements.findWorstWindowP99Millis(row),
             summary.p999Millis(),
-            TextTable.formatPercent(summary.countWatermarkItems(), itemCount),
-            TextTable.formatPercent(summary.estimateItemCount(), itemCount),
-            TextTable.formatPercent(summary.quorumItemCount(), itemCount),
-            TextTable.formatPercent(summary.leaseItemCount(), itemCount));
+            formatShare.apply(summary.countWatermarkItems()),
+            formatShare.apply(summary.estimateItemCount()),
+            formatShare.apply(summary.quorumItemCount()),
+            formatShare.apply(summary.leaseItemCount()));
       }
     }
     reads.printTable(output, "Reads (ms from the scheduled send; paths as shares of items)");

@@ -86,6 +86,12 @@ final class Fields {
     return parseWord(name, getText(name, ""), words);
   }
 
+  <E extends Enum<E>> E getOptionalConstant(String name, E defaultValue) {
+    return hasField(name)
+        ? getConstant(name, List.of(defaultValue.getDeclaringClass().getEnumConstants()))
+        : defaultValue;
+  }
+
   <E extends Enum<E>> E getConstant(String name, List<E> constants) {
     return constants.get(getWordIndex(name, constants.stream().map(Fields::formatWord).toList()));
   }

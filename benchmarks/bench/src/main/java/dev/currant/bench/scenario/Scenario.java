@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One benchmark run. Times are seconds after the end of the warm-up.
@@ -32,6 +33,7 @@ public record Scenario(
     List<Fault> faults,
     boolean comparesReplicas,
     int nearCacheMegabytes,
+    StockRouting stockRouting,
     Map<Limit, Double> limits) {
 
   /** Follows the ports of a default {@code cluster start}, so that both can run at once. */
@@ -42,6 +44,11 @@ public record Scenario(
 
   public List<Traffic> listTraffic(Traffic.Kind kind) {
     return traffic.stream().filter(entry -> entry.kind() == kind).toList();
+  }
+
+  /** Returns the entries that share the report's rows for {@code name}. */
+  public Stream<Traffic> streamTraffic(String name) {
+    return traffic.stream().filter(entry -> entry.name().equals(name));
   }
 
   /** Returns a test of key indexes for those of {@code sale} traffic. */

@@ -67,10 +67,14 @@ public final class ScenarioParser {
             List.of(),
             root.getBoolean("compare_replicas", false),
             root.getInteger("near_cache_mb", 0, 0, 1 << 20),
+            root.getOptionalConstant("stock_routing", StockRouting.SHARD),
             parseLimits(
                 overrides.applyOverrides(Overrides.Section.LIMITS, root.getMapping("limits"))));
     TrafficParser trafficParser =
-        new TrafficParser(base, root.getNumbers("confidence", List.of(0.999), 0, 1));
+        new TrafficParser(
+            base,
+            root.getNumbers("confidence", TrafficParser.PLAIN_CONFIDENCES, 0, 1),
+            root.getOptionalConstant("client", ClientMode.JAVA));
     List<Fields> trafficFields = root.getMappings("traffic");
     List<Fault> faults =
         root.getMappings("faults").stream().map(new FaultParser(base)::parseFault).toList();
@@ -87,6 +91,7 @@ public final class ScenarioParser {
         faults,
         base.comparesReplicas(),
         base.nearCacheMegabytes(),
+        base.stockRouting(),
         base.limits());
   }
 

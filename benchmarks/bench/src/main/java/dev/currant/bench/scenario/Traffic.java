@@ -13,6 +13,7 @@ import java.util.List;
 public record Traffic(
     Kind kind,
     String name,
+    ClientMode client,
     Timing timing,
     double readsPerSecond,
     double writesPerSecond,
@@ -63,6 +64,7 @@ public record Traffic(
     return new Traffic(
         kind,
         name,
+        client,
         timing,
         readsPerSecond / divisor,
         writesPerSecond / divisor,

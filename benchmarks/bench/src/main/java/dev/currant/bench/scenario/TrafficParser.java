@@ -6,14 +6,19 @@ import java.util.List;
 
 /** Parses the entries of {@code traffic}, and gives new keys the indexes after the catalog. */
 final class TrafficParser {
+  /** The confidence of a command without options. */
+  static final List<Double> PLAIN_CONFIDENCES = List.of(0.999);
+
   private static final double MAX_RATE = 100_000_000;
 
   private final Scenario base;
   private final List<Double> defaultConfidences;
+  private final ClientMode defaultClient;
   private final List<Traffic> entries = new ArrayList<>();
   private int nextNewKeyIndex;
 
-  TrafficParser(Scenario base, List<Double> defaultConfidences) {
+  TrafficParser(Scenario base, List<Double> defaultConfidences, ClientMode defaultClient) {
+    this.defaultClient = defaultClient;
     this.base = base;
     this.defaultConfidences = defaultConfidences;
     this.nextNewKeyIndex = base.catalog().keyCount();
@@ -55,20 +60,40 @@ final class TrafficParser {
     if (kind == Traffic.Kind.FOLLOWERS && !fields.hasField("read_regions")) {
       readRegions = List.of(base.findFarRegionIndex());
     }
+    List<Double> confidences =
+        hasReads ? fields.getNumbers("confidence", defaultConfidences, 0, 1) : defaultConfidences;
+    boolean isQuorum = hasReads && fields.getBoolean("quorum", false);
+    boolean needsOptions =
+        isBulk
+            || kind == Traffic.Kind.SESSIONS
+            || isQuorum
+            || (hasReads && !confidences.equals(PLAIN_CONFIDENCES));
     return new Traffic(
         kind,
         fields.getText("name", Fields.formatWord(kind)).replaceAll("\\p{Cntrl}", " "),
+        parseClient(fields, needsOptions),
         parseTiming(fields, isBulk),
         readsPerSecond,
         writesPerSecond,
         readRegions,
         kind == Traffic.Kind.IMPORT ? List.of(0) : fields.getWordIndexes("write_regions", regions),
-        hasReads ? fields.getNumbers("confidence", defaultConfidences, 0, 1) : defaultConfidences,
-        hasReads && fields.getBoolean("quorum", false),
+        confidences,
+        isQuorum,
         isStandard ? fields.getInteger("page_size", 20, 1, Limits.MAX_KEYS_PER_COMMAND) : 1,
         isBulk ? 0 : fields.getNumber("delete_percent", 0, 0, 100) / 100,
         isStandard ? 0 : parseFirstKeyIndex(fields, kind, keyCount),
         keyCount);
+  }
+
+  private ClientMode parseClient(Fields fields, boolean needsOptions) {
+    ClientMode client =
+        fields.getOptionalConstant("client", needsOptions ? ClientMode.JAVA : defaultClient);
+    if (needsOptions && client != ClientMode.JAVA) {
+      throw fields.createError(
+          "client",
+          "must be java: plain commands have no confidence, quorum, session or bulk option");
+    }
+    return client;
   }
 
   private double parseReadRate(Fields fields, Traffic.Kind kind) {

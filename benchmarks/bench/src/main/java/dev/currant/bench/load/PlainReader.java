@@ -1,0 +1,48 @@
+package dev.currant.bench.load;
+
+import dev.currant.bench.measure.ErrorCounter;
+import dev.currant.bench.measure.Recorder;
+import dev.currant.bench.measure.RequestSample;
+import dev.currant.bench.stock.StockClient;
+import dev.currant.history.ReadRecord;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends plain reads through a {@link StockClient}, and records them. Thread-safe. */
+record PlainReader(int regionIndex, Dataset dataset, Recorder recorder, ErrorCounter errors) {
+  CompletableFuture<?> sendRead(
+      StockClient client, int[] keyIndexes, int trafficIndex, long scheduledNanos) {
+    byte[][] keys = dataset.createKeys(keyIndexes);
+    long sentNanos = recorder.startRequest();
+    return client
+        .readValues(keys)
+        .handle(
+            (values, failure) -> {
+              long receivedNanos = System.nanoTime();
+              for (int index = 0; index < keys.length; index++) {
+                if (failure == null) {
+                  int writeId = dataset.identifyValue(keyIndexes[index], values[index]);
+                  recorder.addRead(
+                      ReadRecord.createPlainRead(
+                          sentNanos, receivedNanos, keyIndexes[index], regionIndex, writeId));
+                } else {
+                  errors.addError(RecordingClient.unwrapFailure(failure));
+                }
+              }
+              recorder.finishRequest(
+                  new RequestSample(
+                      trafficIndex,
+                      regionIndex,
+                      false,
+                      scheduledNanos,
+                      sentNanos,
+                      receivedNanos,
+                      dataset.findShards(keys),
+                      keys.length,
+                      failure == null ? 0 : keys.length,
+                      0,
+                      0,
+                      0));
+              return failure == null;
+            });
+  }
+}
