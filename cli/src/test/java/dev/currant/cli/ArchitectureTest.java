@@ -1,8 +1,6 @@
 package dev.currant.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +16,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +71,6 @@ class ArchitectureTest {
               "java\\.time\\.(\\w+\\.now|(Clock|InstantSource)\\..*)",
               "java\\.util\\.(Timer|Date)\\..*",
               "java\\.util\\.UUID\\.randomUUID",
-              "java\\.util\\.Collections\\.shuffle",
               "java\\.util\\.random\\.RandomGenerator(Factory)?\\.(of|getDefault)",
               "java\\.util\\.concurrent\\.(Executors|Thread|ForkJoin|Scheduled|locks\\.LockSupport).*",
               "java\\.util\\.concurrent\\.(TimeUnit\\.sleep|CompletableFuture\\.\\w+Async)",
@@ -80,6 +78,15 @@ class ArchitectureTest {
               "java\\.(net|nio\\.channels|nio\\.file|security)\\..*",
               "java\\.io\\.(File|RandomAccessFile).*",
               "(io\\.netty|org\\.rocksdb)\\..*"));
+
+  /** Logging, the interrupt status, exceptions, stream interfaces, and the fields of an address. */
+  private static final Pattern DETERMINISTIC_CLIENT_MEMBERS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.(System\\.getLogger|Thread\\.(currentThread|interrupt))",
+              "java\\.net\\.(\\w+Exception\\..*|InetSocketAddress\\.(?!<init>).*)",
+              "java\\.nio\\.channels\\.\\w*ByteChannel\\..*"));
 
   private static final ArchRule DETERMINISM_RULE =
       noClasses()
@@ -111,26 +118,28 @@ class ArchitectureTest {
                 .check(PRODUCT_CLASSES));
   }
 
-  /**
-   * The client's API constructs its implementation, and its requests, routers and connections call
-   * each other on one thread, so those packages count as one. Its cache and TLS are separate.
-   */
   @Test
   void packagesHaveNoCycles() {
-    var clientEngine =
-        resideInAPackage("dev.currant.client..")
-            .and(resideOutsideOfPackages("..internal.cache", "..internal.tls"));
-    slices()
-        .matching("dev.currant.(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(clientEngine, clientEngine)
-        .check(PRODUCT_CLASSES);
+    slices().matching("dev.currant.(**)").should().beFreeOfCycles().check(PRODUCT_CLASSES);
+  }
+
+  /** The public package reads the files that the application names. TLS needs secure randomness. */
+  @Test
+  void clientIsDeterministicAboveItsPlatform() {
     noClasses()
         .that()
-        .resideInAnyPackage("..internal.cache", "..internal.tls")
+        .resideInAPackage("dev.currant.client.internal..")
+        .and()
+        .resideOutsideOfPackages("..internal.system", "..internal.tls")
         .should()
-        .dependOnClassesThat(clientEngine)
+        .accessTargetWhere(
+            describe(
+                "it is a real clock, thread, socket, file or unseeded random source",
+                access ->
+                    isNondeterministic(access)
+                        && !DETERMINISTIC_CLIENT_MEMBERS
+                            .matcher(access.getTargetOwner().getName() + "." + access.getName())
+                            .matches()))
         .check(PRODUCT_CLASSES);
   }
 
@@ -159,7 +168,8 @@ class ArchitectureTest {
         ThreadUser.class,
         SocketUser.class,
         FileUser.class,
-        RandomUser.class
+        RandomUser.class,
+        ShuffleUser.class
       })
   void determinismRuleDetectsViolations(Class<?> violator) {
     JavaClasses classes = new ClassFileImporter().importClasses(violator);
@@ -177,7 +187,10 @@ class ArchitectureTest {
             && access.getName().equals("<init>")
             && access instanceof JavaCodeUnitAccess<?> call
             && call.getTarget().getRawParameterTypes().isEmpty();
+    boolean isUnseededShuffle =
+        access.getTarget().getFullName().equals("java.util.Collections.shuffle(java.util.List)");
     return isUnseededRandom
+        || isUnseededShuffle
         || NONDETERMINISTIC_MEMBERS.matcher(owner + "." + access.getName()).matches();
   }
 
@@ -208,6 +221,12 @@ class ArchitectureTest {
   static final class RandomUser {
     SplittableRandom createRandom() {
       return new SplittableRandom();
+    }
+  }
+
+  static final class ShuffleUser {
+    void shuffleItems(List<?> items) {
+      Collections.shuffle(items);
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.currant.client;
 
-import dev.currant.client.internal.ClientSettings;
+import dev.currant.client.internal.config.ClientSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

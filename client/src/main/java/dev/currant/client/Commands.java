@@ -2,7 +2,7 @@ package dev.currant.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.currant.client.internal.loop.Blocking;
+import dev.currant.client.internal.system.Blocking;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

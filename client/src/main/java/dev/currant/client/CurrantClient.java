@@ -1,9 +1,10 @@
 package dev.currant.client;
 
-import dev.currant.client.internal.MultiplexingClient;
-import dev.currant.client.internal.loop.Blocking;
+import dev.currant.client.internal.config.ClientFactory;
+import dev.currant.client.internal.system.Blocking;
 import dev.currant.protocol.ChangeCursor;
 import java.util.NavigableMap;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,7 +29,14 @@ public interface CurrantClient extends Commands, AutoCloseable {
    * @throws CurrantException if no seed answers within the connect timeout
    */
   static CurrantClient connect(ClientConfig config) {
-    return MultiplexingClient.connect(config.settings);
+    ClientFactory factory =
+        ServiceLoader.load(ClientFactory.class, ClientFactory.class.getClassLoader())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "the class path lacks META-INF/services of the currant-client jar"));
+    return (CurrantClient) factory.connectClient(config.settings);
   }
 
   /** Creates an empty session that is independent of the default session. */

@@ -1,14 +1,12 @@
 package dev.currant.client;
 
-import dev.currant.client.internal.request.ReadOptionEncoder;
 import dev.currant.protocol.Limits;
 import java.time.Duration;
 
 /** Options of one call. Immutable: build each combination once and reuse it. */
 public final class RequestOptions {
   /** Confidence 0.999, no forced quorum, and a deadline of one second. */
-  public static final RequestOptions DEFAULT =
-      new RequestOptions(ReadOptionEncoder.DEFAULT_CONFIDENCE, false, false, 1000);
+  public static final RequestOptions DEFAULT = new RequestOptions(0.999, false, false, 1000);
 
   private final double confidence;
   private final boolean quorum;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.client.internal.MultiplexingClient;
 import dev.currant.client.internal.bulk.BulkBatcher;
-import dev.currant.client.internal.bulk.BulkRow;
+import dev.currant.client.internal.call.ClientSession;
 import dev.currant.client.internal.request.BulkRequest;
-import dev.currant.client.internal.session.ClientSession;
+import dev.currant.client.internal.request.BulkRow;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -149,7 +149,7 @@ class BulkWriterTest {
       CurrantClient client = cluster.connectClient();
       BlockingQueue<BulkRequest> completions = new LinkedBlockingQueue<>();
       ClientSession session = (ClientSession) client.createSession();
-      BulkBatcher batcher = session.createBatchers(session.getRoutes(), completions::add).get(0);
+      BulkBatcher batcher = new BulkBatcher(session, session.getRoutes(), 0, completions::add);
       BulkRow row = new BulkRow(BulkRow.Kind.WRITE, 0, 0, new byte[1], new byte[1]);
       cluster.getNode(0).handler = BulkWriterTest::replyAfterBacklogLatency;
       batcher.addRow(row);

@@ -12,46 +12,88 @@ import dev.currant.client.Session;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.bulk.WindowedBulkWriter;
 import dev.currant.client.internal.cache.NearCache;
-import dev.currant.client.internal.loop.EventLoop;
+import dev.currant.client.internal.call.ClientSession;
+import dev.currant.client.internal.config.ClientSettings;
+import dev.currant.client.internal.platform.Platform;
+import dev.currant.client.internal.routing.ClientContext;
 import dev.currant.client.internal.routing.RouterTable;
-import dev.currant.client.internal.session.ClientSession;
+import dev.currant.client.internal.system.Blocking;
+import dev.currant.client.internal.timer.TaskLoop;
+import dev.currant.client.internal.topology.Topology;
+import dev.currant.client.internal.topology.TopologyFetcher;
+import dev.currant.client.internal.topology.TopologyRefresher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The implementation of {@link CurrantClient}: starts and stops its threads. */
 public final class MultiplexingClient implements CurrantClient {
   private final ClientContext context;
   private final RouterTable routerTable;
-  private final Thread refresherThread;
+  private final TaskLoop topologyLoop;
   private final ClientSession defaultSession;
   private volatile boolean closed;
 
-  private MultiplexingClient(ClientContext context) throws IOException {
+  private MultiplexingClient(ClientContext context, TaskLoop topologyLoop) throws IOException {
     this.context = context;
-    routerTable = new RouterTable(context);
-    refresherThread =
-        new Thread(() -> context.refresher.runRefreshes(routerTable), "currant-client-topology");
-    refresherThread.setDaemon(true);
-    defaultSession = new ClientSession(context.topology, routerTable);
+    this.topologyLoop = topologyLoop;
+    routerTable = new RouterTable(context, topologyLoop);
+    defaultSession = new ClientSession(context, routerTable);
   }
 
-  public static CurrantClient connect(ClientSettings settings) {
-    MultiplexingClient client;
+  /**
+   * Fetches the topology and opens the connections. The future completes on the topology thread.
+   */
+  public static CompletableFuture<MultiplexingClient> connectAsync(
+      ClientSettings settings, Platform platform) {
+    TaskLoop loop;
     try {
-      client = new MultiplexingClient(new ClientContext(settings));
+      loop = TaskLoop.startLoop(platform, "currant-client-topology");
     } catch (IOException exception) {
-      throw new UncheckedIOException("cannot open a selector", exception);
+      return CompletableFuture.failedFuture(createSelectorError(exception));
     }
-    try {
-      client.routerTable.awaitFirstAttempts();
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-    }
-    client.refresherThread.start();
-    return client;
+    CompletableFuture<MultiplexingClient> result = new CompletableFuture<>();
+    Consumer<RuntimeException> failureHandler =
+        failure -> {
+          result.completeExceptionally(failure);
+          loop.requestStop();
+        };
+    loop.addStopAction(
+        () ->
+            result.completeExceptionally(
+                new IllegalStateException("the topology thread has failed")));
+    TopologyFetcher fetcher = new TopologyFetcher(settings, platform, loop);
+    Consumer<Topology> topologyHandler =
+        topology -> {
+          TopologyRefresher refresher =
+              new TopologyRefresher(platform, loop, fetcher, settings.seeds(), topology);
+          try {
+            new MultiplexingClient(new ClientContext(settings, platform, refresher), loop)
+                .finishConnect(result);
+          } catch (IOException exception) {
+            failureHandler.accept(createSelectorError(exception));
+          }
+        };
+    loop.submitTask(
+        () ->
+            fetcher.fetchTopology(
+                settings.seeds(), settings.region(), topologyHandler, failureHandler::accept));
+    return result;
+  }
+
+  private void finishConnect(CompletableFuture<MultiplexingClient> result) {
+    routerTable.runAfterFirstAttempts(
+        () -> {
+          context.refresher.startRefreshes(routerTable);
+          result.complete(this);
+        });
+  }
+
+  private static UncheckedIOException createSelectorError(IOException cause) {
+    return new UncheckedIOException("cannot open a selector", cause);
   }
 
   @Override
@@ -76,7 +118,7 @@ public final class MultiplexingClient implements CurrantClient {
 
   @Override
   public Session createSession() {
-    return new ClientSession(context.topology, routerTable);
+    return new ClientSession(context, routerTable);
   }
 
   @Override
@@ -93,7 +135,12 @@ public final class MultiplexingClient implements CurrantClient {
       BulkWriter.FailureListener failureListener, long retryTimeoutNanos) {
     int maxRequestCount = Math.max(1, context.settings.maxInFlightRequests() / 2);
     return new WindowedBulkWriter(
-        defaultSession, () -> closed, maxRequestCount, retryTimeoutNanos, failureListener);
+        context.platform,
+        defaultSession,
+        () -> closed,
+        maxRequestCount,
+        retryTimeoutNanos,
+        failureListener);
   }
 
   @Override
@@ -117,7 +164,7 @@ public final class MultiplexingClient implements CurrantClient {
     while (true) {
       int generation = routerTable.getRoutes().generation;
       NavigableMap<Integer, Long> bounds =
-          new ClientSession(context.topology, routerTable).fetchVersionBounds(options);
+          new ClientSession(context, routerTable).fetchVersionBounds(options);
       // A new slot map has other ranges, and merges the session's tokens of all shards.
       if (routerTable.getRoutes().generation == generation) {
         return bounds;
@@ -151,14 +198,14 @@ public final class MultiplexingClient implements CurrantClient {
   @Override
   public void close() {
     closed = true;
-    refresherThread.interrupt();
+    topologyLoop.requestStop();
     routerTable.requestStop();
-    if (Thread.currentThread() instanceof EventLoop) {
+    if (Blocking.isClientThread()) {
       return;
     }
     try {
       routerTable.joinThreads();
-      refresherThread.join();
+      topologyLoop.thread.awaitStop();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }

@@ -2,10 +2,12 @@ package dev.currant.client.internal.bulk;
 
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantException;
+import dev.currant.client.internal.call.ClientSession;
 import dev.currant.client.internal.request.BulkRequest;
-import dev.currant.client.internal.routing.ShardRouter;
-import dev.currant.client.internal.routing.SlotRoutes;
+import dev.currant.client.internal.request.BulkRow;
+import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.Slots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +31,7 @@ public final class BulkBatcher {
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
   private final SlotRoutes routes;
-  private final ShardRouter router;
+  private final Request.Owner router;
   private final SessionTokens session;
   private final Consumer<BulkRequest> completionListener;
   private final AtomicInteger unhandledCompletionCount = new AtomicInteger();
@@ -41,13 +43,13 @@ public final class BulkBatcher {
   private boolean backlogged;
 
   public BulkBatcher(
+      ClientSession session,
       SlotRoutes routes,
-      ShardRouter router,
-      SessionTokens session,
+      int shardIndex,
       Consumer<BulkRequest> completionListener) {
     this.routes = routes;
-    this.router = router;
-    this.session = session;
+    this.router = session.getRouter(shardIndex);
+    this.session = session.tokens;
     this.completionListener = completionListener;
   }
 
@@ -96,12 +98,12 @@ public final class BulkBatcher {
     if (request != null) {
       request.getFuture().thenAccept(this::handleCompletion);
       request.routes = routes;
-      router.loop.submitRequest(request);
+      router.submitRequest(request);
     }
   }
 
   private void handleCompletion(BulkRequest request) {
-    long latencyNanos = router.context.clock.getNanos() - request.getStartNanos();
+    long latencyNanos = router.getShard().clock.getNanos() - request.getStartNanos();
     synchronized (this) {
       inFlightCount--;
       backlogged = latencyNanos > BACKLOG_LATENCY_NANOS;

@@ -2,11 +2,13 @@ package dev.currant.client.internal.bulk;
 
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantException;
-import dev.currant.client.internal.loop.Blocking;
+import dev.currant.client.internal.call.ClientSession;
+import dev.currant.client.internal.platform.Platform;
 import dev.currant.client.internal.request.BulkRequest;
-import dev.currant.client.internal.routing.SlotRoutes;
-import dev.currant.client.internal.session.ClientSession;
+import dev.currant.client.internal.request.BulkRow;
 import dev.currant.client.internal.session.KeySequencer;
+import dev.currant.client.internal.system.Blocking;
+import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Versions;
@@ -16,9 +18,9 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ public final class WindowedBulkWriter implements BulkWriter {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   private record Failure(long rowIndex, byte[] key, byte[] value, CurrantException error) {}
 
+  private final Platform platform;
   private final ClientSession session;
   private final BooleanSupplier clientClosed;
   private final int maxWindowRows;
@@ -88,20 +91,29 @@ public final class WindowedBulkWriter implements BulkWriter {
   private boolean retriesExhausted;
 
   public WindowedBulkWriter(
+      Platform platform,
       ClientSession session,
       BooleanSupplier clientClosed,
       int maxRequestCount,
       long retryTimeoutNanos,
       FailureListener failureListener) {
+    this.platform = platform;
     this.session = session;
     this.routes = session.getRoutes();
-    this.batchers = session.createBatchers(routes, completedRequests::add);
+    this.batchers = createBatchers();
     this.clientClosed = clientClosed;
     this.maxWindowRows = computeMaxWindowRows(maxRequestCount, batchers.size());
     this.retryTimeoutNanos = retryTimeoutNanos;
     this.failureListener = failureListener;
     this.windowRows = Math.min(INITIAL_WINDOW_ROWS, maxWindowRows);
     this.unfinishedKeys = new KeyHashSet(maxWindowRows);
+  }
+
+  private List<BulkBatcher> createBatchers() {
+    return IntStream.range(0, routes.getShardCount())
+        .mapToObj(
+            shardIndex -> new BulkBatcher(session, routes, shardIndex, completedRequests::add))
+        .toList();
   }
 
   /** Scales with {@code shardCount}, as far as partial batches stay under the request limit. */
@@ -228,18 +240,20 @@ public final class WindowedBulkWriter implements BulkWriter {
    */
   private void awaitProgress() throws InterruptedException {
     BulkRow oldest = refusedRows.peek();
-    if (retriesExhausted && oldest != null && System.nanoTime() - oldest.retryDeadlineNanos >= 0) {
+    if (retriesExhausted
+        && oldest != null
+        && platform.getClock().getNanos() - oldest.retryDeadlineNanos >= 0) {
       handleOutcome(refusedRows.remove(), oldest.lastError);
       reportFailures();
       return;
     }
     int inFlightRowCount = unfinishedRowCount - refusedRows.size();
     boolean canRetry = !refusedRows.isEmpty() && inFlightRowCount < windowRows;
-    long timeoutNanos = canRetry ? resumeNanos - System.nanoTime() : Long.MAX_VALUE;
+    long timeoutNanos = canRetry ? resumeNanos - platform.getClock().getNanos() : Long.MAX_VALUE;
     if (timeoutNanos > 0 && completedRequests.isEmpty()) {
       batchers.forEach(BulkBatcher::sendPartialBatch);
     }
-    BulkRequest request = completedRequests.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    BulkRequest request = platform.pollQueue(completedRequests, timeoutNanos);
     if (request != null) {
       handleCompletion(request);
     } else if (canRetry) {
@@ -270,9 +284,9 @@ public final class WindowedBulkWriter implements BulkWriter {
     if (!routes.equals(session.getRoutes())) {
       // The former batchers send their waiting rows as their requests complete.
       routes = session.getRoutes();
-      batchers = session.createBatchers(routes, completedRequests::add);
+      batchers = createBatchers();
     }
-    BulkBatcher batcher = batchers.get(routes.findRouter(row.key).shardIndex);
+    BulkBatcher batcher = batchers.get(routes.findShardIndex(row.key));
     group.ready.thenRun(() -> batcher.addRow(row));
   }
 
@@ -355,7 +369,7 @@ public final class WindowedBulkWriter implements BulkWriter {
     if (!BulkRow.isRefusal(error)) {
       return false;
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = platform.getClock().getNanos();
     if (row.lastError == null) {
       row.retryDeadlineNanos = nowNanos + retryTimeoutNanos;
     }
@@ -370,7 +384,8 @@ public final class WindowedBulkWriter implements BulkWriter {
       generation++;
       windowRows = Math.max(1, windowRows / 2);
       resumeNanos =
-          System.nanoTime() + ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+          platform.getClock().getNanos()
+              + platform.getRandom().nextLong(backoffNanos / 2, backoffNanos);
       backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
     }
   }

@@ -12,8 +12,8 @@ public final class NearCache {
   private final LongAdder missCount = new LongAdder();
   private final LongAdder lapsedLeaseCount = new LongAdder();
 
-  public NearCache(long maxBytes) {
-    this.rows = new RowTable(maxBytes);
+  public NearCache(long maxBytes, long randomSeed) {
+    this.rows = new RowTable(maxBytes, randomSeed);
   }
 
   /**

@@ -17,10 +17,10 @@ final class RowSegment {
   private static final int EVICTIONS_PER_DECREMENT = 16;
 
   private final long maxBytes;
-  private final SplittableRandom random = new SplittableRandom();
+  private final SplittableRandom random;
 
   /** Random, because the key hash is public and an application's users may choose its keys. */
-  private final long indexSeed = random.nextLong();
+  private final long indexSeed;
 
   private volatile Slots slots = new Slots(MAX_SLOTS_PER_ROW);
   private int rowCount;
@@ -53,7 +53,9 @@ final class RowSegment {
     }
   }
 
-  RowSegment(long maxBytes) {
+  RowSegment(long maxBytes, SplittableRandom random) {
+    this.random = random;
+    this.indexSeed = random.nextLong();
     this.maxBytes = maxBytes;
   }
 

@@ -1,6 +1,7 @@
 package dev.currant.client.internal.cache;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +16,12 @@ final class RowTable {
 
   private final RowSegment[] segments;
 
-  RowTable(long maxBytes) {
+  RowTable(long maxBytes, long randomSeed) {
+    SplittableRandom random = new SplittableRandom(randomSeed);
     segments =
         new RowSegment
             [(int) Math.max(1, Math.min(MAX_SEGMENT_COUNT, maxBytes / MIN_SEGMENT_BYTES))];
-    Arrays.setAll(segments, index -> new RowSegment(maxBytes / segments.length));
+    Arrays.setAll(segments, index -> new RowSegment(maxBytes / segments.length, random.split()));
   }
 
   /** Takes no lock, and may miss a row that another thread is moving. */

@@ -1,54 +1,65 @@
 package dev.currant.client.internal.connection;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
 
 import dev.currant.client.CurrantException;
-import dev.currant.client.internal.ClientSettings;
 import dev.currant.client.internal.cache.LeaseChannel;
-import dev.currant.client.internal.cache.NearCache;
+import dev.currant.client.internal.config.ClientSettings;
 import dev.currant.client.internal.connection.FailureDetector.NodeState;
 import dev.currant.client.internal.loop.EventLoop;
-import dev.currant.client.internal.loop.MonotonicClock;
+import dev.currant.client.internal.platform.ClientClock;
+import dev.currant.client.internal.platform.TcpSocket;
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.RequestEncoder;
 import dev.currant.client.internal.resp.ReplyBuffer;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.Node;
-import dev.currant.client.internal.tls.TlsChannel;
-import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.TopologyRefresher;
+import dev.currant.client.internal.transport.NodeChannel;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.HealthReply;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.net.StandardSocketOptions;
-import java.net.UnknownHostException;
-import java.nio.channels.ByteChannel;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection to a node, with its unanswered requests. Owned by one I/O thread. */
 public final class Connection {
-  private static final long PROBE_TAG = 0;
+  /** Receives a connection's events, on its I/O thread. */
+  public interface Listener extends TcpSocket.Handler {
+    /** Asks for {@link #flushRequests} at the end of this iteration. */
+    void requestFlush();
 
-  public final InetSocketAddress address;
+    /** Handles a reply, which was decoded into {@code request} if {@code error} is null. */
+    void handleReply(Request request, @Nullable CurrantException error, long nowNanos);
+
+    /** Handles the reply to a probe that was queued at {@code queuedNanos}. */
+    void handleHealthReply(HealthReply reply, long queuedNanos, long nowNanos);
+
+    void reportTopologyVersion(long version);
+
+    /** Reports how long a sustained overload has delayed the oldest unsent request, or 0. */
+    void reportBacklog(long delayNanos);
+
+    CurrantException createBacklogError();
+  }
+
+  /** The node at the other end. {@code attemptBit} stands for it in a request's masks. */
+  public record Target(InetSocketAddress address, int regionIndex, int attemptBit) {}
+
+  public final Target target;
   public final long openedNanos;
   public final FailureDetector detector = new FailureDetector();
   public final InFlightTable inFlight;
   public final RequestSender sender;
   public final SendCoalescer coalescer;
 
-  private final Node node;
+  private final Listener listener;
   private final @Nullable LeaseChannel leases;
   private final TopologyRefresher refresher;
-  private final MonotonicClock clock;
-  private final SocketChannel channel;
-  private final @Nullable TlsChannel tlsChannel;
-  private final SelectionKey key;
+  private final ClientClock clock;
+  private final NodeChannel channel;
   private final ReplyBuffer replies = new ReplyBuffer();
   private boolean awaitingAuthReply;
   private boolean writeBlocked;
@@ -57,55 +68,35 @@ public final class Connection {
   private long probeQueuedNanos;
 
   /** Since when every poll has left replies in the socket during a backlog, or {@code NEVER}. */
-  private long localLagStartNanos = MonotonicClock.NEVER;
+  private long localLagStartNanos = ClientClock.NEVER;
 
   private long localBacklogEndNanos;
   private String probeError = "";
 
   /** Starts to connect without blocking. */
-  public Connection(Node node, InetSocketAddress address, EventLoop loop) throws IOException {
-    if (address.isUnresolved()) {
-      throw new UnknownHostException(address.getHostString());
-    }
-    ClientSettings settings = loop.context.settings;
-    settings.checkPasswordProtection(address);
-    this.node = node;
-    NearCache cache = loop.context.nearCache;
-    this.leases = cache != null && node.isInClientRegion() ? new LeaseChannel(cache) : null;
-    this.refresher = loop.context.refresher;
+  public Connection(
+      Target target,
+      Listener listener,
+      EventLoop loop,
+      ClientSettings settings,
+      TopologyRefresher refresher,
+      @Nullable LeaseChannel leases)
+      throws IOException {
+    this.target = target;
+    this.listener = listener;
+    this.leases = leases;
+    this.refresher = refresher;
     this.coalescer = new SendCoalescer(refresher.getTopology().shards.size());
-    this.address = address;
-    this.clock = loop.context.clock;
+    this.clock = loop.clock;
     this.openedNanos = clock.getNanos();
     this.inFlight = new InFlightTable(settings.maxInFlightRequests());
-    this.channel = SocketChannel.open();
-    try {
-      this.tlsChannel =
-          settings.tlsConnector() == null
-              ? null
-              : new TlsChannel(channel, settings.tlsConnector().createEngine(address));
-      this.sender = new RequestSender(getStream(), inFlight, loop.encoder, node.attemptBit, leases);
-      channel.configureBlocking(false);
-      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      int operations = channel.connect(address) ? SelectionKey.OP_WRITE : SelectionKey.OP_CONNECT;
-      this.key = channel.register(loop.selector, operations, node);
-    } catch (IOException exception) {
-      channel.close();
-      throw exception;
-    }
+    this.channel = new NodeChannel(settings, loop.thread, target.address(), listener);
+    this.sender =
+        new RequestSender(channel.stream, inFlight, loop.encoder, target.attemptBit(), leases);
     if (settings.password() != null) {
       sender.enqueueControlCommand(RespWriter.encodeCommand("AUTH", settings.password()));
       awaitingAuthReply = true;
     }
-  }
-
-  public static byte[] encodeProbe(Topology topology) {
-    return RespWriter.encodeCommand(
-        "TAG",
-        Long.toString(PROBE_TAG),
-        "HEALTH",
-        topology.clusterId,
-        Long.toString(topology.version));
   }
 
   /** Returns whether the TCP and TLS handshakes are over, so that commands can be sent. */
@@ -123,24 +114,20 @@ public final class Connection {
     return probeError;
   }
 
-  public void handleReadiness() throws IOException {
-    int readyOperations = key.readyOps();
-    if (!isEstablished()) {
-      if (channel.finishConnect()) {
-        established = tlsChannel == null || tlsChannel.finishHandshake();
-        updateInterest();
-        if (established) {
-          sendProbe();
-        }
+  public void handleReadiness(boolean readable, boolean writable) throws IOException {
+    if (!established) {
+      established = channel.finishHandshakes();
+      if (established) {
+        sendProbe();
       }
       return;
     }
-    if ((readyOperations & SelectionKey.OP_READ) != 0) {
+    if (readable) {
       readReplies();
     }
-    if ((readyOperations & SelectionKey.OP_WRITE) != 0) {
+    if (writable) {
       writeBlocked = false;
-      node.requestFlush();
+      listener.requestFlush();
     }
   }
 
@@ -182,9 +169,8 @@ public final class Connection {
     refuseOverdueRequests();
     boolean hasRequests = sender.hasQueuedRequests();
     if (!writeBlocked) {
-      writeBlocked =
-          (tlsChannel != null && !tlsChannel.flushOutput()) || !sender.flushCommands(clock);
-      updateInterest();
+      writeBlocked = !channel.flushOutput() || !sender.flushCommands(clock);
+      channel.updateInterest(writeBlocked);
     }
     long nowNanos = clock.getNanos();
     if (hasRequests) {
@@ -193,20 +179,11 @@ public final class Connection {
           detector.getShortestRoundTripNanos(), detector.delay.getStandingNanos(), nowNanos);
     }
     sender.updateBacklog(nowNanos);
-    node.reportBacklog(
+    listener.reportBacklog(
         sender.isOverloadSustained(nowNanos) ? sender.getBacklogDelayNanos(nowNanos) : 0);
     if (sender.window.needsProbe()) {
       detector.requestProbe(nowNanos);
     }
-  }
-
-  private ByteChannel getStream() {
-    return tlsChannel == null ? channel : tlsChannel;
-  }
-
-  private void updateInterest() {
-    boolean hasOutput = writeBlocked || (tlsChannel != null && tlsChannel.hasBufferedOutput());
-    key.interestOps(SelectionKey.OP_READ | (hasOutput ? SelectionKey.OP_WRITE : 0));
   }
 
   private void refuseOverdueRequests() {
@@ -216,9 +193,9 @@ public final class Connection {
     if (request == null) {
       return;
     }
-    CurrantException error = node.createBacklogError();
+    CurrantException error = listener.createBacklogError();
     for (; request != null; request = sender.pollOverdueRequest(isBacklogLocal, nowNanos)) {
-      request.router.handleReply(request, node, error, nowNanos);
+      listener.handleReply(request, error, nowNanos);
     }
   }
 
@@ -232,21 +209,21 @@ public final class Connection {
       // The backlog gets as long to drain as this thread took to build it up.
       localBacklogEndNanos = Math.max(localBacklogEndNanos, 2 * nowNanos - localLagStartNanos);
     } else {
-      localLagStartNanos = MonotonicClock.NEVER;
+      localLagStartNanos = ClientClock.NEVER;
     }
     return hasInput;
   }
 
   private boolean readSocket() throws IOException {
     boolean hasInput = readChunk();
-    while (tlsChannel != null && tlsChannel.hasBufferedInput()) {
+    while (channel.hasBufferedInput()) {
       readChunk();
     }
     return hasInput;
   }
 
   private boolean readChunk() throws IOException {
-    if (replies.readFrom(getStream()) == 0) {
+    if (replies.readFrom(channel.stream) == 0) {
       return false;
     }
     long nowNanos = clock.getNanos();
@@ -266,18 +243,13 @@ public final class Connection {
       if (sender.window.isFull()) {
         detector.recordOverload(nowNanos);
       }
-      node.requestFlush();
+      listener.requestFlush();
     }
     return true;
   }
 
   public void closeChannel() {
-    try {
-      channel.close();
-    } catch (IOException exception) {
-      System.getLogger(Connection.class.getName())
-          .log(System.Logger.Level.DEBUG, "closing the connection failed", exception);
-    }
+    channel.closeSocket();
   }
 
   private NodeState readProbeReply(
@@ -293,13 +265,8 @@ public final class Connection {
     } catch (NumberFormatException exception) {
       throw new ProtocolException("the clock in the HEALTH reply is not a decimal number");
     }
-    if (reply.shardClock().isPresent() && node.readReplicaAddress == null) {
-      node.getWriteFence()
-          .recordHealthReply(
-              probeQueuedNanos, nowNanos, reply.shardClock().getAsLong(), reply.degraded());
-    }
     moving = reply.moving();
-    reply.topologyVersion().ifPresent(node::reportTopologyVersion);
+    listener.handleHealthReply(reply, probeQueuedNanos, nowNanos);
     return reply.degraded() ? NodeState.DEGRADED : NodeState.READY;
   }
 
@@ -311,7 +278,7 @@ public final class Connection {
     reader.expectArray(2);
     long tag = reader.readDecimalString();
     CurrantException error = reader.pollError();
-    if (tag == PROBE_TAG) {
+    if (tag == TopologyRefresher.PROBE_TAG) {
       if (error != null && error.getCode() == ErrorCode.NOAUTH) {
         throw new IOException(error.getMessage());
       }
@@ -320,7 +287,7 @@ public final class Connection {
       return;
     }
     if (tag == HealthReply.VERSION_NOTICE_TAG && error == null) {
-      node.reportTopologyVersion(reader.readInteger());
+      listener.reportTopologyVersion(reader.readInteger());
       detector.requestProbe(nowNanos);
       return;
     }
@@ -330,7 +297,8 @@ public final class Connection {
     }
     Request request = inFlight.removeRequest(tag);
     sender.window.confirmBytes(inFlight.getSendOffset(tag));
-    request.replyingNode = node;
+    request.replyingBit = target.attemptBit();
+    request.replyingRegionIndex = target.regionIndex();
     // The token of a cancelled write orders the session's later writes at other nodes.
     if (error == null && !request.finished && !(request.isRead() && request.isCancelled())) {
       try {
@@ -353,6 +321,6 @@ public final class Connection {
       // The probe tells whether the node has stopped serving, and shows it how long requests queue.
       detector.requestProbe(nowNanos);
     }
-    request.router.handleReply(request, node, error, nowNanos);
+    listener.handleReply(request, error, nowNanos);
   }
 }

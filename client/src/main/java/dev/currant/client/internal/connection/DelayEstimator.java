@@ -1,6 +1,6 @@
 package dev.currant.client.internal.connection;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
 
 /**
  * Tracks by how much one connection's probes exceed its shortest round trip, because of queues in

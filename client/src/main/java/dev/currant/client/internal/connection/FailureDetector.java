@@ -1,7 +1,7 @@
 package dev.currant.client.internal.connection;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.platform.ClientClock.NEVER;
 
 import java.util.Arrays;
 

@@ -1,7 +1,7 @@
 package dev.currant.client.internal.connection;
 
 import dev.currant.client.internal.cache.LeaseChannel;
-import dev.currant.client.internal.loop.MonotonicClock;
+import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.RequestEncoder;
 import java.io.IOException;
@@ -28,10 +28,10 @@ public final class RequestSender {
   private static final int DEADLINE_TO_LOCAL_QUEUE_TIME_RATIO = 2;
 
   /** Overload is sustained once the backlog has lasted this long after a refusal. */
-  private static final long SUSTAINED_OVERLOAD_NANOS = 1000 * MonotonicClock.NANOS_PER_MILLI;
+  private static final long SUSTAINED_OVERLOAD_NANOS = 1000 * ClientClock.NANOS_PER_MILLI;
 
   /** Refusals empty the queue for a moment, so only this much time without one ends overload. */
-  private static final long OVERLOAD_END_NANOS = 250 * MonotonicClock.NANOS_PER_MILLI;
+  private static final long OVERLOAD_END_NANOS = 250 * ClientClock.NANOS_PER_MILLI;
 
   final SendWindow window = new SendWindow();
   private final WritableByteChannel channel;
@@ -45,12 +45,12 @@ public final class RequestSender {
   private int purgeSize = MIN_PURGE_SIZE;
 
   /** Since when no flush has emptied the queue, or {@code NEVER}. */
-  private long backlogStartNanos = MonotonicClock.NEVER;
+  private long backlogStartNanos = ClientClock.NEVER;
 
   private long lastBacklogNanos;
 
   /** The first refusal of the current overload, or {@code NEVER}. */
-  private long firstRefusalNanos = MonotonicClock.NEVER;
+  private long firstRefusalNanos = ClientClock.NEVER;
 
   /** For each request in the current chunk, its start offset and then its tag. */
   private int[] chunkEntries = new int[16];
@@ -91,22 +91,22 @@ public final class RequestSender {
   }
 
   boolean hasBacklog() {
-    return backlogStartNanos != MonotonicClock.NEVER;
+    return backlogStartNanos != ClientClock.NEVER;
   }
 
   /** Takes back the attempts of which no byte was sent. */
   public void withdrawQueuedRequests() {
     queuedRequests.forEach(request -> request.attemptMask &= ~attemptBit);
     queuedRequests.clear();
-    backlogStartNanos = MonotonicClock.NEVER;
+    backlogStartNanos = ClientClock.NEVER;
   }
 
   /** Notes whether a flush has left requests in the queue. */
   void updateBacklog(long nowNanos) {
     backlogStartNanos =
-        hasQueuedRequests() ? Math.min(backlogStartNanos, nowNanos) : MonotonicClock.NEVER;
+        hasQueuedRequests() ? Math.min(backlogStartNanos, nowNanos) : ClientClock.NEVER;
     if (backlogStartNanos == nowNanos && nowNanos - lastBacklogNanos > OVERLOAD_END_NANOS) {
-      firstRefusalNanos = MonotonicClock.NEVER;
+      firstRefusalNanos = ClientClock.NEVER;
     }
     lastBacklogNanos = hasQueuedRequests() ? nowNanos : lastBacklogNanos;
   }
@@ -142,7 +142,7 @@ public final class RequestSender {
   }
 
   /** Writes until nothing can be sent. Returns false if the socket's buffer became full. */
-  boolean flushCommands(MonotonicClock clock) throws IOException {
+  boolean flushCommands(ClientClock clock) throws IOException {
     while (remainder.hasRemaining()) {
       int byteCount = writeBytes(remainder.array(), remainder.position(), remainder.limit());
       if (byteCount == 0) {
@@ -154,7 +154,7 @@ public final class RequestSender {
       }
     }
     while (!controlCommands.isEmpty() || canSendRequest()) {
-      if (!writeChunk(encodeChunk(clock.getNanos(), System.currentTimeMillis()))) {
+      if (!writeChunk(encodeChunk(clock.getNanos(), clock.getWallMillis()))) {
         return false;
       }
     }
@@ -175,7 +175,7 @@ public final class RequestSender {
     while (encoder.writer.getLength() < CHUNK_BYTES && canSendRequest()) {
       Request request = queuedRequests.remove();
       if (request.finished || request.deadlineNanos <= nowNanos || request.isCancelled()) {
-        request.router.handleSkippedAttempt(request, nowNanos);
+        request.owner.handleSkippedAttempt(request, nowNanos);
         continue;
       }
       if (entryCount == chunkEntries.length) {

@@ -1,67 +1,64 @@
 package dev.currant.client.internal.loop;
 
 import dev.currant.client.CurrantException;
-import dev.currant.client.internal.ClientContext;
+import dev.currant.client.internal.config.ClientSettings;
+import dev.currant.client.internal.platform.ClientClock;
+import dev.currant.client.internal.platform.IoThread;
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.RequestEncoder;
-import dev.currant.client.internal.routing.Node;
-import dev.currant.client.internal.routing.ShardRouter;
-import dev.currant.client.internal.topology.Topology;
+import dev.currant.client.internal.timer.TimerWheel;
 import dev.currant.protocol.ErrorCode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An I/O thread, which owns some shards with their connections and timers. Each iteration reads
- * replies, takes all submitted requests, and makes one write system call per connection. Other
- * threads may call only {@link #addShard}, {@link #submitRequest}, {@link #isStopping} and {@link
- * #requestStop}.
+ * The task of an I/O thread, which owns some shards with their connections and timers. Each
+ * iteration reads replies, takes all submitted requests, and makes one write system call per
+ * connection. Other threads may call only {@link #addShard}, {@link #submitRequest}, {@link
+ * #isStopping} and {@link #requestStop}.
  */
-public final class EventLoop extends Thread {
-  public final ClientContext context;
-  public final Selector selector;
+public final class EventLoop implements IoThread.Task {
+  /** The connections and requests of one shard. */
+  public interface Shard {
+    void startConnections();
+
+    /** Closes the connections and fails the active requests, a sent write only at its expiry. */
+    void closeShard();
+  }
+
+  /** A connection with queued commands. */
+  public interface Sender {
+    void flushCommands();
+  }
+
+  public final IoThread thread;
+  public final ClientClock clock;
   public final TimerWheel timers;
   public final RequestEncoder encoder = new RequestEncoder();
 
-  private final List<ShardRouter> routers = new ArrayList<>();
-  private final Queue<ShardRouter> addedRouters = new ConcurrentLinkedQueue<>();
-  private final ArrayDeque<Node> nodesToFlush = new ArrayDeque<>();
+  private final int maxRequestCount;
+  private final List<Shard> shards = new ArrayList<>();
+  private final Queue<Shard> addedShards = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<Sender> sendersToFlush = new ArrayDeque<>();
   private final AtomicReference<@Nullable Request> newestSubmission = new AtomicReference<>();
   private final UsageCounter usage;
-  private final AtomicBoolean needsWakeup = new AtomicBoolean();
-  private final IterationPacer pacer;
 
-  /** Starts its thread only if a sent write outlives this loop. */
-  private final ScheduledExecutorService expiryExecutor =
-      Executors.newSingleThreadScheduledExecutor(ExpiryThread::new);
+  private final IterationPacer pacer;
 
   private volatile boolean stopping;
 
-  public EventLoop(ClientContext context, int loopIndex) throws IOException {
-    super("currant-client-io-" + loopIndex);
-    setDaemon(true);
-    this.context = context;
-    this.timers = new TimerWheel(context.clock.getNanos());
-    this.pacer =
-        new IterationPacer(
-            context.settings.coalescingInterval().toNanos(), context.clock.getNanos());
-    this.usage = new UsageCounter(context.settings.maxInFlightRequests());
-    this.selector = Selector.open();
+  public EventLoop(ClientSettings settings, IoThread thread, ClientClock clock) {
+    this.thread = thread;
+    this.clock = clock;
+    this.maxRequestCount = settings.maxInFlightRequests();
+    this.timers = new TimerWheel(clock.getNanos());
+    this.pacer = new IterationPacer(settings.coalescingInterval().toNanos(), clock.getNanos());
+    this.usage = new UsageCounter(maxRequestCount);
   }
 
   public static CurrantException createClosedError(Request request) {
@@ -70,23 +67,19 @@ public final class EventLoop extends Thread {
         mayAppear ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE, "the client is closed");
   }
 
-  /** Returns the router of a shard, which this loop connects before it starts any request. */
-  public ShardRouter addShard(int shardIndex, Topology topology) {
-    ShardRouter router = new ShardRouter(shardIndex, this, topology);
-    addedRouters.add(router);
-    selector.wakeup();
-    return router;
+  /** Adds a shard, which this loop connects before it starts any of its requests. */
+  public void addShard(Shard shard) {
+    addedShards.add(shard);
+    thread.wakeThread();
   }
 
-  public void submitRequest(Request request) {
+  /** Takes {@code request}, or fails it, with {@code shardRefusal} if that is not null. */
+  public void submitRequest(Request request, @Nullable CurrantException shardRefusal) {
     if (stopping) {
       request.completeCall(createClosedError(request));
       return;
     }
-    CurrantException refusal = request.router.checkAdmission(request);
-    if (refusal == null) {
-      refusal = addUsage(request);
-    }
+    CurrantException refusal = shardRefusal != null ? shardRefusal : addUsage(request);
     if (refusal != null) {
       request.completeCall(refusal);
       return;
@@ -96,26 +89,28 @@ public final class EventLoop extends Thread {
     } while (!newestSubmission.compareAndSet(request.nextRequest, request));
     if (stopping) {
       failSubmissions();
-    } else if (needsWakeup.get() && needsWakeup.getAndSet(false)) {
-      selector.wakeup();
+    } else {
+      thread.wakeThread();
     }
   }
 
   public void requestStop() {
     stopping = true;
-    selector.wakeup();
+    thread.wakeThread();
   }
 
+  @Override
   public boolean isStopping() {
     return stopping;
   }
 
+  @Override
   public boolean isPacing() {
     return pacer.isPacing();
   }
 
-  public void scheduleFlush(Node node) {
-    nodesToFlush.add(node);
+  public void scheduleFlush(Sender sender) {
+    sendersToFlush.add(sender);
   }
 
   /** Releases the request's share of the bounds and completes its call. */
@@ -126,75 +121,50 @@ public final class EventLoop extends Thread {
     }
     if (stopping && request.abandoned) {
       // The timers end with this thread, but a node can stamp the write until its expiry.
-      long delayNanos = request.expiryNanos - context.clock.getNanos();
-      Future<?> unused =
-          expiryExecutor.schedule(
-              () -> request.completeCall(error), delayNanos, TimeUnit.NANOSECONDS);
+      long delayNanos = request.expiryNanos - clock.getNanos();
+      thread.scheduleAfterStop(() -> request.completeCall(error), delayNanos);
     } else {
       request.completeCall(error);
     }
   }
 
   @Override
-  public void run() {
-    try (selector) {
-      try {
-        while (!stopping) {
-          pollSockets();
-          long nowNanos = context.clock.getNanos();
-          timers.expireTimers(nowNanos);
-          pacer.recordIteration(nowNanos);
-          startSubmissions(nowNanos);
-          while (!nodesToFlush.isEmpty()) {
-            nodesToFlush.remove().flushCommands();
-          }
-        }
-      } finally {
-        stopping = true;
-        routers.forEach(ShardRouter::closeShard);
-        // Its delayed tasks still run.
-        expiryExecutor.shutdown();
-        failSubmissions();
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException("the selector failed", exception);
-    }
-  }
-
-  private void pollSockets() throws IOException {
-    // A dependent action may have set the interrupt status, which would make select spin.
-    Thread.interrupted();
+  public long getNextIterationNanos() {
     if (pacer.isPacing()) {
-      LockSupport.parkNanos(pacer.getNextIterationNanos() - context.clock.getNanos());
-      selector.selectNow(this::handleReadiness);
-      return;
+      return pacer.getNextIterationNanos();
     }
-    long timeoutMillis =
-        MonotonicClock.convertToMillis(timers.getNextExpiryNanos() - context.clock.getNanos());
-    needsWakeup.set(true);
-    if (timeoutMillis > 0 && newestSubmission.get() == null && !stopping) {
-      selector.select(this::handleReadiness, timeoutMillis);
-    } else {
-      needsWakeup.set(false);
-      selector.selectNow(this::handleReadiness);
-    }
-    needsWakeup.set(false);
+    return newestSubmission.get() == null && addedShards.isEmpty()
+        ? timers.getNextExpiryNanos()
+        : 0;
   }
 
-  private void handleReadiness(SelectionKey key) {
-    needsWakeup.set(false);
-    ((Node) key.attachment()).handleReadiness();
+  @Override
+  public void runIteration() {
+    long nowNanos = clock.getNanos();
+    timers.expireTimers(nowNanos);
+    pacer.recordIteration(nowNanos);
+    startSubmissions(nowNanos);
+    while (!sendersToFlush.isEmpty()) {
+      sendersToFlush.remove().flushCommands();
+    }
+  }
+
+  @Override
+  public void handleStop() {
+    stopping = true;
+    shards.forEach(Shard::closeShard);
+    failSubmissions();
   }
 
   private void startSubmissions(long nowNanos) {
     Request request = takeSubmissions();
-    for (ShardRouter router = addedRouters.poll(); router != null; router = addedRouters.poll()) {
-      routers.add(router);
-      router.startConnections();
+    for (Shard shard = addedShards.poll(); shard != null; shard = addedShards.poll()) {
+      shards.add(shard);
+      shard.startConnections();
     }
     while (request != null) {
       Request next = request.nextRequest;
-      request.router.startRequest(request, nowNanos);
+      request.owner.startRequest(request, nowNanos);
       request = next;
     }
   }
@@ -223,8 +193,7 @@ public final class EventLoop extends Thread {
   private @Nullable CurrantException addUsage(Request request) {
     return switch (usage.addRequest(request.payloadBytes)) {
       case ADMITTED -> null;
-      case TOO_MANY_REQUESTS ->
-          createLimitError(context.settings.maxInFlightRequests() + " requests");
+      case TOO_MANY_REQUESTS -> createLimitError(maxRequestCount + " requests");
       case TOO_MANY_BYTES ->
           createLimitError(UsageCounter.MAX_PAYLOAD_BYTES + " bytes of keys and values");
     };

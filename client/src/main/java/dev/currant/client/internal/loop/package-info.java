@@ -1,2 +1,2 @@
-/** The I/O thread, with its timers and admission limits. */
+/** The iterations of an I/O thread, with their pacing and admission limits. */
 package dev.currant.client.internal.loop;

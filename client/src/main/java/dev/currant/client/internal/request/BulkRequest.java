@@ -3,16 +3,16 @@ package dev.currant.client.internal.request;
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
-import dev.currant.client.internal.bulk.BulkRow;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.net.ProtocolException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A CMSET or CMDEL for rows of one shard with distinct keys. Its future never fails. */
@@ -36,8 +36,8 @@ public final class BulkRequest extends Request {
 
   private final CallFuture<BulkRequest> future = new CallFuture<>(/* executor= */ null);
 
-  public BulkRequest(ShardRouter router, SessionTokens session, List<BulkRow> rows, int sizeBytes) {
-    super(router, session, OPTIONS, sizeBytes);
+  public BulkRequest(Owner owner, SessionTokens session, List<BulkRow> rows, int sizeBytes) {
+    super(owner, session, OPTIONS, sizeBytes);
     this.rows = rows;
     this.errors = new @Nullable CurrantException[rows.size()];
   }
@@ -101,8 +101,13 @@ public final class BulkRequest extends Request {
         unavailableCount++;
       }
     }
-    reader.readTokenInto(getShardToken());
+    reader.readTokenWith(getShardToken()::mergeText);
     return unavailableCount == errors.length ? errors[0] : null;
+  }
+
+  @Override
+  public void visitWrittenSlots(IntConsumer action) {
+    rows.forEach(row -> action.accept(Slots.computeSlot(row.key)));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.currant.client.internal.request;
 
-import dev.currant.client.internal.loop.Blocking;
+import dev.currant.client.internal.system.Blocking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;

@@ -6,8 +6,6 @@ import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.Node;
-import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
@@ -24,12 +22,8 @@ public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
   private int expiredMask;
 
   public ChangesRequest(
-      ShardRouter router,
-      SessionTokens session,
-      RequestOptions options,
-      String cursor,
-      int rowLimit) {
-    super(router, session, options, new byte[0], cursor.length());
+      Owner owner, SessionTokens session, RequestOptions options, String cursor, int rowLimit) {
+    super(owner, session, options, new byte[0], cursor.length());
     this.encodedCommand =
         RespWriter.encodeArguments("CHANGES", cursor, "COUNT", Integer.toString(rowLimit));
     // Each change of replica repeats rows.
@@ -52,11 +46,11 @@ public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
   }
 
   @Override
-  public CurrantException interpretError(CurrantException error, Node node) {
+  public CurrantException interpretError(CurrantException error) {
     if (String.valueOf(error.getMessage()).endsWith(ErrorDetails.CURSOR_BEFORE_LOG)) {
-      expiredMask |= node.attemptBit;
+      expiredMask |= replyingBit;
     }
-    return router.includesAllNodes(expiredMask)
+    return (getShard().voterMask & ~expiredMask) == 0
         ? CurrantException.createForCode(ErrorCode.ERR, ErrorDetails.CURSOR_EXPIRED)
         : error;
   }
@@ -71,7 +65,7 @@ public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
       reader.expectArray(3);
       changes.add(new Change(reader.readBytes(), reader.readValue(), reader.readVersion()));
     }
-    reader.readTokenInto(getShardToken());
+    reader.readTokenWith(getShardToken()::mergeText);
     result = new ChangePage(changes, nextCursor, caughtUp);
     return null;
   }

@@ -8,7 +8,6 @@ import dev.currant.client.internal.cache.LeaseRequest;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
@@ -93,12 +92,8 @@ public final class MultiGetRequest extends Request {
   private int[] deferredKeyIndexes = NO_KEY_INDEXES;
 
   public MultiGetRequest(
-      ShardRouter router,
-      SessionTokens session,
-      RequestOptions options,
-      Batch batch,
-      int[] keyIndexes) {
-    super(router, session, options, batch.countKeyBytes(keyIndexes));
+      Owner owner, SessionTokens session, RequestOptions options, Batch batch, int[] keyIndexes) {
+    super(owner, session, options, batch.countKeyBytes(keyIndexes));
     this.batch = batch;
     this.keyIndexes = keyIndexes;
   }
@@ -160,7 +155,7 @@ public final class MultiGetRequest extends Request {
         refusal = refusal == null ? error : refusal;
       } else if (items[index] instanceof ReadResult answer
           && !reachesMinimumVersion(index, answer)) {
-        refusal = ShardRouter.OLDER_VERSION_ERROR;
+        refusal = OLDER_VERSION_ERROR;
       } else {
         if (items[index] instanceof ReadResult answer) {
           recordVersion(
@@ -195,7 +190,7 @@ public final class MultiGetRequest extends Request {
     if (deferredKeyIndexes.length == 0) {
       return;
     }
-    if (error != null && replyingNode == null) {
+    if (error != null && replyingBit == 0) {
       batch.finishItems(deferredKeyIndexes, error);
     } else {
       requestKeys(deferredKeyIndexes, computeNextKeyCount());
@@ -219,7 +214,7 @@ public final class MultiGetRequest extends Request {
 
   /** Requests {@code maxKeyCount} keys at a time, which bounds the node's memory for replies. */
   private void requestKeys(int[] openKeyIndexes, int maxKeyCount) {
-    Duration timeout = Duration.ofNanos(deadlineNanos - router.context.clock.getNanos());
+    Duration timeout = Duration.ofNanos(deadlineNanos - getShard().clock.getNanos());
     if (timeout.toMillis() < 1 || isCancelled()) {
       batch.finishItems(
           openKeyIndexes,
@@ -230,7 +225,7 @@ public final class MultiGetRequest extends Request {
     int keyCount = Math.min(maxKeyCount, openKeyIndexes.length);
     MultiGetRequest request =
         new MultiGetRequest(
-            router,
+            owner,
             session,
             options.withDeadline(timeout),
             batch,
@@ -238,6 +233,6 @@ public final class MultiGetRequest extends Request {
     request.deferredKeyIndexes =
         Arrays.copyOfRange(openKeyIndexes, keyCount, openKeyIndexes.length);
     request.routes = routes;
-    router.loop.submitRequest(request);
+    owner.submitRequest(request);
   }
 }

@@ -7,9 +7,9 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 
 /** Encodes the options of reads, and caches the text of recent confidences. Not thread-safe. */
-public final class ReadOptionEncoder {
+final class ReadOptionEncoder {
   /** The confidence of a command that states none. */
-  public static final double DEFAULT_CONFIDENCE = 0.999;
+  private static final double DEFAULT_CONFIDENCE = 0.999;
 
   private static final byte[] QUORUM = RespWriter.encodeArguments("QUORUM");
   private static final int CACHE_SIZE = 61;

@@ -6,9 +6,7 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.session.SessionTokens;
-import dev.currant.client.internal.session.SharedMisses;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +18,12 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
   /** Whether the near cache may still answer this read. */
   public final boolean isCacheMiss;
 
-  /** Set while other misses may wait for this read; see {@link SharedMisses}. */
+  /** Set while other misses may wait for this read; see {@code SharedMisses}. */
   public @Nullable ByteBuffer sharedKey;
 
   public ReadRequest(
-      ShardRouter router,
-      SessionTokens session,
-      RequestOptions options,
-      byte[] key,
-      boolean isCacheMiss) {
-    super(router, session, options, key, 0);
+      Owner owner, SessionTokens session, RequestOptions options, byte[] key, boolean isCacheMiss) {
+    super(owner, session, options, key, 0);
     this.isCacheMiss = isCacheMiss;
   }
 
@@ -59,7 +53,7 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
     reader.expectArray(5);
     ReadResult answer = reader.readItem();
     if (!reachesMinimumVersion(0, answer)) {
-      return ShardRouter.OLDER_VERSION_ERROR;
+      return OLDER_VERSION_ERROR;
     }
     recordVersion(key, answer.getVersion(), answer.getValue(), readTrackedToken(reader));
     result = answer;

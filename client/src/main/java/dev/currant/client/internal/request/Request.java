@@ -5,25 +5,55 @@ import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.LeaseRequest;
 import dev.currant.client.internal.cache.VersionTracker;
-import dev.currant.client.internal.loop.MonotonicClock;
-import dev.currant.client.internal.loop.TimerWheel;
+import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.Node;
-import dev.currant.client.internal.routing.ShardRouter;
-import dev.currant.client.internal.routing.SlotRoutes;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.session.ShardToken;
+import dev.currant.client.internal.timer.TimerWheel;
+import dev.currant.client.internal.topology.SlotRoutes;
+import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.WriteFence;
 import java.net.ProtocolException;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One call's work on one shard. The caller's thread creates it, and the shard's I/O thread owns it
- * from then on. The masks hold values of {@link Node#attemptBit}.
+ * from then on. The masks hold values of {@code Node.attemptBit}.
  */
 public abstract class Request extends TimerWheel.Timer {
-  public final ShardRouter router;
+  /**
+   * Sends and finishes the requests of one shard. Its I/O thread calls the methods that are not
+   * thread-safe.
+   */
+  public interface Owner {
+    /** Thread-safe. */
+    ShardState getShard();
+
+    /** Refuses {@code request}, or passes it to the I/O thread. Thread-safe. */
+    void submitRequest(Request request);
+
+    void startRequest(Request request, long nowNanos);
+
+    void handleRequestTimer(Request request, long nowNanos);
+
+    /** Sets the expiry of the attempt of {@code write} that is being sent. */
+    void setExpiry(Request write, long timeoutNanos, long nowNanos);
+
+    /**
+     * Handles an attempt that stays unsent because its request has ended, expired or is cancelled.
+     */
+    void handleSkippedAttempt(Request request, long nowNanos);
+  }
+
+  /** The outcome of an attempt whose answer is older than one that the client has returned. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // A marker, which is never thrown.
+  public static final CurrantException OLDER_VERSION_ERROR =
+      CurrantException.createForCode(ErrorCode.UNAVAILABLE, "the replica is behind the session");
+
+  public final Owner owner;
   public final SessionTokens session;
   public final RequestOptions options;
   public final long deadlineNanos;
@@ -31,7 +61,7 @@ public abstract class Request extends TimerWheel.Timer {
   /** The size of the keys and the value. */
   public final int payloadBytes;
 
-  /** The routes by which the request got its router; null if no caller gets its result. */
+  /** The routes by which the request got its owner; null if no caller gets its result. */
   public @Nullable SlotRoutes routes;
 
   /** Whether later attempts omit {@code LOCAL}, and their rows are not cached. */
@@ -52,7 +82,7 @@ public abstract class Request extends TimerWheel.Timer {
   public int refusedMask;
 
   /** When the read may be hedged. */
-  public long hedgeNanos = MonotonicClock.NEVER;
+  public long hedgeNanos = ClientClock.NEVER;
 
   /** Whether the budget has granted or denied this read a hedge. */
   public boolean hedgeDecided;
@@ -69,7 +99,7 @@ public abstract class Request extends TimerWheel.Timer {
   public long @Nullable [] minimumVersions;
 
   /** When the read may go to a second copy in the client's region. */
-  public long localHedgeNanos = MonotonicClock.NEVER;
+  public long localHedgeNanos = ClientClock.NEVER;
 
   /** The local copies whose attempts began at {@link #timingStartNanos} and are still timed. */
   public int timedMask;
@@ -90,21 +120,23 @@ public abstract class Request extends TimerWheel.Timer {
   /** The lease request that preceded the latest attempt at a connection with leases. */
   @Nullable LeaseRequest leaseRequest;
 
-  /** The {@link Node#attemptBit} of that attempt. */
+  /** The bit of that attempt. */
   int leaseAttemptBit;
 
-  /** The node whose reply {@link #decodeReply} gets. */
-  public @Nullable Node replyingNode;
+  /** The bit of the node whose reply {@link #decodeReply} gets, or 0 before any reply. */
+  public int replyingBit;
+
+  public int replyingRegionIndex;
 
   public @Nullable CurrantException lastError;
   public boolean finished;
 
-  Request(ShardRouter router, SessionTokens session, RequestOptions options, int payloadBytes) {
-    this.router = router;
+  Request(Owner owner, SessionTokens session, RequestOptions options, int payloadBytes) {
+    this.owner = owner;
     this.session = session;
     this.options = options;
     this.payloadBytes = payloadBytes;
-    this.deadlineNanos = router.context.clock.getNanos() + getTimeoutNanos();
+    this.deadlineNanos = owner.getShard().clock.getNanos() + getTimeoutNanos();
   }
 
   public abstract CallFuture<?> getFuture();
@@ -130,8 +162,10 @@ public abstract class Request extends TimerWheel.Timer {
     return false;
   }
 
-  /** Returns the error to act on after {@code node} replied with {@code error}. */
-  public CurrantException interpretError(CurrantException error, Node node) {
+  /**
+   * Returns the error to act on after the node of {@link #replyingBit} replied with {@code error}.
+   */
+  public CurrantException interpretError(CurrantException error) {
     return error;
   }
 
@@ -148,15 +182,22 @@ public abstract class Request extends TimerWheel.Timer {
   }
 
   public final long getTimeoutNanos() {
-    return options.getDeadlineMillis() * MonotonicClock.NANOS_PER_MILLI;
+    return options.getDeadlineMillis() * ClientClock.NANOS_PER_MILLI;
   }
 
   public final long getStartNanos() {
     return deadlineNanos - getTimeoutNanos();
   }
 
+  public final ShardState getShard() {
+    return owner.getShard();
+  }
+
+  /** Passes the slot of each written key to {@code action}. */
+  public void visitWrittenSlots(IntConsumer action) {}
+
   final ShardToken getShardToken() {
-    return session.getShardToken(router);
+    return session.getShardToken(getShard());
   }
 
   /** Notes that an attempt is being sent, behind {@code precedingRequest} if that is not null. */
@@ -184,12 +225,12 @@ public abstract class Request extends TimerWheel.Timer {
   final boolean reachesMinimumVersion(int index, ReadResult answer) {
     return minimumVersions == null
         || answer.getVersion() >= minimumVersions[index]
-        || (replyingNode != null && (currentTokenMask & replyingNode.attemptBit) != 0);
+        || (currentTokenMask & replyingBit) != 0;
   }
 
   @Override
   public final void handleTimer(long nowNanos) {
-    router.handleRequestTimer(this, nowNanos);
+    owner.handleRequestTimer(this, nowNanos);
   }
 
   /**
@@ -198,19 +239,19 @@ public abstract class Request extends TimerWheel.Timer {
    * @return the lease request under which the reply's rows may be cached, or null
    */
   final @Nullable LeaseRequest readTrackedToken(RespReader reader) throws ProtocolException {
-    if (router.tracker == null || replyingNode == null) {
-      reader.readTokenInto(getShardToken());
+    if (getShard().tracker == null) {
+      reader.readTokenWith(getShardToken()::mergeText);
       return null;
     }
-    reader.readToken(router.replyToken);
+    reader.readToken(getShard().replyToken);
     boolean cacheable =
-        getShardToken().trackToken(router.replyToken, replyingNode.regionIndex, getStartNanos());
-    return cacheable && replyingNode.attemptBit == leaseAttemptBit ? leaseRequest : null;
+        getShardToken().trackToken(getShard().replyToken, replyingRegionIndex, getStartNanos());
+    return cacheable && replyingBit == leaseAttemptBit ? leaseRequest : null;
   }
 
   final void recordVersion(
       byte[] key, long version, byte @Nullable [] value, @Nullable LeaseRequest precedingRequest) {
-    VersionTracker tracker = router.tracker;
+    VersionTracker tracker = getShard().tracker;
     if (tracker != null) {
       tracker.recordVersion(key, version, value, precedingRequest);
     }

@@ -1,12 +1,11 @@
 package dev.currant.client.internal.request;
 
-import dev.currant.client.internal.connection.InFlightTable;
-import dev.currant.client.internal.loop.MonotonicClock;
+import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.resp.RespWriter;
 
 /** Encodes tagged requests with their options. One I/O thread's connections share an instance. */
 public final class RequestEncoder {
-  /** Above every tag of an {@link InFlightTable}. */
+  /** Above every tag of an {@code InFlightTable}. */
   public static final long LEASE_TAG = 1L << Integer.SIZE;
 
   private static final byte[] LEASE =
@@ -46,11 +45,11 @@ public final class RequestEncoder {
   }
 
   public void encodeRequest(Request request, int tag) {
-    long timeoutMillis = MonotonicClock.convertToMillis(request.deadlineNanos - sendNanos);
+    long timeoutMillis = ClientClock.convertToMillis(request.deadlineNanos - sendNanos);
     if (!request.isRead()) {
       // Whole milliseconds keep the options of a chunk equal, which the node then parses once.
-      long timeoutNanos = (timeoutMillis - 1) * MonotonicClock.NANOS_PER_MILLI;
-      request.router.setExpiry(request, timeoutNanos, sendNanos);
+      long timeoutNanos = (timeoutMillis - 1) * ClientClock.NANOS_PER_MILLI;
+      request.owner.setExpiry(request, timeoutNanos, sendNanos);
     }
     int optionCount =
         request.isRead()
@@ -73,7 +72,8 @@ public final class RequestEncoder {
     }
     writer.writeEncoded(encodedClock);
     writer.writeEncoded(SESSION);
-    writer.writeArgument(request.session.encodeShardToken(request));
+    writer.writeArgument(
+        request.session.encodeShardToken(request.getShard(), request.checksVersions()));
   }
 
   private static int countWriteArguments(Request write) {
@@ -86,7 +86,7 @@ public final class RequestEncoder {
     }
     if (write.hasVersionBounds()) {
       writer.writeEncoded(AFTER);
-      writer.writeArgument(write.router.writeFence.getAfterClock());
+      writer.writeArgument(write.getShard().writeFence.getAfterClock());
       writer.writeEncoded(BEFORE);
       writer.writeArgument(write.beforeClock);
     }

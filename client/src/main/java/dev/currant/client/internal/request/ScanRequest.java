@@ -5,7 +5,6 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.session.SessionTokens;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -21,12 +20,8 @@ public final class ScanRequest extends SingleKeyRequest<ScanPage> {
   private final int rowLimit;
 
   public ScanRequest(
-      ShardRouter router,
-      SessionTokens session,
-      RequestOptions options,
-      long cursor,
-      int rowLimit) {
-    super(router, session, options, new byte[0], 0);
+      Owner owner, SessionTokens session, RequestOptions options, long cursor, int rowLimit) {
+    super(owner, session, options, new byte[0], 0);
     this.cursor = cursor;
     this.rowLimit = rowLimit;
   }
@@ -60,7 +55,7 @@ public final class ScanRequest extends SingleKeyRequest<ScanPage> {
       keys.add(reader.readBytes());
       values.add(reader.readBytes());
     }
-    reader.readTokenInto(getShardToken());
+    reader.readTokenWith(getShardToken()::mergeText);
     result = new ScanPage(keys, values, nextCursor);
     return null;
   }

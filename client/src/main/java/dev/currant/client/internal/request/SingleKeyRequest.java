@@ -2,7 +2,6 @@ package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
-import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.client.internal.session.SessionTokens;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +14,10 @@ public abstract class SingleKeyRequest<T> extends Request {
   private final CallFuture<T> future;
 
   SingleKeyRequest(
-      ShardRouter router,
-      SessionTokens session,
-      RequestOptions options,
-      byte[] key,
-      int valueBytes) {
-    super(router, session, options, key.length + valueBytes);
+      Owner owner, SessionTokens session, RequestOptions options, byte[] key, int valueBytes) {
+    super(owner, session, options, key.length + valueBytes);
     this.key = key.clone();
-    this.future = new CallFuture<>(router.context.settings.callbackExecutor());
+    this.future = new CallFuture<>(getShard().callbackExecutor);
   }
 
   @Override

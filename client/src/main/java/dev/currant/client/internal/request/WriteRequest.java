@@ -5,12 +5,12 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.resp.RespWriter;
-import dev.currant.client.internal.routing.SlotRoutes;
-import dev.currant.client.internal.routing.WriteOrder;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.client.internal.topology.SlotRoutes;
 import java.net.ProtocolException;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A CSET, or a CDEL if the value is null. */
@@ -21,15 +21,14 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
   public final int slot;
   public final KeySequencer.Group group;
 
-  /** Set by {@link WriteOrder#addWrite}. */
-  public WriteOrder.@Nullable Lane lane;
-
+  /** Set by {@code WriteOrder}. */
   public long sequence;
 
   private byte @Nullable [] value;
 
   /** {@code routes} and {@code group} have counted the write. It keeps {@code value}. */
   public WriteRequest(
+      Owner owner,
       SlotRoutes routes,
       int slot,
       KeySequencer.Group group,
@@ -37,7 +36,7 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
       RequestOptions options,
       byte[] key,
       byte @Nullable [] value) {
-    super(routes.getRouter(slot), session, options, key, value == null ? 0 : value.length);
+    super(owner, session, options, key, value == null ? 0 : value.length);
     this.value = value;
     this.routes = routes;
     this.slot = slot;
@@ -47,6 +46,11 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
   @Override
   public boolean isRead() {
     return false;
+  }
+
+  @Override
+  public void visitWrittenSlots(IntConsumer action) {
+    action.accept(slot);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.currant.client.internal.resp;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
-import dev.currant.client.internal.session.ShardToken;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.ReadPath;
@@ -15,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor over one reply that {@link ReplyBuffer} found to be complete. Not thread-safe. */
 public final class RespReader {
+  /** Throws {@link IllegalArgumentException} for a malformed or foreign token. */
+  public interface TokenDecoder {
+    void decodeText(byte[] bytes, int start, int end);
+  }
+
   private static final int VERSION_DIGIT_COUNT = 16;
 
   /** A decimal of up to this many digits and its power of ten are both exact in a double. */
@@ -122,24 +126,20 @@ public final class RespReader {
         readVersion());
   }
 
-  /** Reads a session token and merges it into {@code token}. */
-  public void readTokenInto(ShardToken token) throws ProtocolException {
-    readTokenWith(() -> token.mergeText(buffer, stringStart, stringEnd));
+  /** Passes the text of a session token to {@code decoder}. */
+  public void readTokenWith(TokenDecoder decoder) throws ProtocolException {
+    readString();
+    try {
+      decoder.decodeText(buffer, stringStart, stringEnd);
+    } catch (IllegalArgumentException exception) {
+      throw new ProtocolException(exception.getMessage());
+    }
   }
 
   /** Replaces the clocks of {@code token} with those of the next element. */
   public void readToken(SessionToken token) throws ProtocolException {
     token.clearClocks();
-    readTokenWith(() -> token.mergeText(buffer, stringStart, stringEnd - stringStart));
-  }
-
-  private void readTokenWith(Runnable decoder) throws ProtocolException {
-    readString();
-    try {
-      decoder.run();
-    } catch (IllegalArgumentException exception) {
-      throw new ProtocolException(exception.getMessage());
-    }
+    readTokenWith((bytes, start, end) -> token.mergeText(bytes, start, end - start));
   }
 
   public byte @Nullable [] readValue() throws ProtocolException {

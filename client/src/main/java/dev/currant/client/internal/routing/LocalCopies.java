@@ -1,14 +1,13 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.platform.ClientClock.NEVER;
 
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.topology.Topology.NodeAddress;
 import dev.currant.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,8 @@ final class LocalCopies {
   /** A read that has used this fraction of its deadline is hedged whatever the budget. */
   private static final int DEADLINE_TO_FORCED_HEDGE_RATIO = 4;
 
-  private final ShardRouter router;
+  private final ClientContext context;
+  private final Node.Factory nodeFactory;
   private final Node voter;
   private final boolean hasNearCache;
   private final List<Node> copies = new ArrayList<>();
@@ -44,10 +44,11 @@ final class LocalCopies {
   private long turnEndNanos;
   private long nextSampleNanos;
 
-  LocalCopies(ShardRouter router, Node voter) {
-    this.router = router;
+  LocalCopies(ClientContext context, Node.Factory nodeFactory, Node voter) {
+    this.context = context;
+    this.nodeFactory = nodeFactory;
     this.voter = voter;
-    this.hasNearCache = router.context.nearCache != null;
+    this.hasNearCache = context.nearCache != null;
     copies.add(voter);
   }
 
@@ -62,11 +63,11 @@ final class LocalCopies {
                 .mapToInt(node -> node.attemptBit)
                 .reduce(FIRST_ATTEMPT_BIT - 1, (left, right) -> left | right);
         copies.add(
-            Node.startNode(router, voter.regionIndex, Integer.lowestOneBit(~usedMask), address));
+            nodeFactory.startNode(voter.regionIndex, Integer.lowestOneBit(~usedMask), address));
       }
     }
     if (!copies.equals(previousCopies)) {
-      preferredIndex = ThreadLocalRandom.current().nextInt(copies.size());
+      preferredIndex = context.platform.getRandom().nextInt(copies.size());
       previousCopies.stream().filter(node -> !copies.contains(node)).forEach(Node::retireNode);
     }
   }
@@ -133,7 +134,7 @@ final class LocalCopies {
     if (other != null
         && (ageNanos >= read.getTimeoutNanos() / DEADLINE_TO_FORCED_HEDGE_RATIO
             || ((isFirstTry || isOtherTimely) && hedgePolicy.tryHedge(nowNanos)))) {
-      router.context.hedgedReadCount.increment();
+      context.hedgedReadCount.increment();
       other.enqueueRequest(read);
     } else if (isOtherTimely) {
       read.localHedgeNanos = (nowNanos / NANOS_PER_MILLI + 1) * NANOS_PER_MILLI;

@@ -1,29 +1,58 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.platform.ClientClock.NEVER;
 
 import dev.currant.client.CurrantException;
-import dev.currant.client.internal.ClientContext;
+import dev.currant.client.internal.cache.LeaseChannel;
+import dev.currant.client.internal.cache.NearCache;
 import dev.currant.client.internal.connection.Connection;
 import dev.currant.client.internal.connection.FailureDetector;
 import dev.currant.client.internal.loop.EventLoop;
-import dev.currant.client.internal.loop.TimerWheel;
 import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.session.ShardState;
+import dev.currant.client.internal.timer.TimerWheel;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.Topology.NodeAddress;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.WriteFence;
+import dev.currant.protocol.HealthReply;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One replica as the client sees it: keeps a connection open, runs its failure detector, and tells
  * the router when its health changes. Owned by the shard's I/O thread.
  */
-public final class Node extends TimerWheel.Timer {
+final class Node extends TimerWheel.Timer implements Connection.Listener, EventLoop.Sender {
+  /** The router of the node's shard. */
+  interface Owner {
+    ShardState getShard();
+
+    /** Returns the latest topology, or an earlier one if that lacks the shard. */
+    Topology getTopology();
+
+    /** Handles a reply, which was decoded into {@code request} if {@code error} is null. */
+    void handleReply(Request request, Node node, @Nullable CurrantException error, long nowNanos);
+
+    /** Handles an attempt that was sent on a connection that has failed. */
+    void handleLostAttempt(Request request, Node node, String reason);
+
+    /** Applies a change of a node's health to the active requests. */
+    void rerouteRequests();
+
+    void updateBacklog(Node node, long delayNanos);
+
+    /** Is called once per node, when its first connection attempt has succeeded or failed. */
+    void countFirstAttempt();
+  }
+
+  /** Creates further nodes of one shard. */
+  interface Factory {
+    /** Returns a node that connects in the next iteration of the shard's loop. */
+    Node startNode(int regionIndex, int attemptBit, @Nullable NodeAddress readReplicaAddress);
+  }
+
   private static final long MIN_BACKOFF_NANOS = 50 * NANOS_PER_MILLI;
   private static final long MAX_BACKOFF_NANOS = 800 * NANOS_PER_MILLI;
 
@@ -43,7 +72,7 @@ public final class Node extends TimerWheel.Timer {
 
   final ReadLatency readLatency;
 
-  private final ShardRouter router;
+  private final Owner router;
   private final EventLoop loop;
   private final ClientContext context;
   private @Nullable Connection connection;
@@ -58,28 +87,19 @@ public final class Node extends TimerWheel.Timer {
   private boolean attemptReserved;
 
   Node(
-      ShardRouter router,
+      Owner router,
+      ClientContext context,
+      EventLoop loop,
       int regionIndex,
       int attemptBit,
       @Nullable NodeAddress readReplicaAddress) {
     this.readReplicaAddress = readReplicaAddress;
     this.router = router;
-    this.loop = router.loop;
-    this.context = loop.context;
+    this.loop = loop;
+    this.context = context;
     this.regionIndex = regionIndex;
     this.attemptBit = attemptBit;
     this.readLatency = new ReadLatency(context.nearCache != null);
-  }
-
-  /** Returns a node that connects in the next iteration of the router's loop. */
-  static Node startNode(
-      ShardRouter router,
-      int regionIndex,
-      int attemptBit,
-      @Nullable NodeAddress readReplicaAddress) {
-    Node node = new Node(router, regionIndex, attemptBit, readReplicaAddress);
-    node.scheduleConnection();
-    return node;
   }
 
   void scheduleConnection() {
@@ -87,6 +107,7 @@ public final class Node extends TimerWheel.Timer {
   }
 
   /** Another region's node could name an owner whose copy in this region is not readable yet. */
+  @Override
   public void reportTopologyVersion(long version) {
     if (isInClientRegion()) {
       context.refresher.reportVersion(version, getAddress().socketAddress());
@@ -127,8 +148,21 @@ public final class Node extends TimerWheel.Timer {
     return connection == null ? NEVER : connection.detector.getSuspectedNanos();
   }
 
-  public WriteFence getWriteFence() {
-    return router.writeFence;
+  @Override
+  public void handleHealthReply(HealthReply reply, long queuedNanos, long nowNanos) {
+    if (reply.shardClock().isPresent() && readReplicaAddress == null) {
+      router
+          .getShard()
+          .writeFence
+          .recordHealthReply(
+              queuedNanos, nowNanos, reply.shardClock().getAsLong(), reply.degraded());
+    }
+    reply.topologyVersion().ifPresent(this::reportTopologyVersion);
+  }
+
+  @Override
+  public void handleReply(Request request, @Nullable CurrantException error, long nowNanos) {
+    router.handleReply(request, this, error, nowNanos);
   }
 
   String getNodeId() {
@@ -157,16 +191,19 @@ public final class Node extends TimerWheel.Timer {
     }
   }
 
+  @Override
   public void reportBacklog(long delayNanos) {
     router.updateBacklog(this, delayNanos);
   }
 
+  @Override
   public CurrantException createBacklogError() {
     return CurrantException.createForCode(
         ErrorCode.BUSY, getNodeId() + " reads requests more slowly than they arrive");
   }
 
   /** Makes the event loop call {@link #flushCommands} once, at the end of this iteration. */
+  @Override
   public void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;
@@ -174,6 +211,7 @@ public final class Node extends TimerWheel.Timer {
     }
   }
 
+  @Override
   public void flushCommands() {
     flushRequested = false;
     runOperation(
@@ -184,8 +222,9 @@ public final class Node extends TimerWheel.Timer {
         });
   }
 
-  public void handleReadiness() {
-    runOperation(Connection::handleReadiness);
+  @Override
+  public void handleReadiness(boolean readable, boolean writable) {
+    runOperation(current -> current.handleReadiness(readable, writable));
   }
 
   @Override
@@ -194,7 +233,7 @@ public final class Node extends TimerWheel.Timer {
       runOperation(current -> checkConnection(current, nowNanos));
       return;
     }
-    if (router.isShardRemoved()) {
+    if (router.getShard().shardIndex >= context.refresher.getTopology().shards.size()) {
       loop.timers.scheduleTimer(this, nowNanos + MAX_BACKOFF_NANOS);
       return;
     }
@@ -209,7 +248,15 @@ public final class Node extends TimerWheel.Timer {
     }
     attemptReserved = false;
     try {
-      connection = new Connection(this, getAddress().socketAddress(), loop);
+      NearCache cache = context.nearCache;
+      connection =
+          new Connection(
+              new Connection.Target(getAddress().socketAddress(), regionIndex, attemptBit),
+              this,
+              loop,
+              context.settings,
+              context.refresher,
+              cache != null && isInClientRegion() ? new LeaseChannel(cache) : null);
       connection.detector.setIdleProbeIntervalNanos(computeIdleProbeIntervalNanos());
       updateState(connection);
     } catch (IOException exception) {
@@ -277,7 +324,7 @@ public final class Node extends TimerWheel.Timer {
     }
     if ((!healthy || degraded) && detector.hasProbeReply()) {
       context.refresher.requestRefresh(this);
-      if (!current.address.equals(getAddress().socketAddress())) {
+      if (!current.target.address().equals(getAddress().socketAddress())) {
         throw new IOException("the node's address changed");
       }
     }
@@ -325,7 +372,7 @@ public final class Node extends TimerWheel.Timer {
 
   private void handleFailure(IOException exception) {
     lastAttemptFailed = !countedAsOpen;
-    long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+    long delayNanos = context.platform.getRandom().nextLong(backoffNanos / 2, backoffNanos);
     backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
     loop.timers.scheduleTimer(this, context.clock.getNanos() + delayNanos);
     context.refresher.requestRefresh(this);
@@ -351,13 +398,13 @@ public final class Node extends TimerWheel.Timer {
   private void endFirstAttempt() {
     if (!firstAttemptEnded) {
       firstAttemptEnded = true;
-      router.firstAttemptLatch.countDown();
+      router.countFirstAttempt();
     }
   }
 
   private NodeAddress getAddress() {
     return readReplicaAddress != null
         ? readReplicaAddress
-        : router.getTopology().shards.get(router.shardIndex).get(regionIndex);
+        : router.getTopology().shards.get(router.getShard().shardIndex).get(regionIndex);
   }
 }

@@ -1,10 +1,10 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
 
 import dev.currant.client.internal.connection.SendCoalescer;
-import dev.currant.client.internal.loop.TimerWheel;
 import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.timer.TimerWheel;
 import dev.currant.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * in flight. The extra connections take turns, so each has few segments to lose. They exist only
  * during a busy failover. Owned by the shard's I/O thread. See journal/client-failover.md.
  */
-public final class ReadDuplicator extends TimerWheel.Timer {
+final class ReadDuplicator extends TimerWheel.Timer {
   static final int CONNECTION_COUNT = 8;
-
-  /** The shards of one client that may have extra connections at the same time. */
-  public static final int MAX_SHARD_COUNT = 4;
 
   /** With fewer requests in flight, a loss delays too few of them to justify the handshakes. */
   static final int MIN_IN_FLIGHT_COUNT = 16;
@@ -36,13 +33,17 @@ public final class ReadDuplicator extends TimerWheel.Timer {
   private static final int MAX_DUPLICATES_PER_TURN = 48;
   private static final int ATTEMPT_BIT = 1 << Limits.MAX_REPLICA_COUNT;
 
-  private final ShardRouter router;
+  private final ClientContext context;
+  private final TimerWheel timers;
+  private final Node.Factory nodeFactory;
   private final List<Node> nodes = new ArrayList<>();
   private long lastUseNanos;
   private int turnDuplicateCount;
 
-  ReadDuplicator(ShardRouter router) {
-    this.router = router;
+  ReadDuplicator(ClientContext context, TimerWheel timers, Node.Factory nodeFactory) {
+    this.context = context;
+    this.timers = timers;
+    this.nodeFactory = nodeFactory;
   }
 
   /** Considers a read that goes to {@code target}, {@code failoverNanos} into a failover. */
@@ -70,12 +71,12 @@ public final class ReadDuplicator extends TimerWheel.Timer {
   @Override
   public void handleTimer(long nowNanos) {
     if (nowNanos < lastUseNanos + IDLE_TIMEOUT_NANOS) {
-      router.loop.timers.scheduleTimer(this, lastUseNanos + IDLE_TIMEOUT_NANOS);
+      timers.scheduleTimer(this, lastUseNanos + IDLE_TIMEOUT_NANOS);
       return;
     }
     List<Node> idleNodes = List.copyOf(nodes);
     nodes.clear();
-    router.context.duplicatorPermits.release();
+    context.duplicatorPermits.release();
     idleNodes.forEach(Node::retireNode);
   }
 
@@ -95,13 +96,13 @@ public final class ReadDuplicator extends TimerWheel.Timer {
   }
 
   private void openConnections(int regionIndex, long nowNanos) {
-    if (!router.context.duplicatorPermits.tryAcquire()) {
+    if (!context.duplicatorPermits.tryAcquire()) {
       return;
     }
     while (nodes.size() < CONNECTION_COUNT) {
-      nodes.add(Node.startNode(router, regionIndex, ATTEMPT_BIT, null));
+      nodes.add(nodeFactory.startNode(regionIndex, ATTEMPT_BIT, null));
     }
-    router.loop.timers.scheduleTimer(this, nowNanos + IDLE_TIMEOUT_NANOS);
+    timers.scheduleTimer(this, nowNanos + IDLE_TIMEOUT_NANOS);
   }
 
   private @Nullable Node selectNode(long turnNumber) {

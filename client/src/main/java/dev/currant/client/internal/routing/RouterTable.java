@@ -1,63 +1,85 @@
 package dev.currant.client.internal.routing;
 
-import dev.currant.client.internal.ClientContext;
 import dev.currant.client.internal.connection.ConnectPacer;
 import dev.currant.client.internal.loop.EventLoop;
-import dev.currant.client.internal.loop.MonotonicClock;
+import dev.currant.client.internal.platform.ClientClock;
+import dev.currant.client.internal.platform.IoThread;
+import dev.currant.client.internal.timer.TaskLoop;
+import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
+import dev.currant.client.internal.topology.TopologyRefresher;
+import dev.currant.protocol.WriteFence;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's I/O threads and routers. A removed shard keeps its router, without connections.
- * Thread-safe, except that one thread at a time may call {@link #applyTopology}.
+ * Thread-safe, except that only the topology thread may call {@link #applyTopology} and {@link
+ * #runAfterFirstAttempts}.
  */
-public final class RouterTable {
+public final class RouterTable implements TopologyRefresher.Listener {
   /** How long new routes wait for nodes that neither answer nor refuse. */
-  private static final long FIRST_ATTEMPT_TIMEOUT_NANOS = 1000 * MonotonicClock.NANOS_PER_MILLI;
+  private static final long FIRST_ATTEMPT_TIMEOUT_NANOS = 1000 * ClientClock.NANOS_PER_MILLI;
 
   private final ClientContext context;
+  private final TaskLoop topologyLoop;
   private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
-  private final List<ShardRouter> routers = new ArrayList<>();
+  private final List<ShardRouter> routers = new CopyOnWriteArrayList<>();
   private volatile SlotRoutes routes;
   private boolean stopping;
 
   /** Starts the I/O threads, which start to connect. */
-  public RouterTable(ClientContext context) throws IOException {
+  public RouterTable(ClientContext context, TaskLoop topologyLoop) throws IOException {
     this.context = context;
+    this.topologyLoop = topologyLoop;
     try {
       addRouters(context.topology);
     } catch (IOException exception) {
       requestStop();
       throw exception;
     }
-    routes = new SlotRoutes(context.topology, routers, 0);
+    routes = new SlotRoutes(context.topology, listFences(), 0);
   }
 
   public SlotRoutes getRoutes() {
     return routes;
   }
 
-  /** Connects to the added shards, and then routes by the slot map of {@code topology}. */
-  public void applyTopology(Topology topology) throws IOException, InterruptedException {
-    addRouters(topology);
-    if (routers.size() >= topology.shards.size() && !routes.hasSlotMapOf(topology)) {
-      awaitFirstAttempts();
-      routes = routes.createSuccessor(topology, routers);
-    }
+  public ShardRouter getRouter(int shardIndex) {
+    return routers.get(shardIndex);
   }
 
-  public void awaitFirstAttempts() throws InterruptedException {
-    long deadlineNanos =
-        System.nanoTime()
-            + routers.size() * ConnectPacer.FIRST_ATTEMPT_INTERVAL_NANOS
-            + FIRST_ATTEMPT_TIMEOUT_NANOS;
-    for (ShardRouter router : routers) {
-      router.firstAttemptLatch.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  /** Connects to the added shards, and then routes by the slot map of {@code topology}. */
+  @Override
+  public void applyTopology(Topology topology, Runnable completion) throws IOException {
+    addRouters(topology);
+    if (routers.size() < topology.shards.size() || routes.hasSlotMapOf(topology)) {
+      completion.run();
+      return;
     }
+    runAfterFirstAttempts(
+        () -> {
+          routes = routes.createSuccessor(topology, listFences());
+          completion.run();
+        });
+  }
+
+  /** Runs {@code action} once, when every node has answered or refused, or after a timeout. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Neither the futures nor the action can fail.
+  public void runAfterFirstAttempts(Runnable action) {
+    CompletableFuture<@Nullable Void> attempts =
+        CompletableFuture.allOf(
+            routers.stream()
+                .map(router -> router.firstAttempts)
+                .toArray(CompletableFuture<?>[]::new));
+    long timeoutNanos =
+        routers.size() * ConnectPacer.FIRST_ATTEMPT_INTERVAL_NANOS + FIRST_ATTEMPT_TIMEOUT_NANOS;
+    topologyLoop.scheduleAction(
+        () -> attempts.complete(null), context.clock.getNanos() + timeoutNanos);
+    attempts.thenRun(() -> topologyLoop.submitTask(action));
   }
 
   public synchronized void requestStop() {
@@ -67,18 +89,25 @@ public final class RouterTable {
 
   public void joinThreads() throws InterruptedException {
     for (EventLoop loop : loops) {
-      loop.join();
+      loop.thread.awaitStop();
     }
+  }
+
+  private List<WriteFence> listFences() {
+    return routers.stream().map(router -> router.getShard().writeFence).toList();
   }
 
   private synchronized void addRouters(Topology topology) throws IOException {
     while (!stopping && routers.size() < topology.shards.size()) {
       int loopIndex = routers.size() % context.settings.ioThreadCount();
       if (loopIndex == loops.size()) {
-        loops.add(new EventLoop(context, loopIndex));
-        loops.get(loopIndex).start();
+        IoThread thread = context.platform.createIoThread("currant-client-io-" + loopIndex);
+        loops.add(new EventLoop(context.settings, thread, context.clock));
+        thread.startTask(loops.get(loopIndex));
       }
-      routers.add(loops.get(loopIndex).addShard(routers.size(), topology));
+      ShardRouter router = new ShardRouter(routers.size(), context, loops.get(loopIndex), topology);
+      loops.get(loopIndex).addShard(router);
+      routers.add(router);
     }
   }
 }

@@ -1,30 +1,27 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.platform.ClientClock.NEVER;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
-import dev.currant.client.internal.ClientContext;
 import dev.currant.client.internal.cache.NearCache;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.loop.EventLoop;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.WriteRequest;
-import dev.currant.client.internal.session.CacheReader;
-import dev.currant.client.internal.session.SharedMisses;
+import dev.currant.client.internal.session.ShardState;
+import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
-import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An active read always has an attempt at the best healthy replica that has not refused it;
  * earlier attempts keep racing. An active write has at most one attempt.
  */
-public final class ShardRouter {
+public final class ShardRouter
+    implements Request.Owner, Node.Owner, EventLoop.Shard, SharedMisses.Listener {
   /** Added to the round trip that a quorum read takes, so that such a read is not hedged. */
   private static final long HEDGE_MARGIN_NANOS = 10 * NANOS_PER_MILLI;
 
@@ -57,37 +55,26 @@ public final class ShardRouter {
    */
   private static final int DEADLINE_TO_BACKLOG_RATIO = 16;
 
-  /** The outcome of an attempt whose answer is older than one that the client has returned. */
-  @SuppressWarnings("StaticAssignmentOfThrowable") // A marker, which is never thrown.
-  public static final CurrantException OLDER_VERSION_ERROR =
-      CurrantException.createForCode(ErrorCode.UNAVAILABLE, "the replica is behind the session");
-
   private record Backlog(long delayNanos, CurrantException error) {}
 
-  public final int shardIndex;
-  public final ClientContext context;
-  public final EventLoop loop;
-  public final WriteFence writeFence = new WriteFence();
+  /** Completes once each node's first connection attempt has succeeded or failed. */
+  final CompletableFuture<@Nullable Void> firstAttempts = new CompletableFuture<>();
 
-  /** Null without a near cache, until the shard has a read replica in the client's region. */
-  public volatile @Nullable VersionTracker tracker;
-
-  /** Holds the token of the reply that is being decoded. */
-  public final SessionToken replyToken;
-
-  /** Counts the nodes whose first connection attempt has neither succeeded nor failed. */
-  final CountDownLatch firstAttemptLatch;
+  private final ShardState shard;
+  private final ClientContext context;
+  private final EventLoop loop;
 
   private final @Nullable CacheReader cacheReader;
   private final @Nullable SharedMisses sharedMisses;
   private final Node[] nodes;
   private final Node localNode;
-  private final WriteOrder writeOrder = new WriteOrder(this);
+  private final WriteOrder writeOrder;
   private final LocalCopies localCopies;
   private final NodeSelector selector;
   private Topology appliedTopology;
-  private final ReadDuplicator duplicator = new ReadDuplicator(this);
+  private final ReadDuplicator duplicator;
   private final RequestList activeRequests = new RequestList();
+  private int missingFirstAttemptCount;
   private double hedgeTokenCount;
   private long lastLocalAttemptNanos;
 
@@ -95,49 +82,76 @@ public final class ShardRouter {
   private volatile @Nullable Backlog backlog;
 
   /** May run on any thread. */
-  public ShardRouter(int shardIndex, EventLoop loop, Topology topology) {
+  ShardRouter(int shardIndex, ClientContext context, EventLoop loop, Topology topology) {
     this.appliedTopology = topology;
-    this.firstAttemptLatch =
-        new CountDownLatch(topology.regions.size() + topology.readReplicas.get(shardIndex).size());
-    this.shardIndex = shardIndex;
+    this.missingFirstAttemptCount =
+        topology.regions.size() + topology.readReplicas.get(shardIndex).size();
+    this.shard =
+        new ShardState(shardIndex, topology, context.clock, context.settings.callbackExecutor());
     this.loop = loop;
-    this.context = loop.context;
-    this.replyToken = context.topology.createEmptyToken();
+    this.context = context;
     NearCache cache = context.nearCache;
-    this.tracker =
-        cache == null ? null : new VersionTracker(replyToken, cache, context.clock.getNanos());
+    VersionTracker tracker =
+        cache == null
+            ? null
+            : new VersionTracker(shard.replyToken, cache, context.clock.getNanos());
+    shard.tracker = tracker;
     this.cacheReader =
-        cache == null || tracker == null ? null : new CacheReader(this, cache, tracker);
-    this.sharedMisses = cacheReader == null ? null : new SharedMisses(this, cacheReader);
-    this.nodes = new Node[context.topology.regions.size()];
-    for (int regionIndex = 0; regionIndex < nodes.length; regionIndex++) {
-      nodes[regionIndex] = new Node(this, regionIndex, 1 << regionIndex, null);
-    }
-    this.localNode = nodes[context.topology.regions.indexOf(context.topology.localRegion)];
-    this.localCopies = new LocalCopies(this, localNode);
+        cache == null || tracker == null
+            ? null
+            : new CacheReader(this, loop, topology, cache, tracker);
+    this.sharedMisses = cacheReader == null ? null : new SharedMisses(this, loop, cacheReader);
+    this.nodes = new Node[topology.regions.size()];
+    Arrays.setAll(nodes, index -> new Node(this, context, loop, index, 1 << index, null));
+    this.localNode = nodes[topology.regions.indexOf(topology.localRegion)];
+    this.localCopies = new LocalCopies(context, this::startNode, localNode);
     this.selector = new NodeSelector(nodes, localNode, localCopies);
+    this.writeOrder = new WriteOrder(shard, this::routeRequest);
+    this.duplicator = new ReadDuplicator(context, loop.timers, this::startNode);
   }
 
+  @Override
+  public ShardState getShard() {
+    return shard;
+  }
+
+  @Override
+  public void submitRequest(Request request) {
+    loop.submitRequest(request, checkAdmission(request));
+  }
+
+  @Override
+  public void countFirstAttempt() {
+    if (--missingFirstAttemptCount == 0) {
+      firstAttempts.complete(null);
+    }
+  }
+
+  private Node startNode(
+      int regionIndex, int attemptBit, Topology.@Nullable NodeAddress readReplicaAddress) {
+    Node node = new Node(this, context, loop, regionIndex, attemptBit, readReplicaAddress);
+    node.scheduleConnection();
+    return node;
+  }
+
+  @Override
   public void startConnections() {
     Arrays.stream(nodes).forEach(Node::scheduleConnection);
     applyTopology(appliedTopology);
   }
 
-  boolean isShardRemoved() {
-    return shardIndex >= context.refresher.getTopology().shards.size();
-  }
-
-  /** Returns the latest topology, or an earlier one if that lacks this shard. */
-  Topology getTopology() {
+  @Override
+  public Topology getTopology() {
     Topology latest = context.refresher.getTopology();
-    return shardIndex < latest.shards.size() ? latest : appliedTopology;
+    return shard.shardIndex < latest.shards.size() ? latest : appliedTopology;
   }
 
   private void applyTopology(Topology topology) {
     appliedTopology = topology;
-    List<Topology.NodeAddress> readReplicas = topology.readReplicas.get(shardIndex);
-    if (tracker == null && !readReplicas.isEmpty()) {
-      tracker = new VersionTracker(topology.createEmptyToken(), null, context.clock.getNanos());
+    List<Topology.NodeAddress> readReplicas = topology.readReplicas.get(shard.shardIndex);
+    if (shard.tracker == null && !readReplicas.isEmpty()) {
+      shard.tracker =
+          new VersionTracker(topology.createEmptyToken(), null, context.clock.getNanos());
     }
     localCopies.updateReadReplicas(readReplicas);
   }
@@ -148,7 +162,7 @@ public final class ShardRouter {
   }
 
   /** Returns the error for a request that would wait too long, or null. Thread-safe. */
-  public @Nullable CurrantException checkAdmission(Request request) {
+  private @Nullable CurrantException checkAdmission(Request request) {
     Backlog current = backlog;
     return current != null
             && current.delayNanos() > request.getTimeoutNanos() / DEADLINE_TO_BACKLOG_RATIO
@@ -156,12 +170,14 @@ public final class ShardRouter {
         : null;
   }
 
-  void updateBacklog(Node node, long delayNanos) {
+  @Override
+  public void updateBacklog(Node node, long delayNanos) {
     if ((delayNanos > 0 || backlog != null) && node.equals(selector.selectReadNode(0))) {
       backlog = delayNanos == 0 ? null : new Backlog(delayNanos, node.createBacklogError());
     }
   }
 
+  @Override
   public void startRequest(Request request, long nowNanos) {
     Topology topology = getTopology();
     if (!topology.equals(appliedTopology)) {
@@ -175,7 +191,7 @@ public final class ShardRouter {
     if (request instanceof WriteRequest write) {
       writeOrder.addWrite(write);
     }
-    VersionTracker currentTracker = tracker;
+    VersionTracker currentTracker = shard.tracker;
     if (currentTracker != null) {
       request.captureMinimumVersions(currentTracker);
     }
@@ -191,7 +207,7 @@ public final class ShardRouter {
     }
   }
 
-  /** Sets the expiry of the attempt of {@code write} that is being sent. */
+  @Override
   public void setExpiry(Request write, long timeoutNanos, long nowNanos) {
     Node node = nodes[Integer.numberOfTrailingZeros(write.attemptMask)];
     // A write that expired in a handoff could not be repeated past a later one of its key.
@@ -199,15 +215,11 @@ public final class ShardRouter {
         node.isMoving()
             ? nowNanos + timeoutNanos
             : WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, node.getRoundTripNanos());
-    write.beforeClock = writeFence.computeBeforeClock(nowNanos, write.expiryNanos);
+    write.beforeClock = shard.writeFence.computeBeforeClock(nowNanos, write.expiryNanos);
   }
 
-  public boolean includesAllNodes(int attemptMask) {
-    return Arrays.stream(nodes).allMatch(node -> (attemptMask & node.attemptBit) != 0);
-  }
-
-  /** Applies a change of a node's health to the active requests. */
-  void rerouteRequests() {
+  @Override
+  public void rerouteRequests() {
     backlog = null;
     long nowNanos = context.clock.getNanos();
     for (Request request = activeRequests.getOldestRequest();
@@ -217,11 +229,11 @@ public final class ShardRouter {
     }
   }
 
-  /** Handles a node's reply, which was decoded into the request if {@code error} is null. */
+  @Override
   public void handleReply(
       Request request, Node node, @Nullable CurrantException error, long nowNanos) {
     localCopies.recordReply(
-        request, node, error == null || error.equals(OLDER_VERSION_ERROR), nowNanos);
+        request, node, error == null || error.equals(Request.OLDER_VERSION_ERROR), nowNanos);
     if (!endAttempt(request, node)) {
       return;
     }
@@ -229,7 +241,7 @@ public final class ShardRouter {
       settleRequest(request, null, nowNanos);
       return;
     }
-    if (error.equals(OLDER_VERSION_ERROR)) {
+    if (error.equals(Request.OLDER_VERSION_ERROR)) {
       repeatOutdatedRead(request, node, nowNanos);
       return;
     }
@@ -238,7 +250,7 @@ public final class ShardRouter {
       routeRequest(request, nowNanos);
       return;
     }
-    error = request.interpretError(error, node);
+    error = request.interpretError(error);
     request.lastError = error;
     request.refusedMask |= node.attemptBit;
     boolean hasOtherCopy =
@@ -273,8 +285,8 @@ public final class ShardRouter {
     loop.timers.advanceTimer(request, nowNanos + NANOS_PER_MILLI / 2);
   }
 
-  /** Handles an attempt that was sent on a connection that has failed. */
-  void handleLostAttempt(Request request, Node node, String reason) {
+  @Override
+  public void handleLostAttempt(Request request, Node node, String reason) {
     if (!endAttempt(request, node)) {
       return;
     }
@@ -287,9 +299,7 @@ public final class ShardRouter {
     }
   }
 
-  /**
-   * Handles an attempt that stays unsent because its request has ended, expired or is cancelled.
-   */
+  @Override
   public void handleSkippedAttempt(Request request, long nowNanos) {
     if (!request.isRead() && !request.finished) {
       // WriteOrder takes a write with an attempt to be on the node's current connection.
@@ -298,6 +308,7 @@ public final class ShardRouter {
     }
   }
 
+  @Override
   public void handleRequestTimer(Request request, long nowNanos) {
     if (request.abandoned) {
       settleRequest(request, request.lastError, nowNanos);
@@ -323,7 +334,7 @@ public final class ShardRouter {
     routeRequest(request, nowNanos);
   }
 
-  /** Closes the connections and fails the active requests, a sent write only at its expiry. */
+  @Override
   public void closeShard() {
     for (Node node : nodes) {
       node.closeConnection();
@@ -341,6 +352,7 @@ public final class ShardRouter {
   }
 
   /** Starts an attempt if the request needs one and a replica can take it, and sets its timer. */
+  @Override
   public void routeRequest(Request request, long nowNanos) {
     if (request.abandoned) {
       return;
@@ -355,7 +367,7 @@ public final class ShardRouter {
         retryNanos = localNode.getSuspectedNanos() + WRITE_GRACE_NANOS;
       } else if (node == null && request.refusedMask != 0) {
         long delayNanos =
-            ThreadLocalRandom.current().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
+            context.platform.getRandom().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
         retryNanos = nowNanos + delayNanos;
       } else if (node != null) {
         long startNanos =
@@ -465,12 +477,15 @@ public final class ShardRouter {
         loop.timers.scheduleTimer(request, request.expiryNanos);
         return;
       }
-      writeFence.recordAbandonedWrite(request.beforeClock);
-      Objects.requireNonNull(request.routes).recordAbandonedWrite(request);
+      shard.writeFence.recordAbandonedWrite(request.beforeClock);
+      SlotRoutes routes = Objects.requireNonNull(request.routes);
+      long afterClock = shard.writeFence.getAfterClock();
+      request.visitWrittenSlots(slot -> routes.recordAbandonedWrite(slot, afterClock));
     }
     finishRequest(request, error);
   }
 
+  @Override
   public void finishRequest(Request request, @Nullable CurrantException error) {
     request.finished = true;
     activeRequests.removeRequest(request);

@@ -1,17 +1,20 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.client.internal.platform.ClientClock.NEVER;
 
 import dev.currant.client.CurrantException;
+import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.WriteRequest;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.client.internal.session.ShardState;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyHash;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,18 +50,19 @@ public final class WriteOrder {
     }
   }
 
-  private final ShardRouter router;
+  private final ShardState shard;
+  private final ObjLongConsumer<Request> router;
   private final Map<LaneKey, Lane> lanes = new HashMap<>();
   private long lastSequence;
 
-  WriteOrder(ShardRouter router) {
+  WriteOrder(ShardState shard, ObjLongConsumer<Request> router) {
+    this.shard = shard;
     this.router = router;
   }
 
   void addWrite(WriteRequest write) {
-    Lane lane =
-        lanes.computeIfAbsent(new LaneKey(write.session, KeyHash.hashKey(write.key)), Lane::new);
-    write.lane = lane;
+    Lane lane = lanes.computeIfAbsent(createKey(write), Lane::new);
+
     lane.activeCount++;
     write.sequence = ++lastSequence;
     lane.writesBySequence.put(write.sequence, write);
@@ -69,7 +73,7 @@ public final class WriteOrder {
    * otherwise when to ask again.
    */
   long reserveAttempt(WriteRequest write, Node node, long nowNanos) {
-    Lane lane = Objects.requireNonNull(write.lane);
+    Lane lane = Objects.requireNonNull(lanes.get(createKey(write)));
     if (isSuperseded(write)) {
       return nowNanos + 1;
     }
@@ -94,14 +98,15 @@ public final class WriteOrder {
    */
   boolean isSuperseded(WriteRequest write) {
     return write.attemptMask == 0
-        && write.sequence < Objects.requireNonNull(write.lane).highestStampedSequence;
+        && write.sequence
+            < Objects.requireNonNull(lanes.get(createKey(write))).highestStampedSequence;
   }
 
   /**
    * Call after {@code write} has finished with {@code error}, or with its reply if that is null.
    */
   void removeWrite(WriteRequest write, @Nullable CurrantException error) {
-    Lane lane = Objects.requireNonNull(write.lane);
+    Lane lane = Objects.requireNonNull(lanes.get(createKey(write)));
     lane.writesBySequence.remove(write.sequence);
     lane.attemptedWrites.remove(write.sequence);
     if (error == null || error.getCode() == ErrorCode.UNKNOWN) {
@@ -118,19 +123,19 @@ public final class WriteOrder {
    * ended.
    */
   void resumeWrites(WriteRequest changedWrite) {
-    Lane lane = Objects.requireNonNull(changedWrite.lane);
-    long startSequence = lane.firstBlockedSequence;
-    if (startSequence == Long.MAX_VALUE) {
+    Lane lane = lanes.get(createKey(changedWrite));
+    if (lane == null || lane.firstBlockedSequence == Long.MAX_VALUE) {
       return;
     }
+    long startSequence = lane.firstBlockedSequence;
     lane.firstBlockedSequence = Long.MAX_VALUE;
-    long nowNanos = router.context.clock.getNanos();
+    long nowNanos = shard.clock.getNanos();
     for (var next = lane.writesBySequence.ceilingEntry(startSequence);
         next != null && lane.firstBlockedSequence == Long.MAX_VALUE;
         next = lane.writesBySequence.higherEntry(next.getKey())) {
       WriteRequest write = next.getValue();
       if (write.attemptMask == 0) {
-        router.routeRequest(write, nowNanos);
+        router.accept(write, nowNanos);
       }
     }
   }
@@ -162,9 +167,13 @@ public final class WriteOrder {
       if (earlier.expiryNanos > nowNanos) {
         return earlier.expiryNanos;
       }
-      router.writeFence.recordAbandonedWrite(earlier.beforeClock);
+      shard.writeFence.recordAbandonedWrite(earlier.beforeClock);
       lane.writesBySequence.remove(earlier.sequence);
     }
     return nowNanos;
+  }
+
+  private static LaneKey createKey(WriteRequest write) {
+    return new LaneKey(write.session, KeyHash.hashKey(write.key));
   }
 }

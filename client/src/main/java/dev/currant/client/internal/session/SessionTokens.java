@@ -1,8 +1,6 @@
 package dev.currant.client.internal.session;
 
-import dev.currant.client.internal.request.Request;
-import dev.currant.client.internal.routing.ShardRouter;
-import dev.currant.client.internal.routing.SlotRoutes;
+import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.SessionToken;
 import java.nio.charset.StandardCharsets;
@@ -28,43 +26,43 @@ public final class SessionTokens {
   private volatile byte @Nullable [] importText;
   private volatile long importClock;
 
-  SessionTokens(Topology topology, int routesGeneration) {
+  public SessionTokens(Topology topology, int routesGeneration) {
     this.routesGeneration = routesGeneration;
     this.topology = topology;
     this.shardTokens = new AtomicReferenceArray<>(topology.shards.size());
   }
 
   /** From this call on, an export covers the shard. */
-  public ShardToken getShardToken(ShardRouter router) {
-    ShardToken token = findShardToken(router);
-    return token != null ? token : addShardToken(router);
+  public ShardToken getShardToken(ShardState shard) {
+    ShardToken token = findShardToken(shard);
+    return token != null ? token : addShardToken(shard);
   }
 
-  private @Nullable ShardToken findShardToken(ShardRouter router) {
+  private @Nullable ShardToken findShardToken(ShardState shard) {
     AtomicReferenceArray<@Nullable ShardToken> tokens = shardTokens;
-    return router.shardIndex < tokens.length() ? tokens.get(router.shardIndex) : null;
+    return shard.shardIndex < tokens.length() ? tokens.get(shard.shardIndex) : null;
   }
 
-  private synchronized ShardToken addShardToken(ShardRouter router) {
-    ShardToken token = findShardToken(router);
+  private synchronized ShardToken addShardToken(ShardState shard) {
+    ShardToken token = findShardToken(shard);
     if (token != null) {
       return token;
     }
-    if (router.shardIndex >= shardTokens.length()) {
+    if (shard.shardIndex >= shardTokens.length()) {
       AtomicReferenceArray<@Nullable ShardToken> longer =
-          new AtomicReferenceArray<>(router.shardIndex + 1);
+          new AtomicReferenceArray<>(shard.shardIndex + 1);
       for (int shardIndex = 0; shardIndex < shardTokens.length(); shardIndex++) {
         longer.set(shardIndex, shardTokens.get(shardIndex));
       }
       shardTokens = longer;
     }
-    token = new ShardToken(topology.createEmptyToken(), router);
-    shardTokens.set(router.shardIndex, token);
+    token = new ShardToken(topology.createEmptyToken(), shard);
+    shardTokens.set(shard.shardIndex, token);
     return token;
   }
 
   /** Must precede each call that uses {@code routes}. */
-  void followRoutes(SlotRoutes routes) {
+  public void followRoutes(SlotRoutes routes) {
     if (routes.generation != routesGeneration) {
       mergeShardTokens();
       routesGeneration = routes.generation;
@@ -77,16 +75,16 @@ public final class SessionTokens {
   }
 
   /** Returns the highest clock of the session's floor in the shard. */
-  long getFloorClock(ShardRouter router) {
-    return Math.max(importClock, getShardToken(router).getHighestClock());
+  public long getFloorClock(ShardState shard) {
+    return Math.max(importClock, getShardToken(shard).getHighestClock());
   }
 
   /** Only the shard's I/O thread may call this method. */
-  public byte[] encodeShardToken(Request request) {
-    return getShardToken(request.router).encodeText(importText, request.checksVersions());
+  public byte[] encodeShardToken(ShardState shard, boolean checksVersions) {
+    return getShardToken(shard).encodeText(importText, checksVersions);
   }
 
-  String exportToken() {
+  public String exportToken() {
     SessionToken merged = decodeImportedToken();
     for (int shardIndex = 0; shardIndex < shardTokens.length(); shardIndex++) {
       ShardToken token = shardTokens.get(shardIndex);
@@ -97,7 +95,7 @@ public final class SessionTokens {
     return new String(merged.encodeText(), StandardCharsets.US_ASCII);
   }
 
-  synchronized void importToken(String token) {
+  public synchronized void importToken(String token) {
     if (token.length() > MAX_IMPORT_CHARACTERS) {
       throw new IllegalArgumentException(
           "session token is longer than " + MAX_IMPORT_CHARACTERS + " characters");

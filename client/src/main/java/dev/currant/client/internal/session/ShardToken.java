@@ -1,7 +1,6 @@
 package dev.currant.client.internal.session;
 
 import dev.currant.client.internal.cache.VersionTracker;
-import dev.currant.client.internal.routing.ShardRouter;
 import dev.currant.protocol.SessionToken;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardToken {
   private final SessionToken token;
-  private final ShardRouter router;
+  private final ShardState shard;
   private volatile long highestClock;
   private byte[] lastMergedText = new byte[0];
   private byte @Nullable [] mergedImportText;
   private byte @Nullable [] encodedText;
 
-  ShardToken(SessionToken emptyToken, ShardRouter router) {
+  ShardToken(SessionToken emptyToken, ShardState shard) {
     this.token = emptyToken;
-    this.router = router;
+    this.shard = shard;
   }
 
   /** Merges a token in text form. A repeat of the previous text costs only a comparison. */
@@ -43,7 +42,7 @@ public final class ShardToken {
 
   /** Passes a reply's token to {@link VersionTracker#recordToken}, and returns its result. */
   public boolean trackToken(SessionToken replyToken, int clockIndex, long nowNanos) {
-    VersionTracker tracker = router.tracker;
+    VersionTracker tracker = shard.tracker;
     return tracker != null && tracker.recordToken(replyToken, clockIndex, token, nowNanos);
   }
 
@@ -61,7 +60,7 @@ public final class ShardToken {
       mergeText(importText, 0, importText.length);
       mergedImportText = importText;
     }
-    VersionTracker tracker = router.tracker;
+    VersionTracker tracker = shard.tracker;
     if (tracker != null) {
       SessionToken requestToken = token.copyToken();
       if (checksVersions) {
@@ -77,9 +76,9 @@ public final class ShardToken {
     return encodedText;
   }
 
-  synchronized void mergeInto(SessionToken target) {
+  public synchronized void mergeInto(SessionToken target) {
     target.mergeToken(token);
-    VersionTracker tracker = router.tracker;
+    VersionTracker tracker = shard.tracker;
     if (tracker != null) {
       tracker.mergeCurrentTokenInto(target);
     }

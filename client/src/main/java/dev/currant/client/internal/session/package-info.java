@@ -1,2 +1,2 @@
-/** Sessions: their tokens, the creation of their requests, and their reads of the near cache. */
+/** What a session has seen of each shard, and the order of its bulk rows and single writes. */
 package dev.currant.client.internal.session;

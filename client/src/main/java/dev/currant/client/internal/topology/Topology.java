@@ -1,5 +1,6 @@
 package dev.currant.client.internal.topology;
 
+import dev.currant.client.internal.platform.Platform;
 import dev.currant.client.internal.resp.RespReader;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
@@ -31,7 +32,7 @@ public final class Topology {
   private final short[] shardIndexBySlot = new short[Slots.SLOT_COUNT];
 
   /** Decodes a reply and resolves its host names, so it may block. */
-  Topology(RespReader reader) throws ProtocolException {
+  Topology(RespReader reader, Platform platform) throws ProtocolException {
     reader.expectArray(5);
     clusterId = reader.readText();
     version = reader.readInteger();
@@ -47,8 +48,8 @@ public final class Topology {
       checkField(
           elementCount == 2 || elementCount == 3, "a shard of " + elementCount + " elements");
       readSlotRanges(reader, shards.size());
-      shards.add(readVoters(reader));
-      readReplicas.add(elementCount == 2 ? List.of() : readLocalReadReplicas(reader));
+      shards.add(readVoters(reader, platform));
+      readReplicas.add(elementCount == 2 ? List.of() : readLocalReadReplicas(reader, platform));
     }
     for (short shardIndex : shardIndexBySlot) {
       checkField(shardIndex >= 0, "a slot without a shard");
@@ -111,34 +112,37 @@ public final class Topology {
     }
   }
 
-  private List<NodeAddress> readVoters(RespReader reader) throws ProtocolException {
+  private List<NodeAddress> readVoters(RespReader reader, Platform platform)
+      throws ProtocolException {
     reader.expectArray(regions.size());
     List<NodeAddress> voters = new ArrayList<>();
     for (String region : regions) {
-      NodeAddress voter = readNode(reader);
+      NodeAddress voter = readNode(reader, platform);
       checkField(voter.region().equals(region), "replicas out of region order");
       voters.add(voter);
     }
     return voters;
   }
 
-  private List<NodeAddress> readLocalReadReplicas(RespReader reader) throws ProtocolException {
+  private List<NodeAddress> readLocalReadReplicas(RespReader reader, Platform platform)
+      throws ProtocolException {
     List<NodeAddress> nodes = new ArrayList<>();
     for (int remaining = reader.readArrayLength(); remaining > 0; remaining--) {
-      nodes.add(readNode(reader));
+      nodes.add(readNode(reader, platform));
     }
     nodes.removeIf(node -> !node.region().equals(localRegion));
     return nodes;
   }
 
-  private static NodeAddress readNode(RespReader reader) throws ProtocolException {
+  private static NodeAddress readNode(RespReader reader, Platform platform)
+      throws ProtocolException {
     reader.expectArray(4);
     String nodeId = reader.readText();
     String region = reader.readText();
     String host = reader.readText();
     long port = reader.readInteger();
     checkField(port <= 65_535, "an invalid port");
-    return new NodeAddress(nodeId, region, new InetSocketAddress(host, (int) port));
+    return new NodeAddress(nodeId, region, platform.resolveAddress(host, (int) port));
   }
 
   private static void checkField(boolean condition, String defect) throws ProtocolException {

@@ -1,27 +1,25 @@
 package dev.currant.client.internal.topology;
 
 import dev.currant.client.CurrantException;
-import dev.currant.client.internal.ClientSettings;
-import dev.currant.client.internal.loop.MonotonicClock;
-import dev.currant.client.internal.resp.ReplyBuffer;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.config.ClientSettings;
+import dev.currant.client.internal.platform.Platform;
+import dev.currant.client.internal.platform.TcpSocket;
+import dev.currant.client.internal.timer.TaskLoop;
+import dev.currant.client.internal.timer.TimerWheel;
+import dev.currant.client.internal.transport.NodeChannel;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.ErrorDetails;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
-import java.nio.channels.Channels;
-import java.nio.channels.ReadableByteChannel;
-import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks nodes for the topology over short blocking connections, which an interrupt ends. */
+/** Asks nodes for the topology, one after another. Owned by the topology thread. */
 public final class TopologyFetcher {
   /** A smaller share would be too short for a TLS handshake, however many seeds answer. */
   private static final int MAX_TIMEOUT_SHARE_COUNT = 4;
@@ -29,118 +27,131 @@ public final class TopologyFetcher {
   private static final int ORDERED_SEED_COUNT = 2;
 
   private final ClientSettings settings;
-  private final MonotonicClock clock;
+  private final Platform platform;
+  private final TaskLoop loop;
 
-  public TopologyFetcher(ClientSettings settings, MonotonicClock clock) {
+  /** The connection of the one fetch that may be in progress. */
+  private @Nullable TopologyExchange exchange;
+
+  public TopologyFetcher(ClientSettings settings, Platform platform, TaskLoop loop) {
     this.settings = settings;
-    this.clock = clock;
+    this.platform = platform;
+    this.loop = loop;
+    loop.addStopAction(this::closeExchange);
   }
 
   /**
    * Tries each seed for its share of the remaining connect timeout, and at least a quarter of it.
    *
-   * @throws CurrantException if none returns a topology; the message gives each one's failure
+   * @param failureHandler is called if none returns a topology; the message gives each one's
+   *     failure
    */
-  public Topology fetchTopology(List<InetSocketAddress> seeds, @Nullable String region) {
-    List<InetSocketAddress> addresses = orderSeeds(seeds, region);
-    long deadlineNanos = clock.getNanos() + settings.connectTimeout().toNanos();
-    StringJoiner failures = new StringJoiner("; ", "no seed returned the topology: ", "");
-    ErrorCode code = ErrorCode.UNAVAILABLE;
-    for (int index = 0; index < addresses.size() && clock.getNanos() < deadlineNanos; index++) {
-      InetSocketAddress address = addresses.get(index);
-      String prefix = address.getHostString() + ":" + address.getPort() + ": ";
-      long nowNanos = clock.getNanos();
-      long timeoutNanos =
-          (deadlineNanos - nowNanos) / Math.min(MAX_TIMEOUT_SHARE_COUNT, addresses.size() - index);
-      try {
-        return fetchFromNode(address, region, nowNanos + timeoutNanos);
-      } catch (IOException exception) {
-        failures.add(prefix + exception);
-      } catch (CurrantException error) {
-        failures.add(prefix + error.getMessage());
-        code = error.getCode();
-      }
-    }
-    throw CurrantException.createForCode(code, failures.toString());
+  public void fetchTopology(
+      List<InetSocketAddress> seeds,
+      @Nullable String region,
+      Consumer<Topology> resultHandler,
+      Consumer<CurrantException> failureHandler) {
+    new Fetch(orderSeeds(seeds, region), region, resultHandler, failureHandler).tryNextAddress();
   }
 
   /**
    * The timeout covers only a dozen silent seeds, and those of a cut-off region or rack are usually
    * listed together, so later seeds are shuffled. Without a region, the order decides it.
    */
-  private static List<InetSocketAddress> orderSeeds(
+  private List<InetSocketAddress> orderSeeds(
       List<InetSocketAddress> seeds, @Nullable String region) {
     List<InetSocketAddress> ordered = new ArrayList<>(seeds);
     if (region != null && ordered.size() > ORDERED_SEED_COUNT) {
-      Collections.shuffle(ordered.subList(ORDERED_SEED_COUNT, ordered.size()));
+      Collections.shuffle(
+          ordered.subList(ORDERED_SEED_COUNT, ordered.size()), platform.getRandom());
     }
     return ordered;
   }
 
-  private Topology fetchFromNode(
-      InetSocketAddress address, @Nullable String region, long deadlineNanos) throws IOException {
-    InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-    if (resolved.isUnresolved()) {
-      // During a DNS outage, a node's earlier address is still usable.
-      resolved = address;
+  private void closeExchange() {
+    if (exchange != null) {
+      exchange.closeSocket();
+      exchange = null;
     }
-    settings.checkPasswordProtection(resolved);
-    try (SocketChannel channel = SocketChannel.open()) {
-      Socket socket = channel.socket();
-      socket.connect(resolved, getRemainingMillis(deadlineNanos));
-      if (settings.tlsConnector() != null) {
-        socket.setSoTimeout(getRemainingMillis(deadlineNanos));
-        socket = settings.tlsConnector().secureSocket(socket, address.getHostString());
+  }
+
+  /** Its timer ends the attempt at the current address. */
+  private final class Fetch extends TimerWheel.Timer implements TcpSocket.Handler {
+    private final ArrayDeque<InetSocketAddress> addresses;
+    private final @Nullable String region;
+    private final Consumer<Topology> resultHandler;
+    private final Consumer<CurrantException> failureHandler;
+    private final long deadlineNanos =
+        platform.getClock().getNanos() + settings.connectTimeout().toNanos();
+    private final StringJoiner failures =
+        new StringJoiner("; ", "no seed returned the topology: ", "");
+    private ErrorCode code = ErrorCode.UNAVAILABLE;
+
+    Fetch(
+        List<InetSocketAddress> addresses,
+        @Nullable String region,
+        Consumer<Topology> resultHandler,
+        Consumer<CurrantException> failureHandler) {
+      this.addresses = new ArrayDeque<>(addresses);
+      this.region = region;
+      this.resultHandler = resultHandler;
+      this.failureHandler = failureHandler;
+    }
+
+    void tryNextAddress() {
+      long nowNanos = platform.getClock().getNanos();
+      InetSocketAddress address = addresses.peek();
+      if (address == null || nowNanos >= deadlineNanos) {
+        failureHandler.accept(CurrantException.createForCode(code, failures.toString()));
+        return;
       }
-      ReplyBuffer replies = new ReplyBuffer();
-      if (settings.password() != null) {
-        socket.getOutputStream().write(RespWriter.encodeCommand("AUTH", settings.password()));
-        // After a wrong password, TOPOLOGY fails with NOAUTH.
-        CurrantException error = awaitReply(socket, replies, deadlineNanos).pollError();
-        if (error != null
-            && String.valueOf(error.getMessage()).endsWith(ErrorDetails.TLS_REQUIRED)) {
-          throw error;
-        }
+      int shareCount = Math.min(MAX_TIMEOUT_SHARE_COUNT, addresses.size());
+      loop.timers.scheduleTimer(this, nowNanos + (deadlineNanos - nowNanos) / shareCount);
+      InetSocketAddress resolved =
+          platform.resolveAddress(address.getHostString(), address.getPort());
+      try {
+        // During a DNS outage, a node's earlier address is still usable.
+        NodeChannel channel =
+            new NodeChannel(
+                settings, loop.thread, resolved.isUnresolved() ? address : resolved, this);
+        exchange = new TopologyExchange(platform, channel, settings.password(), region);
+      } catch (IOException exception) {
+        failAttempt(exception.toString());
       }
-      String localRegion =
-          region != null
-              ? region
-              : requestTopology(socket, replies, deadlineNanos, "TOPOLOGY").localRegion;
-      return requestTopology(
-          socket, replies, deadlineNanos, "TOPOLOGY", localRegion, "READREPLICAS");
     }
-  }
 
-  private Topology requestTopology(
-      Socket socket, ReplyBuffer replies, long deadlineNanos, String... command)
-      throws IOException {
-    socket.getOutputStream().write(RespWriter.encodeCommand(command));
-    RespReader reader = awaitReply(socket, replies, deadlineNanos);
-    CurrantException error = reader.pollError();
-    if (error != null) {
-      throw error;
+    @Override
+    public void handleReadiness(boolean readable, boolean writable) {
+      Topology topology = null;
+      try {
+        topology = Objects.requireNonNull(exchange).advanceExchange();
+      } catch (IOException exception) {
+        failAttempt(exception.toString());
+      } catch (CurrantException error) {
+        code = error.getCode();
+        failAttempt(String.valueOf(error.getMessage()));
+      }
+      if (topology != null) {
+        endAttempt();
+        resultHandler.accept(topology);
+      }
     }
-    return new Topology(reader);
-  }
 
-  private RespReader awaitReply(Socket socket, ReplyBuffer replies, long deadlineNanos)
-      throws IOException {
-    // Only the socket's stream honors SO_TIMEOUT; the channel's own read does not.
-    ReadableByteChannel input = Channels.newChannel(socket.getInputStream());
-    RespReader reader = replies.pollReply();
-    while (reader == null) {
-      socket.setSoTimeout(getRemainingMillis(deadlineNanos));
-      replies.readFrom(input);
-      reader = replies.pollReply();
+    @Override
+    public void handleTimer(long nowNanos) {
+      failAttempt("timed out after its share of connectTimeout");
     }
-    return reader;
-  }
 
-  private int getRemainingMillis(long deadlineNanos) throws SocketTimeoutException {
-    long remainingMillis = MonotonicClock.convertToMillis(deadlineNanos - clock.getNanos());
-    if (remainingMillis <= 0) {
-      throw new SocketTimeoutException("connectTimeout elapsed");
+    private void failAttempt(String failure) {
+      endAttempt();
+      InetSocketAddress address = addresses.remove();
+      failures.add(address.getHostString() + ":" + address.getPort() + ": " + failure);
+      tryNextAddress();
     }
-    return (int) remainingMillis;
+
+    private void endAttempt() {
+      loop.timers.cancelTimer(this);
+      closeExchange();
+    }
   }
 }

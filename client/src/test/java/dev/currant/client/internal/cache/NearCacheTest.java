@@ -16,7 +16,7 @@ class NearCacheTest {
   private static final byte[] KEY = {1};
 
   private final SessionToken emptyToken = new SessionToken("test", 3);
-  private final NearCache cache = new NearCache(1 << 20);
+  private final NearCache cache = new NearCache(1 << 20, /* randomSeed= */ 1);
   private final LeaseChannel channel = new LeaseChannel(cache);
   private final VersionTracker tracker = new VersionTracker(emptyToken, cache, 0);
   private final List<byte[]> refreshedKeys = new ArrayList<>();

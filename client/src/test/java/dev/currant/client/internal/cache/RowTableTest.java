@@ -15,7 +15,7 @@ class RowTableTest {
       new VersionTracker(new SessionToken("test", 3), null, 0);
   private static final int MAX_BYTES = 1 << 18;
 
-  private final RowTable table = new RowTable(MAX_BYTES);
+  private final RowTable table = new RowTable(MAX_BYTES, /* randomSeed= */ 1);
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test

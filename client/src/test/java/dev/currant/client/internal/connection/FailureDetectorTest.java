@@ -1,15 +1,15 @@
 package dev.currant.client.internal.connection;
 
-import static dev.currant.client.internal.loop.MonotonicClock.NEVER;
+import static dev.currant.client.internal.platform.ClientClock.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.client.internal.loop.MonotonicClock;
+import dev.currant.client.internal.platform.ClientClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class FailureDetectorTest {
-  private static final long MILLI = MonotonicClock.NANOS_PER_MILLI;
+  private static final long MILLI = ClientClock.NANOS_PER_MILLI;
 
   private static FailureDetector createServingDetector() {
     FailureDetector detector = new FailureDetector();

@@ -2,7 +2,7 @@ package dev.currant.client.internal.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.client.internal.loop.MonotonicClock;
+import dev.currant.client.internal.platform.ClientClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +19,7 @@ class SendCoalescerTest {
     assertThat(coalescer.holdRequests(SEND_NANOS + expectedHoldNanos - 1)).isTrue();
     assertThat(coalescer.getHoldEndNanos()).isEqualTo(SEND_NANOS + expectedHoldNanos);
     assertThat(coalescer.holdRequests(SEND_NANOS + expectedHoldNanos)).isFalse();
-    assertThat(coalescer.getHoldEndNanos()).isEqualTo(MonotonicClock.NEVER);
+    assertThat(coalescer.getHoldEndNanos()).isEqualTo(ClientClock.NEVER);
   }
 
   @Test

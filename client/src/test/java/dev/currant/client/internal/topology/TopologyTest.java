@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.FakeCluster;
 import dev.currant.client.internal.resp.RespReader;
+import dev.currant.client.internal.system.SystemPlatform;
 import dev.currant.client.internal.topology.Topology.NodeAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +38,7 @@ final class TopologyTest {
     byte[] reply = cluster.encodeTopology("r0").getBytes(US_ASCII);
     RespReader reader = new RespReader();
     reader.startReply(reply, 0, reply.length);
-    Topology topology = new Topology(reader);
+    Topology topology = new Topology(reader, new SystemPlatform());
     topology.shards.get(0).set(0, new NodeAddress("a0", "r0", address));
     return topology;
   }

@@ -1,4 +1,4 @@
-package dev.currant.client.internal.session;
+package dev.currant.client.internal.call;
 
 import dev.currant.client.BatchResult;
 import dev.currant.client.ChangePage;
@@ -8,20 +8,20 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
 import dev.currant.client.Session;
 import dev.currant.client.WriteResult;
-import dev.currant.client.internal.ClientContext;
-import dev.currant.client.internal.bulk.BulkBatcher;
-import dev.currant.client.internal.loop.Blocking;
-import dev.currant.client.internal.request.BulkRequest;
 import dev.currant.client.internal.request.ChangesRequest;
 import dev.currant.client.internal.request.MultiGetRequest;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.ScanRequest;
 import dev.currant.client.internal.request.SingleKeyRequest;
 import dev.currant.client.internal.request.WriteRequest;
+import dev.currant.client.internal.routing.CacheReader;
+import dev.currant.client.internal.routing.ClientContext;
 import dev.currant.client.internal.routing.RouterTable;
 import dev.currant.client.internal.routing.ShardRouter;
-import dev.currant.client.internal.routing.SlotRoutes;
-import dev.currant.client.internal.topology.Topology;
+import dev.currant.client.internal.session.KeySequencer;
+import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.client.internal.system.Blocking;
+import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.KeyHash;
@@ -31,27 +31,25 @@ import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Validates calls and submits their requests to the shards' I/O threads. Thread-safe. */
 public final class ClientSession implements Session {
   public final KeySequencer sequencer = new KeySequencer();
+  public final SessionTokens tokens;
 
-  private final Topology topology;
+  private final ClientContext context;
   private final RouterTable routerTable;
-  private final SessionTokens tokens;
 
-  public ClientSession(Topology topology, RouterTable routerTable) {
-    this.topology = topology;
+  public ClientSession(ClientContext context, RouterTable routerTable) {
+    this.context = context;
     this.routerTable = routerTable;
-    this.tokens = new SessionTokens(topology, routerTable.getRoutes().generation);
+    this.tokens = new SessionTokens(context.topology, routerTable.getRoutes().generation);
   }
 
   @Override
@@ -60,7 +58,7 @@ public final class ClientSession implements Session {
       return CompletableFuture.failedFuture(createKeySizeError(key));
     }
     SlotRoutes routes = getRoutes();
-    ShardRouter router = routes.findRouter(key);
+    ShardRouter router = getRouter(routes.findShardIndex(key));
     CacheReader cache = router.getCacheReader(options);
     ReadResult hit = cache == null ? null : cache.findResult(key, tokens);
     return hit != null
@@ -81,18 +79,18 @@ public final class ClientSession implements Session {
     long[] pairs = new long[keys.length];
     int pairCount = 0;
     SlotRoutes routes = getRoutes();
-    ClientContext context = routes.routers.get(0).context;
+
     MultiGetRequest.Batch batch =
         new MultiGetRequest.Batch(keys.length, context.settings.callbackExecutor());
     long nowNanos = context.clock.getNanos();
-    long wallMillis = System.currentTimeMillis();
+    long wallMillis = context.clock.getWallMillis();
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
       byte[] key = keys[keyIndex];
       if (key.length > Limits.MAX_KEY_BYTES) {
         batch.setOutcome(keyIndex, createKeySizeError(key));
         continue;
       }
-      ShardRouter router = routes.findRouter(key);
+      ShardRouter router = getRouter(routes.findShardIndex(key));
       CacheReader cache = router.getCacheReader(options);
       ReadResult hit = cache == null ? null : cache.findResult(key, tokens, nowNanos, wallMillis);
       if (hit != null) {
@@ -103,7 +101,7 @@ public final class ClientSession implements Session {
         cache.countMiss();
       }
       batch.copyKey(keyIndex, key);
-      pairs[pairCount++] = (long) router.shardIndex << 32 | keyIndex;
+      pairs[pairCount++] = (long) router.getShard().shardIndex << 32 | keyIndex;
     }
     batch.countFinishedItems(keys.length - pairCount);
     Arrays.sort(pairs, 0, pairCount);
@@ -116,10 +114,10 @@ public final class ClientSession implements Session {
       }
       int[] keyIndexes = new int[end - start];
       Arrays.setAll(keyIndexes, index -> (int) pairs[start + index]);
-      ShardRouter router = routes.routers.get(shardIndex);
+      ShardRouter router = getRouter(shardIndex);
       MultiGetRequest request = new MultiGetRequest(router, tokens, options, batch, keyIndexes);
       request.routes = routes;
-      router.loop.submitRequest(request);
+      router.submitRequest(request);
     }
     return batch.future;
   }
@@ -151,7 +149,7 @@ public final class ClientSession implements Session {
               ErrorCode.ERR, "invalid cursor " + cursor + " or rowLimit " + rowLimit));
     }
     SlotRoutes routes = getRoutes();
-    ShardRouter router = routes.getRouter((int) (cursor >>> Integer.SIZE));
+    ShardRouter router = findRouter(routes, (int) (cursor >>> Integer.SIZE));
     return submitRequest(routes, new ScanRequest(router, tokens, options, cursor, rowLimit));
   }
 
@@ -161,13 +159,14 @@ public final class ClientSession implements Session {
     ChangeCursor.Range range;
     try {
       range =
-          ChangeCursor.parseCursor(cursor, topology.clusterId, topology::getShardIndex)
+          ChangeCursor.parseCursor(
+                  cursor, context.topology.clusterId, context.topology::getShardIndex)
               .getCurrentRange();
     } catch (IllegalArgumentException exception) {
       return CompletableFuture.failedFuture(
           CurrantException.createForCode(ErrorCode.ERR, String.valueOf(exception.getMessage())));
     }
-    ShardRouter router = routes.getRouter(range.firstSlot());
+    ShardRouter router = findRouter(routes, range.firstSlot());
     return submitRequest(routes, new ChangesRequest(router, tokens, options, cursor, rowLimit));
   }
 
@@ -177,14 +176,14 @@ public final class ClientSession implements Session {
     Map<Integer, CompletableFuture<ScanPage>> pagesByFirstSlot = new TreeMap<>();
     Map<ShardRouter, CompletableFuture<ScanPage>> lastPagesByRouter = new HashMap<>();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-      if (slot == 0 || !routes.getRouter(slot).equals(routes.getRouter(slot - 1))) {
+      if (slot == 0 || !findRouter(routes, slot).equals(findRouter(routes, slot - 1))) {
         // A node reserves a whole page of memory for each scan, and a shard can have many ranges.
-        CompletableFuture<ScanPage> previousPage = lastPagesByRouter.get(routes.getRouter(slot));
+        CompletableFuture<ScanPage> previousPage = lastPagesByRouter.get(findRouter(routes, slot));
         if (previousPage != null) {
           Blocking.awaitResult(() -> previousPage);
         }
         CompletableFuture<ScanPage> page = scanAsync((long) slot << Integer.SIZE, 1, options);
-        lastPagesByRouter.put(routes.getRouter(slot), page);
+        lastPagesByRouter.put(findRouter(routes, slot), page);
         pagesByFirstSlot.put(slot, page);
       }
     }
@@ -192,19 +191,19 @@ public final class ClientSession implements Session {
     pagesByFirstSlot.forEach(
         (slot, page) -> {
           Blocking.awaitResult(() -> page);
-          SessionToken token = topology.createEmptyToken();
-          tokens.getShardToken(routes.getRouter(slot)).mergeInto(token);
+          SessionToken token = context.topology.createEmptyToken();
+          tokens.getShardToken(findRouter(routes, slot).getShard()).mergeInto(token);
           bounds.put(slot, token.getHighestClock() | Versions.REPLICA_INDEX_MASK);
         });
     return bounds;
   }
 
-  /** Returns one batcher per shard. */
-  public List<BulkBatcher> createBatchers(
-      SlotRoutes routes, Consumer<BulkRequest> completionListener) {
-    return routes.routers.stream()
-        .map(router -> new BulkBatcher(routes, router, tokens, completionListener))
-        .toList();
+  public ShardRouter getRouter(int shardIndex) {
+    return routerTable.getRouter(shardIndex);
+  }
+
+  private ShardRouter findRouter(SlotRoutes routes, int slot) {
+    return getRouter(routes.getShardIndex(slot));
   }
 
   /** Returns the error for a key or value past its limit, or null. */
@@ -237,7 +236,9 @@ public final class ClientSession implements Session {
       }
       KeySequencer.Group group = sequencer.addWrite(keyHash, /* isRow= */ false);
       return submitRequest(
-          routes, new WriteRequest(routes, slot, group, tokens, options, key, valueCopy));
+          routes,
+          new WriteRequest(
+              findRouter(routes, slot), routes, slot, group, tokens, options, key, valueCopy));
     }
   }
 
@@ -251,7 +252,7 @@ public final class ClientSession implements Session {
   private static <T> CompletableFuture<T> submitRequest(
       SlotRoutes routes, SingleKeyRequest<T> request) {
     request.routes = routes;
-    request.router.loop.submitRequest(request);
+    request.owner.submitRequest(request);
     return request.getFuture();
   }
 

@@ -1,11 +1,11 @@
-package dev.currant.client.internal;
+package dev.currant.client.internal.routing;
 
 import dev.currant.client.internal.cache.NearCache;
+import dev.currant.client.internal.config.ClientSettings;
 import dev.currant.client.internal.connection.ConnectPacer;
-import dev.currant.client.internal.loop.MonotonicClock;
-import dev.currant.client.internal.routing.ReadDuplicator;
+import dev.currant.client.internal.platform.ClientClock;
+import dev.currant.client.internal.platform.Platform;
 import dev.currant.client.internal.topology.Topology;
-import dev.currant.client.internal.topology.TopologyFetcher;
 import dev.currant.client.internal.topology.TopologyRefresher;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What all threads of one client share. Every field is immutable or thread-safe. */
 public final class ClientContext {
+  /** The shards of one client that may have extra connections at the same time. */
+  private static final int MAX_DUPLICATING_SHARD_COUNT = 4;
+
   public final ClientSettings settings;
-  public final MonotonicClock clock = new MonotonicClock();
+  public final Platform platform;
+  public final ClientClock clock;
 
   /** The topology at connection time. Only {@link #refresher} has the current one. */
   public final Topology topology;
@@ -31,15 +35,18 @@ public final class ClientContext {
   public final LongAdder suspicionCount = new LongAdder();
   public final LongAdder openConnectionCount = new LongAdder();
 
-  /** Blocks until a seed returns the topology. */
-  ClientContext(ClientSettings settings) {
+  public ClientContext(ClientSettings settings, Platform platform, TopologyRefresher refresher) {
     this.settings = settings;
-    nearCache = settings.nearCacheBytes() == 0 ? null : new NearCache(settings.nearCacheBytes());
-    TopologyFetcher fetcher = new TopologyFetcher(settings, clock);
-    topology = fetcher.fetchTopology(settings.seeds(), settings.region());
-    refresher = new TopologyRefresher(fetcher, settings.seeds(), topology);
+    this.platform = platform;
+    this.refresher = refresher;
+    clock = platform.getClock();
+    topology = refresher.getTopology();
+    nearCache =
+        settings.nearCacheBytes() == 0
+            ? null
+            : new NearCache(settings.nearCacheBytes(), platform.getRandom().nextLong());
     connectPacer = new ConnectPacer(topology.regions.size());
     duplicatorPermits =
-        new Semaphore(settings.duplicatesFailoverReads() ? ReadDuplicator.MAX_SHARD_COUNT : 0);
+        new Semaphore(settings.duplicatesFailoverReads() ? MAX_DUPLICATING_SHARD_COUNT : 0);
   }
 }

@@ -1,33 +1,44 @@
-package dev.currant.client.internal.session;
+package dev.currant.client.internal.routing;
 
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.CachedRow;
 import dev.currant.client.internal.cache.NearCache;
 import dev.currant.client.internal.cache.VersionTracker;
+import dev.currant.client.internal.loop.EventLoop;
 import dev.currant.client.internal.request.ReadRequest;
-import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.request.Request;
+import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.client.internal.session.ShardState;
+import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ReadPath;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one shard's reads from the near cache. Thread-safe. */
 public final class CacheReader {
-  private final ShardRouter router;
+  private final ShardState shard;
+  private final EventLoop loop;
   private final NearCache cache;
   private final VersionTracker tracker;
   private final Consumer<byte[]> refresher;
 
-  public CacheReader(ShardRouter router, NearCache cache, VersionTracker tracker) {
-    this.router = router;
+  CacheReader(
+      Request.Owner owner,
+      EventLoop loop,
+      Topology topology,
+      NearCache cache,
+      VersionTracker tracker) {
+    this.shard = owner.getShard();
+    this.loop = loop;
     this.cache = cache;
     this.tracker = tracker;
-    SessionTokens noSession = new SessionTokens(router.context.topology, 0);
+    SessionTokens noSession = new SessionTokens(topology, 0);
     this.refresher =
         key ->
-            router.loop.submitRequest(
+            owner.submitRequest(
                 new ReadRequest(
-                    router, noSession, RequestOptions.DEFAULT, key, /* isCacheMiss= */ false));
+                    owner, noSession, RequestOptions.DEFAULT, key, /* isCacheMiss= */ false));
   }
 
   /**
@@ -39,24 +50,24 @@ public final class CacheReader {
   }
 
   /** Returns null for a miss, which the caller must count. */
-  @Nullable ReadResult findResult(byte[] key, SessionTokens session) {
-    return findResult(key, session, router.context.clock.getNanos(), System.currentTimeMillis());
+  public @Nullable ReadResult findResult(byte[] key, SessionTokens session) {
+    return findResult(key, session, shard.clock.getNanos(), shard.clock.getWallMillis());
   }
 
   /** Both times must be read after the call began. */
-  @Nullable ReadResult findResult(
+  public @Nullable ReadResult findResult(
       byte[] key, SessionTokens session, long nowNanos, long wallMillis) {
-    if (router.loop.isStopping()) {
+    if (loop.isStopping()) {
       return null;
     }
     CachedRow row =
-        cache.findRow(key, tracker, session.getFloorClock(router), nowNanos, wallMillis, refresher);
+        cache.findRow(key, tracker, session.getFloorClock(shard), nowNanos, wallMillis, refresher);
     return row == null
         ? null
         : new ReadResult(row.copyValue(), row.getVersion(), 1, ReadPath.LEASE);
   }
 
-  void countMiss() {
+  public void countMiss() {
     cache.countMiss();
   }
 }

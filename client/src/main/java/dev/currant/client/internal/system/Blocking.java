@@ -1,6 +1,5 @@
-package dev.currant.client.internal.loop;
+package dev.currant.client.internal.system;
 
-import dev.currant.client.CurrantException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -11,8 +10,7 @@ public final class Blocking {
 
   /** Refuses to block an I/O thread, which would wait for a reply that only it can read. */
   public static void checkBlockingAllowed() {
-    Thread thread = Thread.currentThread();
-    if (thread instanceof EventLoop || thread instanceof ExpiryThread) {
+    if (isClientThread()) {
       throw new IllegalStateException(
           "blocking call on a client I/O thread; use an asynchronous call or setCallbackExecutor");
     }
@@ -24,10 +22,15 @@ public final class Blocking {
     try {
       return call.get().join();
     } catch (CompletionException exception) {
-      if (exception.getCause() instanceof CurrantException error) {
+      if (exception.getCause() instanceof RuntimeException error) {
         throw error;
       }
       throw exception;
     }
+  }
+
+  public static boolean isClientThread() {
+    Thread thread = Thread.currentThread();
+    return thread instanceof SelectorThread || thread instanceof ExpiryThread;
   }
 }

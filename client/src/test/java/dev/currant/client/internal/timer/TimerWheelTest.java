@@ -1,4 +1,4 @@
-package dev.currant.client.internal.loop;
+package dev.currant.client.internal.timer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.currant.client.internal.bulk;
+package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.session.KeySequencer;
@@ -6,7 +6,7 @@ import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
 import org.jspecify.annotations.Nullable;
 
-/** One row of a {@link WindowedBulkWriter}. An I/O thread uses only its key, value and group. */
+/** One row of a bulk writer. An I/O thread uses only its key, value and group. */
 public final class BulkRow {
   private static final byte[] RELEASED = new byte[0];
 
@@ -18,21 +18,21 @@ public final class BulkRow {
   }
 
   public final Kind kind;
-  final long index;
-  final long keyHash;
+  public final long index;
+  public final long keyHash;
   public byte[] key;
   public byte[] value;
 
   /** Equal for the rows of one request. Set before the first attempt. */
   public long maxReplacedVersion = Versions.MAX_VERSION;
 
-  long generation;
-  long retryDeadlineNanos;
-  @Nullable CurrantException lastError;
-  boolean finished;
+  public long generation;
+  public long retryDeadlineNanos;
+  public @Nullable CurrantException lastError;
+  public boolean finished;
 
   /** Set before the first attempt. */
-  KeySequencer.@Nullable Group group;
+  public KeySequencer.@Nullable Group group;
 
   public BulkRow(Kind kind, long index, long keyHash, byte[] key, byte[] value) {
     this.kind = kind;
@@ -43,7 +43,7 @@ public final class BulkRow {
   }
 
   /** Only BUSY and UNAVAILABLE guarantee that the attempt never appears. */
-  static boolean isRefusal(CurrantException error) {
+  public static boolean isRefusal(CurrantException error) {
     return error.getCode() == ErrorCode.BUSY || error.getCode() == ErrorCode.UNAVAILABLE;
   }
 
@@ -54,11 +54,11 @@ public final class BulkRow {
     }
   }
 
-  int getSizeBytes() {
+  public int getSizeBytes() {
     return key.length + value.length;
   }
 
-  void markFinished() {
+  public void markFinished() {
     finished = true;
     if (group != null && lastError != null) {
       group.discardRow();

@@ -1,4 +1,4 @@
-package dev.currant.client.internal.loop;
+package dev.currant.client.internal.system;
 
 /** Completes the sent writes that outlive an {@link EventLoop}. Like that, it must not block. */
 final class ExpiryThread extends Thread {

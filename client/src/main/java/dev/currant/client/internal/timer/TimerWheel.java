@@ -1,5 +1,6 @@
-package dev.currant.client.internal.loop;
+package dev.currant.client.internal.timer;
 
+import dev.currant.client.internal.platform.ClientClock;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ public final class TimerWheel {
     private @Nullable Timer previousTimer;
     private @Nullable Timer nextTimer;
     private int bucketIndex = UNSCHEDULED;
-    private long dueNanos = MonotonicClock.NEVER;
+    private long dueNanos = ClientClock.NEVER;
 
     public abstract void handleTimer(long nowNanos);
   }
@@ -33,7 +34,7 @@ public final class TimerWheel {
   /** The earliest tick that has not been expired. */
   private long nextTick;
 
-  TimerWheel(long nowNanos) {
+  public TimerWheel(long nowNanos) {
     nextTick = nowNanos >> TICK_SHIFT;
   }
 
@@ -66,11 +67,11 @@ public final class TimerWheel {
     timer.previousTimer = null;
     timer.nextTimer = null;
     timer.bucketIndex = UNSCHEDULED;
-    timer.dueNanos = MonotonicClock.NEVER;
+    timer.dueNanos = ClientClock.NEVER;
   }
 
   /** Returns when {@link #expireTimers} next has work, at most one revolution ahead. */
-  long getNextExpiryNanos() {
+  public long getNextExpiryNanos() {
     int startIndex = getBucketIndex(nextTick);
     int index = occupiedBuckets.nextSetBit(startIndex);
     if (index < 0) {
@@ -81,7 +82,7 @@ public final class TimerWheel {
   }
 
   /** Fires the timers of every tick that ended by {@code nowNanos}. */
-  void expireTimers(long nowNanos) {
+  public void expireTimers(long nowNanos) {
     long currentTick = nowNanos >> TICK_SHIFT;
     nextTick = Math.max(nextTick, currentTick - BUCKET_COUNT);
     while (nextTick < currentTick) {

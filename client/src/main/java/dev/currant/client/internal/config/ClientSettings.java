@@ -1,16 +1,13 @@
-package dev.currant.client.internal;
+package dev.currant.client.internal.config;
 
-import dev.currant.client.ClientConfig;
-import dev.currant.client.PlaintextPasswords;
 import dev.currant.client.internal.tls.TlsConnector;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The values of a {@link ClientConfig}, whose builder documents them. */
+/** The values of a {@code ClientConfig}, whose builder documents them. */
 public record ClientSettings(
     List<InetSocketAddress> seeds,
     @Nullable String region,
@@ -24,11 +21,4 @@ public record ClientSettings(
     boolean duplicatesFailoverReads,
     Duration connectTimeout,
     Duration coalescingInterval,
-    @Nullable Executor callbackExecutor) {
-  /** Throws if a connection to {@code address} would expose the password. */
-  public void checkPasswordProtection(InetSocketAddress address) throws IOException {
-    if (password != null && tlsConnector == null && !allowsPlaintextPassword) {
-      PlaintextPasswords.requireLoopback(address);
-    }
-  }
-}
+    @Nullable Executor callbackExecutor) {}

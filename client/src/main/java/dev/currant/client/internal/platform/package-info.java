@@ -1,0 +1,2 @@
+/** The interfaces through which the client gets its time, threads, sockets and randomness. */
+package dev.currant.client.internal.platform;

@@ -1,0 +1,2 @@
+/** The byte stream to one node. */
+package dev.currant.client.internal.transport;
