@@ -3,6 +3,7 @@ package dev.currant.client;
 import dev.currant.client.internal.config.ClientFactory;
 import dev.currant.client.internal.system.Blocking;
 import dev.currant.protocol.ChangeCursor;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +91,15 @@ public interface CurrantClient extends Commands, AutoCloseable {
 
   default ChangePage readChanges(String cursor, int rowLimit, RequestOptions options) {
     return Blocking.awaitResult(() -> readChangesAsync(cursor, rowLimit, options));
+  }
+
+  /**
+   * Returns the generation of each shard that owns slots. It changes when the shard may have lost
+   * writes.
+   */
+  default List<String> fetchShardGenerations(RequestOptions options) {
+    throw new UnsupportedOperationException(
+        getClass() + " does not implement fetchShardGenerations");
   }
 
   String getClusterId();

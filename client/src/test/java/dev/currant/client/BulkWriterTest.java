@@ -133,7 +133,7 @@ class BulkWriterTest {
       Thread closer = new Thread(writer::close);
       closer.start();
       FakeCluster.waitUntil(() -> closer.getState() == Thread.State.TIMED_WAITING);
-      var unused = client.getAsync("marker", FakeCluster.LONG_DEADLINE);
+      assertThat(client.getAsync("marker", FakeCluster.LONG_DEADLINE)).isNotDone();
       FakeNode.Command firstBatch = node.takeCommand();
       assertThat(node.takeCommand().getKey()).isEqualTo("marker");
       replyAllCommitted(firstBatch);

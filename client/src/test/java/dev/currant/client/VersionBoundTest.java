@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class VersionBoundTest {
@@ -38,6 +39,20 @@ class VersionBoundTest {
       assertThat(cluster.connectClient().fetchVersionBounds(FakeCluster.LONG_DEADLINE).values())
           .hasSize(32)
           .allMatch(bound -> bound >= 800);
+    }
+  }
+
+  @Test
+  void generationsComeFromEveryShard() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 3)) {
+      AtomicInteger replyCount = new AtomicInteger();
+      cluster.getNode(0).handler =
+          command ->
+              command.replyRaw(
+                  FakeNode.encodeBulk(command.arguments.get(0) + replyCount.getAndIncrement()));
+
+      assertThat(cluster.connectClient().fetchShardGenerations(FakeCluster.LONG_DEADLINE))
+          .containsExactlyInAnyOrder("GENERATION0", "GENERATION1", "GENERATION2");
     }
   }
 }

@@ -25,6 +25,7 @@ import dev.currant.client.internal.topology.TopologyRefresher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -170,6 +171,11 @@ public final class MultiplexingClient implements CurrantClient {
         return bounds;
       }
     }
+  }
+
+  @Override
+  public List<String> fetchShardGenerations(RequestOptions options) {
+    return new ClientSession(context, routerTable).fetchShardGenerations(options);
   }
 
   @Override

@@ -12,6 +12,11 @@ public final class NearCache {
   private final LongAdder missCount = new LongAdder();
   private final LongAdder lapsedLeaseCount = new LongAdder();
 
+  /** Creates a cache with a fixed seed, for keys that no adversary chooses. */
+  public NearCache(long maxBytes) {
+    this(maxBytes, /* randomSeed= */ 0);
+  }
+
   public NearCache(long maxBytes, long randomSeed) {
     this.rows = new RowTable(maxBytes, randomSeed);
   }

@@ -9,6 +9,7 @@ import dev.currant.client.ScanPage;
 import dev.currant.client.Session;
 import dev.currant.client.WriteResult;
 import dev.currant.client.internal.request.ChangesRequest;
+import dev.currant.client.internal.request.GenerationRequest;
 import dev.currant.client.internal.request.MultiGetRequest;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.ScanRequest;
@@ -31,11 +32,13 @@ import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates calls and submits their requests to the shards' I/O threads. Thread-safe. */
@@ -196,6 +199,21 @@ public final class ClientSession implements Session {
           bounds.put(slot, token.getHighestClock() | Versions.REPLICA_INDEX_MASK);
         });
     return bounds;
+  }
+
+  public List<String> fetchShardGenerations(RequestOptions options) {
+    SlotRoutes routes = getRoutes();
+    List<CompletableFuture<String>> replies =
+        IntStream.range(0, Slots.SLOT_COUNT)
+            .map(routes::getShardIndex)
+            .distinct()
+            .sorted()
+            .mapToObj(
+                shardIndex ->
+                    submitRequest(
+                        routes, new GenerationRequest(getRouter(shardIndex), tokens, options)))
+            .toList();
+    return replies.stream().map(reply -> Blocking.awaitResult(() -> reply)).toList();
   }
 
   public ShardRouter getRouter(int shardIndex) {

@@ -70,11 +70,12 @@ public final class RouterTable implements TopologyRefresher.Listener {
   /** Runs {@code action} once, when every node has answered or refused, or after a timeout. */
   @SuppressWarnings("FutureReturnValueIgnored") // Neither the futures nor the action can fail.
   public void runAfterFirstAttempts(Runnable action) {
-    CompletableFuture<@Nullable Void> attempts =
-        CompletableFuture.allOf(
+    CompletableFuture<@Nullable Void> attempts = new CompletableFuture<>();
+    CompletableFuture.allOf(
             routers.stream()
                 .map(router -> router.firstAttempts)
-                .toArray(CompletableFuture<?>[]::new));
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> attempts.complete(null));
     long timeoutNanos =
         routers.size() * ConnectPacer.FIRST_ATTEMPT_INTERVAL_NANOS + FIRST_ATTEMPT_TIMEOUT_NANOS;
     topologyLoop.scheduleAction(

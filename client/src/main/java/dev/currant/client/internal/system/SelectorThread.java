@@ -10,7 +10,6 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.Objects;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -57,8 +56,9 @@ final class SelectorThread extends Thread implements IoThread {
   }
 
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The action completes a future, and cannot fail.
   public void scheduleAfterStop(Runnable action, long delayNanos) {
-    Future<?> unused = expiryExecutor.schedule(action, delayNanos, TimeUnit.NANOSECONDS);
+    expiryExecutor.schedule(action, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override

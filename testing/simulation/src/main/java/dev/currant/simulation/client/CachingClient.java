@@ -54,7 +54,7 @@ final class CachingClient {
     this.regionIndex = regionIndex;
     this.preferredNodeIndex = shard.drawNodeInRegion(regionIndex);
     this.clock = new MachineClock(context, 0);
-    this.cache = new NearCache(CACHE_BYTES, /* randomSeed= */ 0);
+    this.cache = new NearCache(CACHE_BYTES);
     this.tracker = new VersionTracker(emptyToken, cache, clock.getMonotonicNanos());
     this.refreshSession = new Session(Operation.NO_SESSION, emptyToken);
     this.clockOffsetNanos = clock.getWallNanos() - clock.getMonotonicNanos();

@@ -1,0 +1,39 @@
+package dev.currant.client.internal.request;
+
+import dev.currant.client.CurrantException;
+import dev.currant.client.RequestOptions;
+import dev.currant.client.internal.resp.RespReader;
+import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.session.SessionTokens;
+import java.net.ProtocolException;
+import org.jspecify.annotations.Nullable;
+
+/** A GENERATION command. */
+public final class GenerationRequest extends SingleKeyRequest<String> {
+  private static final byte[] GENERATION = RespWriter.encodeArguments("GENERATION");
+
+  public GenerationRequest(Owner owner, SessionTokens session, RequestOptions options) {
+    super(owner, session, options, new byte[0], 0);
+  }
+
+  @Override
+  public boolean isRead() {
+    return true;
+  }
+
+  @Override
+  int getArgumentCount() {
+    return 1;
+  }
+
+  @Override
+  void encodeCommand(RespWriter writer) {
+    writer.writeEncoded(GENERATION);
+  }
+
+  @Override
+  public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
+    result = reader.readText();
+    return null;
+  }
+}
