@@ -125,6 +125,12 @@ public final class QuorumReads {
       recordAnswer(read, peer.index);
       return;
     }
+    // A peer that had missed a move may since have discarded this vote, although its stream is
+    // current by now. A later attempt asks it again.
+    if (record.voted()
+        && reply.slotEpoch() < local.slots.getCommittedEpoch(Slots.computeSlot(read.key))) {
+      return;
+    }
     if (table.findEntry(record.version()) == null && !tryAdmitRecord(record, nowNanos)) {
       refuseReaders(read);
       return;

@@ -19,7 +19,9 @@ import dev.currant.protocol.Slots;
  * replica thread.
  */
 public final class QuorumResponder {
-  private static final int MAX_RECORD_BYTES = PacketWriter.MAX_SHARED_SECTION_BYTES - Long.BYTES;
+  private static final int REPLY_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int MAX_RECORD_BYTES =
+      PacketWriter.MAX_SHARED_SECTION_BYTES - REPLY_HEADER_BYTES;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -47,6 +49,7 @@ public final class QuorumResponder {
     InFlightEntry highest = table.findHighestPending(key, Times.DISTANT_FUTURE, Long.MAX_VALUE);
     EntryRecord pending =
         highest == null ? null : highest.describePending(key, local.config.replicaIndex());
+    int slotEpoch = local.slots.getCommittedEpoch(slot);
     rowLookup.lookUpRow(
         key,
         row -> {
@@ -63,8 +66,10 @@ public final class QuorumResponder {
           if (peers.getPeer(peer.index).equals(peer) && knowsOwner) {
             record.encodeTo(
                 peer.writer
-                    .beginSection(Section.QUORUM_REPLY, Long.BYTES + record.getEncodedBytes())
-                    .putLong(request.id()));
+                    .beginSection(
+                        Section.QUORUM_REPLY, REPLY_HEADER_BYTES + record.getEncodedBytes())
+                    .putLong(request.id())
+                    .putInt(slotEpoch));
           }
         });
   }

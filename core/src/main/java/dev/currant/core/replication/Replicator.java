@@ -118,7 +118,11 @@ public final class Replicator {
       local.slots.observePayload(payload);
       inFlight = addEntry(record, payload, nowNanos);
     }
-    if (record.voted() && !hasMissedMove(peer, inFlight.payload)) {
+    if (record.voted() && hasMissedMove(peer, inFlight.payload)) {
+      // The voter may keep this vote, so it can commit the entry elsewhere without a new record.
+      inFlight.splitFromBatch = true;
+      table.advanceGate(inFlight, Times.DISTANT_PAST);
+    } else if (record.voted()) {
       inFlight.voterMask |= 1 << peer.index;
       if (inFlight.write != null) {
         inFlight.write.recordVote(
@@ -141,7 +145,7 @@ public final class Replicator {
     }
   }
 
-  /** A voter that missed a slot's release and return discards what it voted for meanwhile. */
+  /** A voter that missed a slot's release and return may discard what it voted for meanwhile. */
   private boolean hasMissedMove(Peer voter, @Nullable Payload payload) {
     return payload != null
         && local.slots.hasRowAcquiredAfter(payload, voter.getIncoming().settledEpoch);

@@ -33,8 +33,13 @@ public sealed interface PacketSection
   record QuorumRequest(long id, long knownVersion, int slotEpoch, byte[] key)
       implements PacketSection {}
 
-  /** The answer to the {@link QuorumRequest} with the same {@code id}. */
-  record QuorumReply(long id, EntryRecord record) implements PacketSection {}
+  /**
+   * The answer to the {@link QuorumRequest} with the same {@code id}.
+   *
+   * @param slotEpoch the last move of the key's slot that the sender had committed when it looked
+   *     up its vote
+   */
+  record QuorumReply(long id, int slotEpoch, EntryRecord record) implements PacketSection {}
 
   /**
    * Decodes the rest of {@code buffer}, and changes no other state.
@@ -61,7 +66,8 @@ public sealed interface PacketSection
                     buffer.getLong(),
                     buffer.getInt(),
                     EntryRecord.decodeBytes(buffer));
-            case QUORUM_REPLY -> new QuorumReply(buffer.getLong(), EntryRecord.decodeFrom(buffer));
+            case QUORUM_REPLY ->
+                new QuorumReply(buffer.getLong(), buffer.getInt(), EntryRecord.decodeFrom(buffer));
           });
     }
     return sections;
