@@ -17,7 +17,7 @@ final class CompactionLimiter {
   private static final long MAX_BYTES_PER_NANO = 8;
 
   private static final long MIN_CHECK_INTERVAL_NANOS = 1_000_000;
-  private static final long MAX_CHECK_INTERVAL_NANOS = 1_000_000_000;
+  static final long MAX_CHECK_INTERVAL_NANOS = 1_000_000_000;
   private static final long MIN_BACKOFF_NANOS = 1_000_000_000;
   private static final long MAX_BACKOFF_NANOS = 60_000_000_000L;
 
@@ -32,6 +32,8 @@ final class CompactionLimiter {
   }
 
   void runCheckLoop() throws IOException {
+    threads.startThread(
+        "large-value-compactor", new LargeValueCompactor(database, threads)::runCheckLoop);
     long reserveBytes = 0;
     long intervalNanos = 0;
     while (threads.sleepUnlessStopping(intervalNanos)) {
@@ -42,12 +44,14 @@ final class CompactionLimiter {
       } else if (usableBytes < reserveBytes) {
         suspendCompactions(usableBytes);
       }
-      intervalNanos =
-          Math.clamp(
-              (usableBytes - reserveBytes) / MAX_BYTES_PER_NANO,
-              MIN_CHECK_INTERVAL_NANOS,
-              MAX_CHECK_INTERVAL_NANOS);
+      intervalNanos = computeCheckIntervalNanos(usableBytes - reserveBytes);
     }
+  }
+
+  /** Returns a time in which the disk cannot write {@code slackBytes}. */
+  static long computeCheckIntervalNanos(long slackBytes) {
+    return Math.clamp(
+        slackBytes / MAX_BYTES_PER_NANO, MIN_CHECK_INTERVAL_NANOS, MAX_CHECK_INTERVAL_NANOS);
   }
 
   private void suspendCompactions(long usableBytes) throws IOException {

@@ -32,10 +32,14 @@ final class RocksSettings implements AutoCloseable {
   private final WriteOptions writeOptions =
       new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
   private final Options options = new Options();
+  private final int maxCompactionThreadCount;
 
   RocksSettings(boolean directIo) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int jobCount = Math.clamp(coreCount / 4, 2, 8);
+    int subcompactionCount = Math.clamp(coreCount / 2, 1, 4);
+    // RocksDB keeps a quarter of the jobs, and at least one, for flushes.
+    maxCompactionThreadCount = (jobCount - Math.max(1, jobCount / 4)) * subcompactionCount;
     options
         .setCreateIfMissing(true)
         .setUseDirectReads(directIo)
@@ -46,6 +50,8 @@ final class RocksSettings implements AutoCloseable {
         .setWriteBufferSize(128 * MEBIBYTE)
         .setArenaBlockSize(MEBIBYTE)
         .setMaxWriteBufferNumber(3)
+        // LargeValueCompactor enables them once it has checked the free space.
+        .setDisableAutoCompactions(true)
         .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
         .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
         .setTargetFileSizeBase(128 * MEBIBYTE)
@@ -54,7 +60,7 @@ final class RocksSettings implements AutoCloseable {
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0)
         .setMaxBackgroundJobs(jobCount)
-        .setMaxSubcompactions(Math.clamp(coreCount / 2, 1, 4))
+        .setMaxSubcompactions(subcompactionCount)
         .setBytesPerSync(FILE_BYTES_PER_SYNC)
         // Unlimited writeback fills the disk's queue, in which the log's flushes then wait.
         .setStrictBytesPerSync(true)
@@ -79,11 +85,17 @@ final class RocksSettings implements AutoCloseable {
     return options;
   }
 
+  int getMaxCompactionThreadCount() {
+    return maxCompactionThreadCount;
+  }
+
   SstFileWriter createFileWriter() {
     // EnvOptions has no setter for strictBytesPerSync.
     try (DBOptions fileOptions = new DBOptions().setStrictBytesPerSync(true);
         EnvOptions envOptions = new EnvOptions(fileOptions)) {
-      envOptions.setBytesPerSync(FILE_BYTES_PER_SYNC);
+      envOptions
+          .setBytesPerSync(FILE_BYTES_PER_SYNC)
+          .setUseDirectWrites(options.useDirectIoForFlushAndCompaction());
       return new SstFileWriter(envOptions, options);
     }
   }

@@ -18,7 +18,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -31,6 +31,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
+import org.rocksdb.TableProperties;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -71,6 +72,7 @@ public final class RowDatabase implements AutoCloseable {
   private final DiskSpace diskSpace;
   private final RocksSettings settings;
   private final RocksDB database;
+  private final CompactionControl compactions;
   private final Consumer<IOException> failureListener;
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final ReentrantReadWriteLock rowLock = new ReentrantReadWriteLock();
@@ -86,6 +88,7 @@ public final class RowDatabase implements AutoCloseable {
     this.diskSpace = diskSpace;
     this.settings = settings;
     this.database = database;
+    this.compactions = new CompactionControl(database);
     this.failureListener = failureListener;
   }
 
@@ -250,22 +253,25 @@ public final class RowDatabase implements AutoCloseable {
   boolean compactRange(byte @Nullable [] startKey, byte @Nullable [] endKey) throws IOException {
     boolean[] isComplete = {false};
     runOperation(
-        () -> {
-          try (CompactRangeOptions options = new CompactRangeOptions()) {
-            options
-                .setExclusiveManualCompaction(false)
-                .setBottommostLevelCompaction(
-                    CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-            database.compactRange(database.getDefaultColumnFamily(), startKey, endKey, options);
-            isComplete[0] = true;
-          } catch (RocksDBException error) {
-            if (error.getStatus() == null
-                || error.getStatus().getCode() != Status.Code.Incomplete) {
-              throw error;
-            }
-          }
-        });
+        () ->
+            isComplete[0] =
+                compactions.compactRange(
+                    startKey, endKey, BottommostLevelCompaction.kForceOptimized));
     return isComplete[0];
+  }
+
+  /** Merges each level into the next, unless {@link #runWithoutCompactions} aborts that. */
+  void compactLevels() throws IOException {
+    runOperation(() -> compactions.compactRange(null, null, BottommostLevelCompaction.kSkip));
+  }
+
+  /** See {@link CompactionControl#setAutomaticCompactions}. They are disabled at first. */
+  void setAutomaticCompactions(boolean enabled) throws IOException {
+    runOperation(() -> compactions.setAutomaticCompactions(enabled));
+  }
+
+  boolean isCompactionPending() throws IOException {
+    return readProperty("rocksdb.compaction-pending") > 0;
   }
 
   boolean isCompacting() throws IOException {
@@ -276,15 +282,7 @@ public final class RowDatabase implements AutoCloseable {
    * Aborts the running compactions, deletes their outputs, and starts none during the operation.
    */
   void runWithoutCompactions(Operation operation) throws IOException {
-    runOperation(
-        () -> {
-          database.abortAllCompactions();
-          try {
-            operation.runOperation();
-          } finally {
-            database.resumeAllCompactions();
-          }
-        });
+    runOperation(() -> compactions.runWithoutCompactions(operation));
   }
 
   void setOptions(MutableColumnFamilyOptions options) throws IOException {
@@ -414,10 +412,19 @@ public final class RowDatabase implements AutoCloseable {
         });
   }
 
+  long getTableFileBytes() throws IOException {
+    return readProperty("rocksdb.live-sst-files-size");
+  }
+
+  List<TableProperties> listTableProperties() throws IOException {
+    List<TableProperties> properties = new ArrayList<>();
+    runOperation(() -> properties.addAll(database.getPropertiesOfAllTables().values()));
+    return properties;
+  }
+
   /** Returns the size of the table files and memtables. */
   public long getSizeBytes() throws IOException {
-    return readProperty("rocksdb.live-sst-files-size")
-        + readProperty("rocksdb.cur-size-all-mem-tables");
+    return getTableFileBytes() + readProperty("rocksdb.cur-size-all-mem-tables");
   }
 
   /** As {@link #getSizeBytes}, for the rows of {@code slots}. */
