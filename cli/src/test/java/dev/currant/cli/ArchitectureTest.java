@@ -75,17 +75,17 @@ class ArchitectureTest {
               "java\\.util\\.concurrent\\.(Executors|Thread|ForkJoin|Scheduled|locks\\.LockSupport).*",
               "java\\.util\\.concurrent\\.(TimeUnit\\.sleep|CompletableFuture\\.\\w+Async)",
               "java\\..*\\.parallel(Stream)?",
-              "java\\.(net|nio\\.channels|nio\\.file|security)\\..*",
+              "java\\.(net(?!\\.\\w+Exception)|nio\\.channels|nio\\.file|security)\\..*",
               "java\\.io\\.(File|RandomAccessFile).*",
               "(io\\.netty|org\\.rocksdb)\\..*"));
 
-  /** Logging, the interrupt status, exceptions, stream interfaces, and the fields of an address. */
+  /** Logging, the interrupt status, stream interfaces, and the fields of an address. */
   private static final Pattern DETERMINISTIC_CLIENT_MEMBERS =
       Pattern.compile(
           String.join(
               "|",
               "java\\.lang\\.(System\\.getLogger|Thread\\.(currentThread|interrupt))",
-              "java\\.net\\.(\\w+Exception\\..*|InetSocketAddress\\.(?!<init>).*)",
+              "java\\.net\\.InetSocketAddress\\.(?!<init>).*",
               "java\\.nio\\.channels\\.\\w*ByteChannel\\..*"));
 
   private static final ArchRule DETERMINISM_RULE =

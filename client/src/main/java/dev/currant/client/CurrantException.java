@@ -1,6 +1,7 @@
 package dev.currant.client;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorReason;
 
 /**
  * A failed call. Catch a nested subclass or switch on {@link #getCode()}.
@@ -12,10 +13,12 @@ public abstract sealed class CurrantException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final ErrorCode code;
+  private final ErrorReason reason;
 
   private CurrantException(ErrorCode code, String detail) {
     super(code + " " + detail, null, false, false);
     this.code = code;
+    this.reason = ErrorReason.parseDetail(detail);
   }
 
   /** Returns an instance of the subclass for {@code code}. */
@@ -32,6 +35,11 @@ public abstract sealed class CurrantException extends RuntimeException {
 
   public ErrorCode getCode() {
     return code;
+  }
+
+  /** Returns {@link ErrorReason#OTHER} unless the cause is one that a caller may act on. */
+  public ErrorReason getReason() {
+    return reason;
   }
 
   /** A read did not reach its confidence before the deadline. */

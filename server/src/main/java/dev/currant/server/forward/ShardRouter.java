@@ -3,6 +3,7 @@ package dev.currant.server.forward;
 import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.config.Topology;
 import dev.currant.server.forward.LinkMonitor.Health;
@@ -142,7 +143,7 @@ final class ShardRouter implements Link.Listener {
     }
     Reply refusal = request.findRefusal(reply);
     if (refusal != null
-        && refusal.getText().equals(ErrorDetails.CURSOR_BEFORE_LOG)
+        && refusal.getReason() == ErrorReason.CURSOR_BEFORE_LOG
         && !link.target.isReadReplica()
         && ++request.expiredCursorCount
             == links.stream().filter(other -> !other.target.isReadReplica()).count()) {
@@ -151,7 +152,7 @@ final class ShardRouter implements Link.Listener {
       request.lastRefusal = "; %s replied: %s".formatted(link.nodeId, refusal.getText());
       stopAwaiting(request, link);
       long nowNanos = clock.getMonotonicNanos();
-      if (refusal.getText().startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
+      if (refusal.getReason() == ErrorReason.EXPIRED_WRITE) {
         handleExpiredWrite(request, link, refusal.getText(), nowNanos);
       }
       routeRequest(request, nowNanos);
@@ -165,7 +166,7 @@ final class ShardRouter implements Link.Listener {
   /** An idle link's clock may be outdated, so the same replica gets another attempt. */
   private void handleExpiredWrite(
       ForwardedRequest request, Link link, String detail, long nowNanos) {
-    long shardClock = Long.parseLong(detail.substring(ErrorDetails.EXPIRED_WRITE_PREFIX.length()));
+    long shardClock = ErrorReason.parseShardClock(detail);
     writeFence.recordProbe(request.sentNanos, nowNanos, shardClock);
     // Otherwise the BEFORE that has passed is the client's own.
     if (shardClock >= request.beforeClock && !request.hasSuccessor) {

@@ -1,12 +1,19 @@
 package dev.currant.server.resp;
 
 import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorReason;
+import dev.currant.protocol.resp.ErrorReply;
+import dev.currant.protocol.resp.RespReader;
+import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A RESP2 reply from another node. An accessor of the wrong type throws. */
 public final class Reply {
+  private static final int MAX_DEPTH = 8;
+
   private final @Nullable List<Reply> elements;
   private final byte @Nullable [] bytes;
   private final @Nullable ErrorCode errorCode;
@@ -23,17 +30,30 @@ public final class Reply {
     this.integer = integer;
   }
 
-  static Reply createArray(List<Reply> elements) {
-    return new Reply(elements, null, null, false);
+  /** Copies the next element of {@code reader}, which {@code depth} arrays enclose. */
+  static Reply readElement(RespReader reader, int depth) throws ProtocolException {
+    ErrorReply error = reader.pollError();
+    if (error != null) {
+      return createError(error.code(), error.detail());
+    }
+    return switch (reader.peekType()) {
+      case '*' -> new Reply(readElements(reader, depth + 1), null, null, false);
+      case ':' ->
+          new Reply(null, reader.readLineText().getBytes(StandardCharsets.UTF_8), null, true);
+      default -> new Reply(null, reader.readValue(), null, false);
+    };
   }
 
-  /** Represents a bulk string, a simple string, or nil. */
-  static Reply createString(byte @Nullable [] bytes) {
-    return new Reply(null, bytes, null, false);
-  }
-
-  static Reply createInteger(byte[] digits) {
-    return new Reply(null, digits, null, true);
+  private static List<Reply> readElements(RespReader reader, int depth) throws ProtocolException {
+    if (depth > MAX_DEPTH) {
+      throw new ProtocolException("reply has more than " + MAX_DEPTH + " nested arrays");
+    }
+    int elementCount = reader.readArrayLength();
+    List<Reply> elements = new ArrayList<>(elementCount);
+    while (elements.size() < elementCount) {
+      elements.add(readElement(reader, depth));
+    }
+    return elements;
   }
 
   public static Reply createError(ErrorCode code, String detail) {
@@ -43,6 +63,10 @@ public final class Reply {
   /** Returns null unless this is an error, whose detail {@link #getText} returns. */
   public @Nullable ErrorCode getErrorCode() {
     return errorCode;
+  }
+
+  public ErrorReason getReason() {
+    return errorCode == null ? ErrorReason.OTHER : ErrorReason.parseDetail(getText());
   }
 
   public List<Reply> getElements() {

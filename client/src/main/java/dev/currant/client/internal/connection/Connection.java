@@ -11,14 +11,16 @@ import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.platform.TcpSocket;
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.RequestEncoder;
-import dev.currant.client.internal.resp.ReplyBuffer;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.topology.TopologyRefresher;
 import dev.currant.client.internal.transport.NodeChannel;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.resp.ReplyBuffer;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -94,7 +96,7 @@ public final class Connection {
     this.sender =
         new RequestSender(channel.stream, inFlight, loop.encoder, target.attemptBit(), leases);
     if (settings.password() != null) {
-      sender.enqueueControlCommand(RespWriter.encodeCommand("AUTH", settings.password()));
+      sender.enqueueControlCommand(RespEncoder.encodeCommand("AUTH", settings.password()));
       awaitingAuthReply = true;
     }
   }
@@ -223,7 +225,7 @@ public final class Connection {
   }
 
   private boolean readChunk() throws IOException {
-    if (replies.readFrom(channel.stream) == 0) {
+    if (replies.readFrom(channel.stream::read) == 0) {
       return false;
     }
     long nowNanos = clock.getNanos();
@@ -271,13 +273,13 @@ public final class Connection {
   }
 
   private void handleReply(RespReader reader, long nowNanos) throws IOException {
-    CurrantException connectionError = reader.pollError();
+    CurrantException connectionError = ReplyElements.pollError(reader);
     if (connectionError != null) {
       throw new IOException(connectionError.getMessage());
     }
     reader.expectArray(2);
     long tag = reader.readDecimalString();
-    CurrantException error = reader.pollError();
+    CurrantException error = ReplyElements.pollError(reader);
     if (tag == TopologyRefresher.PROBE_TAG) {
       if (error != null && error.getCode() == ErrorCode.NOAUTH) {
         throw new IOException(error.getMessage());
@@ -312,7 +314,7 @@ public final class Connection {
     if (error != null
         && nowNanos
             < request.deadlineNanos - request.options.getDeadlineMillis() * NANOS_PER_MILLI / 2
-        && String.valueOf(error.getMessage()).endsWith(ErrorDetails.EXPIRED_IN_SOCKET)) {
+        && error.getReason() == ErrorReason.EXPIRED_IN_SOCKET) {
       // The node takes a stop of this client's clock for queueing.
       error = CurrantException.createForCode(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_IN_SOCKET);
     }

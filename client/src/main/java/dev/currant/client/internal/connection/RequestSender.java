@@ -165,14 +165,14 @@ public final class RequestSender {
   private int encodeChunk(long nowNanos, long wallMillis) {
     encoder.startChunk(nowNanos);
     while (!controlCommands.isEmpty()) {
-      encoder.writer.writeEncoded(controlCommands.remove());
+      encoder.writer.writeRaw(controlCommands.remove());
     }
     if (leases != null && hasNewReads && leases.startRequestIfDue(nowNanos, wallMillis)) {
       encoder.encodeLeaseRequest();
     }
     hasNewReads = false;
     int entryCount = 0;
-    while (encoder.writer.getLength() < CHUNK_BYTES && canSendRequest()) {
+    while (encoder.writer.getSize() < CHUNK_BYTES && canSendRequest()) {
       Request request = queuedRequests.remove();
       if (request.finished || request.deadlineNanos <= nowNanos || request.isCancelled()) {
         request.owner.handleSkippedAttempt(request, nowNanos);
@@ -182,8 +182,8 @@ public final class RequestSender {
         chunkEntries = Arrays.copyOf(chunkEntries, 2 * entryCount);
       }
       int tag = inFlight.addRequest(request);
-      inFlight.setSendOffset(tag, window.getSentBytes() + encoder.writer.getLength());
-      chunkEntries[entryCount++] = encoder.writer.getLength();
+      inFlight.setSendOffset(tag, window.getSentBytes() + encoder.writer.getSize());
+      chunkEntries[entryCount++] = encoder.writer.getSize();
       chunkEntries[entryCount++] = tag;
       request.recordSend(attemptBit, leases == null ? null : leases.getLatestRequest());
       encoder.encodeRequest(request, tag);
@@ -194,7 +194,7 @@ public final class RequestSender {
   /** Makes one system call, and queues again each request of which it sent no byte. */
   private boolean writeChunk(int entryCount) throws IOException {
     byte[] chunk = encoder.writer.getBuffer();
-    int end = encoder.writer.getLength();
+    int end = encoder.writer.getSize();
     int writtenBytes = 0;
     try {
       writtenBytes = writeBytes(chunk, 0, end);
@@ -212,7 +212,7 @@ public final class RequestSender {
     if (writtenBytes < end) {
       remainder = ByteBuffer.wrap(Arrays.copyOfRange(chunk, writtenBytes, end));
     }
-    return writtenBytes == encoder.writer.getLength();
+    return writtenBytes == encoder.writer.getSize();
   }
 
   /** Limits each call, because the JDK first copies all offered bytes to a direct buffer. */

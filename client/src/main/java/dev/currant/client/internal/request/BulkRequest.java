@@ -3,12 +3,13 @@ package dev.currant.client.internal.request;
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.util.Arrays;
 import java.util.List;
@@ -19,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class BulkRequest extends Request {
   private static final RequestOptions OPTIONS =
       RequestOptions.DEFAULT.withDeadline(BulkWriter.WRITE_DEADLINE).withBulk(true);
-  private static final byte[] CMSET = RespWriter.encodeArguments("CMSET");
-  private static final byte[] CMDEL = RespWriter.encodeArguments("CMDEL");
-  private static final byte[] BACKFILL = RespWriter.encodeArguments("BACKFILL");
-  private static final byte[] MAXVERSION = RespWriter.encodeArguments("MAXVERSION");
+  private static final byte[] CMSET = RespEncoder.encodeArguments("CMSET");
+  private static final byte[] CMDEL = RespEncoder.encodeArguments("CMDEL");
+  private static final byte[] BACKFILL = RespEncoder.encodeArguments("BACKFILL");
+  private static final byte[] MAXVERSION = RespEncoder.encodeArguments("MAXVERSION");
 
   public final List<BulkRow> rows;
 
@@ -63,22 +64,22 @@ public final class BulkRequest extends Request {
   }
 
   @Override
-  void encodeCommand(RespWriter writer) {
+  void encodeCommand(RespEncoder writer) {
     BulkRow.Kind kind = rows.get(0).kind;
-    writer.writeEncoded(kind == BulkRow.Kind.DELETE ? CMDEL : CMSET);
-    writer.writeArgument(rows.size());
+    writer.writeRaw(kind == BulkRow.Kind.DELETE ? CMDEL : CMSET);
+    writer.writeBulkNumber(rows.size());
     for (BulkRow row : rows) {
-      writer.writeArgument(row.key);
+      writer.writeBulk(row.key);
       if (kind != BulkRow.Kind.DELETE) {
-        writer.writeArgument(row.value);
+        writer.writeBulk(row.value);
       }
     }
     if (kind == BulkRow.Kind.BACKFILL) {
-      writer.writeEncoded(BACKFILL);
+      writer.writeRaw(BACKFILL);
     }
     if (isConditional()) {
-      writer.writeEncoded(MAXVERSION);
-      writer.writeArgument(rows.get(0).maxReplacedVersion);
+      writer.writeRaw(MAXVERSION);
+      writer.writeBulkNumber(rows.get(0).maxReplacedVersion);
     }
   }
 
@@ -93,7 +94,7 @@ public final class BulkRequest extends Request {
     reader.expectArray(errors.length);
     int unavailableCount = 0;
     for (int index = 0; index < errors.length; index++) {
-      CurrantException error = reader.pollError();
+      CurrantException error = ReplyElements.pollError(reader);
       errors[index] = error;
       if (error == null) {
         highestVersion = Math.max(highestVersion, reader.readVersion());

@@ -4,11 +4,12 @@ import dev.currant.client.Change;
 import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.ErrorReason;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
       Owner owner, SessionTokens session, RequestOptions options, String cursor, int rowLimit) {
     super(owner, session, options, new byte[0], cursor.length());
     this.encodedCommand =
-        RespWriter.encodeArguments("CHANGES", cursor, "COUNT", Integer.toString(rowLimit));
+        RespEncoder.encodeArguments("CHANGES", cursor, "COUNT", Integer.toString(rowLimit));
     // Each change of replica repeats rows.
     this.hedgeDecided = true;
   }
@@ -41,13 +42,13 @@ public final class ChangesRequest extends SingleKeyRequest<ChangePage> {
   }
 
   @Override
-  void encodeCommand(RespWriter writer) {
-    writer.writeEncoded(encodedCommand);
+  void encodeCommand(RespEncoder writer) {
+    writer.writeRaw(encodedCommand);
   }
 
   @Override
   public CurrantException interpretError(CurrantException error) {
-    if (String.valueOf(error.getMessage()).endsWith(ErrorDetails.CURSOR_BEFORE_LOG)) {
+    if (error.getReason() == ErrorReason.CURSOR_BEFORE_LOG) {
       expiredMask |= replyingBit;
     }
     return (getShard().voterMask & ~expiredMask) == 0

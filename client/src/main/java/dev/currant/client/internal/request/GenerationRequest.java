@@ -2,15 +2,15 @@ package dev.currant.client.internal.request;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
 /** A GENERATION command. */
 public final class GenerationRequest extends SingleKeyRequest<String> {
-  private static final byte[] GENERATION = RespWriter.encodeArguments("GENERATION");
+  private static final byte[] GENERATION = RespEncoder.encodeArguments("GENERATION");
 
   public GenerationRequest(Owner owner, SessionTokens session, RequestOptions options) {
     super(owner, session, options, new byte[0], 0);
@@ -27,8 +27,8 @@ public final class GenerationRequest extends SingleKeyRequest<String> {
   }
 
   @Override
-  void encodeCommand(RespWriter writer) {
-    writer.writeEncoded(GENERATION);
+  void encodeCommand(RespEncoder writer) {
+    writer.writeRaw(GENERATION);
   }
 
   @Override

@@ -6,11 +6,12 @@ import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.LeaseRequest;
 import dev.currant.client.internal.cache.VersionTracker;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.ErrorReason;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A CMGET for the keys of a batch that belong to one shard. */
 public final class MultiGetRequest extends Request {
-  private static final byte[] CMGET = RespWriter.encodeArguments("CMGET");
+  private static final byte[] CMGET = RespEncoder.encodeArguments("CMGET");
   private static final int[] NO_KEY_INDEXES = {};
 
   /** Values of equal size that total under 256 MiB need only one split for replies of 32 MiB. */
@@ -121,11 +122,11 @@ public final class MultiGetRequest extends Request {
   }
 
   @Override
-  void encodeCommand(RespWriter writer) {
-    writer.writeEncoded(CMGET);
-    writer.writeArgument(keyIndexes.length);
+  void encodeCommand(RespEncoder writer) {
+    writer.writeRaw(CMGET);
+    writer.writeBulkNumber(keyIndexes.length);
     for (int keyIndex : keyIndexes) {
-      writer.writeArgument(batch.keys[keyIndex]);
+      writer.writeBulk(batch.keys[keyIndex]);
     }
   }
 
@@ -137,12 +138,12 @@ public final class MultiGetRequest extends Request {
     Object[] items = new Object[keyIndexes.length];
     boolean hasNewResult = false;
     for (int index = 0; index < items.length; index++) {
-      CurrantException error = reader.pollError();
+      CurrantException error = ReplyElements.pollError(reader);
       if (error == null) {
         reader.expectArray(4);
         hasNewResult |= batch.outcomes[keyIndexes[index]] == null;
       }
-      items[index] = error == null ? reader.readItem() : error;
+      items[index] = error == null ? ReplyElements.readItem(reader) : error;
     }
     LeaseRequest precedingRequest = hasNewResult ? readTrackedToken(reader) : null;
     CurrantException refusal = null;
@@ -209,7 +210,7 @@ public final class MultiGetRequest extends Request {
   }
 
   private static boolean exceedsReplyLimit(CurrantException error) {
-    return String.valueOf(error.getMessage()).endsWith(ErrorDetails.REPLY_LIMIT_SUFFIX);
+    return error.getReason() == ErrorReason.REPLY_TOO_LARGE;
   }
 
   /** Requests {@code maxKeyCount} keys at a time, which bounds the node's memory for replies. */

@@ -1,7 +1,7 @@
 package dev.currant.client.internal.request;
 
 import dev.currant.client.RequestOptions;
-import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.protocol.resp.RespEncoder;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -11,7 +11,7 @@ final class ReadOptionEncoder {
   /** The confidence of a command that states none. */
   private static final double DEFAULT_CONFIDENCE = 0.999;
 
-  private static final byte[] QUORUM = RespWriter.encodeArguments("QUORUM");
+  private static final byte[] QUORUM = RespEncoder.encodeArguments("QUORUM");
   private static final int CACHE_SIZE = 61;
 
   /** A node rounds up likewise, and limits the length of the text. */
@@ -28,12 +28,12 @@ final class ReadOptionEncoder {
     return (options.getConfidence() == DEFAULT_CONFIDENCE ? 0 : 2) + (options.isQuorum() ? 1 : 0);
   }
 
-  void encodeOptions(RequestOptions options, RespWriter writer) {
+  void encodeOptions(RequestOptions options, RespEncoder writer) {
     if (options.getConfidence() != DEFAULT_CONFIDENCE) {
-      writer.writeEncoded(encodeConfidence(options.getConfidence()));
+      writer.writeRaw(encodeConfidence(options.getConfidence()));
     }
     if (options.isQuorum()) {
-      writer.writeEncoded(QUORUM);
+      writer.writeRaw(QUORUM);
     }
   }
 
@@ -44,7 +44,7 @@ final class ReadOptionEncoder {
       BigDecimal decimal = BigDecimal.valueOf(confidence);
       int decimalCount = Math.min(decimal.scale(), CONFIDENCE_DECIMAL_COUNT);
       encodedConfidences[index] =
-          RespWriter.encodeArguments(
+          RespEncoder.encodeArguments(
               "CONFIDENCE", decimal.setScale(decimalCount, RoundingMode.CEILING).toPlainString());
     }
     return encodedConfidences[index];

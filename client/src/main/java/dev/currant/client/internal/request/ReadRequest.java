@@ -4,16 +4,17 @@ import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.VersionTracker;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A CGET. */
 public final class ReadRequest extends SingleKeyRequest<ReadResult> {
-  private static final byte[] CGET = RespWriter.encodeArguments("CGET");
+  private static final byte[] CGET = RespEncoder.encodeArguments("CGET");
 
   /** Whether the near cache may still answer this read. */
   public final boolean isCacheMiss;
@@ -43,15 +44,15 @@ public final class ReadRequest extends SingleKeyRequest<ReadResult> {
   }
 
   @Override
-  void encodeCommand(RespWriter writer) {
-    writer.writeEncoded(CGET);
-    writer.writeArgument(key);
+  void encodeCommand(RespEncoder writer) {
+    writer.writeRaw(CGET);
+    writer.writeBulk(key);
   }
 
   @Override
   public @Nullable CurrantException decodeReply(RespReader reader) throws ProtocolException {
     reader.expectArray(5);
-    ReadResult answer = reader.readItem();
+    ReadResult answer = ReplyElements.readItem(reader);
     if (!reachesMinimumVersion(0, answer)) {
       return OLDER_VERSION_ERROR;
     }

@@ -6,8 +6,6 @@ import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.LeaseRequest;
 import dev.currant.client.internal.cache.VersionTracker;
 import dev.currant.client.internal.platform.ClientClock;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.session.ShardToken;
@@ -15,6 +13,8 @@ import dev.currant.client.internal.timer.TimerWheel;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.WriteFence;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +147,7 @@ public abstract class Request extends TimerWheel.Timer {
   abstract int getArgumentCount();
 
   /** Writes the command name and its operands, without options. */
-  abstract void encodeCommand(RespWriter writer);
+  abstract void encodeCommand(RespEncoder writer);
 
   /**
    * Decodes a reply that is not an error, and merges its token into the session.

@@ -1,7 +1,7 @@
 package dev.currant.client.internal.request;
 
 import dev.currant.client.internal.platform.ClientClock;
-import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.protocol.resp.RespEncoder;
 
 /** Encodes tagged requests with their options. One I/O thread's connections share an instance. */
 public final class RequestEncoder {
@@ -9,21 +9,23 @@ public final class RequestEncoder {
   public static final long LEASE_TAG = 1L << Integer.SIZE;
 
   private static final byte[] LEASE =
-      RespWriter.encodeArguments("TAG", Long.toString(LEASE_TAG), "LEASE", "LOCAL");
-  private static final byte[] TAG = RespWriter.encodeArguments("TAG");
-  private static final byte[] LOCAL = RespWriter.encodeArguments("LOCAL");
-  private static final byte[] CLOCK = RespWriter.encodeArguments("CLOCK");
-  private static final byte[] BULK = RespWriter.encodeArguments("BULK");
-  private static final byte[] AFTER = RespWriter.encodeArguments("AFTER");
-  private static final byte[] BEFORE = RespWriter.encodeArguments("BEFORE");
-  private static final byte[] DEADLINE = RespWriter.encodeArguments("DEADLINE");
-  private static final byte[] SESSION = RespWriter.encodeArguments("SESSION");
+      RespEncoder.encodeArguments("TAG", Long.toString(LEASE_TAG), "LEASE", "LOCAL");
+  private static final byte[] TAG = RespEncoder.encodeArguments("TAG");
+  private static final byte[] LOCAL = RespEncoder.encodeArguments("LOCAL");
+  private static final byte[] CLOCK = RespEncoder.encodeArguments("CLOCK");
+  private static final byte[] BULK = RespEncoder.encodeArguments("BULK");
+  private static final byte[] AFTER = RespEncoder.encodeArguments("AFTER");
+  private static final byte[] BEFORE = RespEncoder.encodeArguments("BEFORE");
+  private static final byte[] DEADLINE = RespEncoder.encodeArguments("DEADLINE");
+  private static final byte[] SESSION = RespEncoder.encodeArguments("SESSION");
 
   /** TAG, DEADLINE, CLOCK and SESSION with one operand each. */
   private static final int COMMON_ARGUMENT_COUNT = 8;
 
-  public final RespWriter writer = new RespWriter();
-  private final RespWriter clockWriter = new RespWriter();
+  private static final int MAX_RETAINED_BYTES = 4 << 20;
+
+  public final RespEncoder writer = new RespEncoder(MAX_RETAINED_BYTES);
+  private final RespEncoder clockWriter = new RespEncoder();
   private final ReadOptionEncoder readOptionEncoder = new ReadOptionEncoder();
   private byte[] encodedClock = new byte[0];
   private long sendNanos;
@@ -31,17 +33,17 @@ public final class RequestEncoder {
   /** Starts the bytes of one system call, whose requests all carry the time {@code nowNanos}. */
   public void startChunk(long nowNanos) {
     sendNanos = nowNanos;
-    writer.clearBuffer();
-    clockWriter.clearBuffer();
-    clockWriter.writeEncoded(CLOCK);
-    clockWriter.writeArgument(nowNanos);
-    encodedClock = clockWriter.copyBytes();
+    writer.clearBytes();
+
+    clockWriter.writeRaw(CLOCK);
+    clockWriter.writeBulkNumber(nowNanos);
+    encodedClock = clockWriter.removeBytes(0);
   }
 
   public void encodeLeaseRequest() {
     writer.writeArrayHeader(6);
-    writer.writeEncoded(LEASE);
-    writer.writeEncoded(encodedClock);
+    writer.writeRaw(LEASE);
+    writer.writeRaw(encodedClock);
   }
 
   public void encodeRequest(Request request, int tag) {
@@ -57,22 +59,22 @@ public final class RequestEncoder {
             : countWriteArguments(request);
     optionCount += request.allowsForwarding ? 0 : 1;
     writer.writeArrayHeader(COMMON_ARGUMENT_COUNT + request.getArgumentCount() + optionCount);
-    writer.writeEncoded(TAG);
-    writer.writeArgument(tag);
+    writer.writeRaw(TAG);
+    writer.writeBulkNumber(tag);
     request.encodeCommand(writer);
     if (request.isRead()) {
       readOptionEncoder.encodeOptions(request.options, writer);
     } else {
       encodeWriteOptions(request);
     }
-    writer.writeEncoded(DEADLINE);
-    writer.writeArgument(timeoutMillis);
+    writer.writeRaw(DEADLINE);
+    writer.writeBulkNumber(timeoutMillis);
     if (!request.allowsForwarding) {
-      writer.writeEncoded(LOCAL);
+      writer.writeRaw(LOCAL);
     }
-    writer.writeEncoded(encodedClock);
-    writer.writeEncoded(SESSION);
-    writer.writeArgument(
+    writer.writeRaw(encodedClock);
+    writer.writeRaw(SESSION);
+    writer.writeBulk(
         request.session.encodeShardToken(request.getShard(), request.checksVersions()));
   }
 
@@ -82,13 +84,13 @@ public final class RequestEncoder {
 
   private void encodeWriteOptions(Request write) {
     if (write.options.isBulk()) {
-      writer.writeEncoded(BULK);
+      writer.writeRaw(BULK);
     }
     if (write.hasVersionBounds()) {
-      writer.writeEncoded(AFTER);
-      writer.writeArgument(write.getShard().writeFence.getAfterClock());
-      writer.writeEncoded(BEFORE);
-      writer.writeArgument(write.beforeClock);
+      writer.writeRaw(AFTER);
+      writer.writeBulkNumber(write.getShard().writeFence.getAfterClock());
+      writer.writeRaw(BEFORE);
+      writer.writeBulkNumber(write.beforeClock);
     }
   }
 }

@@ -3,9 +3,9 @@ package dev.currant.client.internal.request;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.ScanPage;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.session.SessionTokens;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A CSCAN with values. */
 public final class ScanRequest extends SingleKeyRequest<ScanPage> {
-  private static final byte[] CSCAN = RespWriter.encodeArguments("CSCAN");
-  private static final byte[] WITH_VALUES_COUNT = RespWriter.encodeArguments("WITHVALUES", "COUNT");
+  private static final byte[] CSCAN = RespEncoder.encodeArguments("CSCAN");
+  private static final byte[] WITH_VALUES_COUNT =
+      RespEncoder.encodeArguments("WITHVALUES", "COUNT");
 
   private final long cursor;
   private final int rowLimit;
@@ -37,11 +38,11 @@ public final class ScanRequest extends SingleKeyRequest<ScanPage> {
   }
 
   @Override
-  void encodeCommand(RespWriter writer) {
-    writer.writeEncoded(CSCAN);
-    writer.writeArgument(cursor);
-    writer.writeEncoded(WITH_VALUES_COUNT);
-    writer.writeArgument(rowLimit);
+  void encodeCommand(RespEncoder writer) {
+    writer.writeRaw(CSCAN);
+    writer.writeBulkNumber(cursor);
+    writer.writeRaw(WITH_VALUES_COUNT);
+    writer.writeBulkNumber(rowLimit);
   }
 
   @Override

@@ -3,11 +3,11 @@ package dev.currant.client.internal.request;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.WriteResult;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.topology.SlotRoutes;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.net.ProtocolException;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A CSET, or a CDEL if the value is null. */
 public final class WriteRequest extends SingleKeyRequest<WriteResult> {
-  private static final byte[] CSET = RespWriter.encodeArguments("CSET");
-  private static final byte[] CDEL = RespWriter.encodeArguments("CDEL");
+  private static final byte[] CSET = RespEncoder.encodeArguments("CSET");
+  private static final byte[] CDEL = RespEncoder.encodeArguments("CDEL");
 
   public final int slot;
   public final KeySequencer.Group group;
@@ -59,11 +59,11 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
   }
 
   @Override
-  void encodeCommand(RespWriter writer) {
-    writer.writeEncoded(value == null ? CDEL : CSET);
-    writer.writeArgument(key);
+  void encodeCommand(RespEncoder writer) {
+    writer.writeRaw(value == null ? CDEL : CSET);
+    writer.writeBulk(key);
     if (value != null) {
-      writer.writeArgument(value);
+      writer.writeBulk(value);
     }
   }
 

@@ -15,7 +15,7 @@ import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.LeaseGrant;
+import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.WriteFence;
 import java.util.Arrays;
 import java.util.List;
@@ -245,7 +245,7 @@ public final class ShardRouter
       repeatOutdatedRead(request, node, nowNanos);
       return;
     }
-    if (String.valueOf(error.getMessage()).endsWith(LeaseGrant.FORWARDING_REQUIRED)) {
+    if (error.getReason() == ErrorReason.FORWARDING_REQUIRED) {
       request.allowsForwarding = true;
       routeRequest(request, nowNanos);
       return;

@@ -1,10 +1,10 @@
 package dev.currant.client.internal.topology;
 
 import dev.currant.client.internal.platform.Platform;
-import dev.currant.client.internal.resp.RespReader;
 import dev.currant.protocol.Limits;
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
+import dev.currant.protocol.resp.RespReader;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.ArrayList;

@@ -2,11 +2,12 @@ package dev.currant.client.internal.topology;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.platform.Platform;
-import dev.currant.client.internal.resp.ReplyBuffer;
-import dev.currant.client.internal.resp.RespReader;
-import dev.currant.client.internal.resp.RespWriter;
+import dev.currant.client.internal.resp.ReplyElements;
 import dev.currant.client.internal.transport.NodeChannel;
-import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.ErrorReason;
+import dev.currant.protocol.resp.ReplyBuffer;
+import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.resp.RespReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class TopologyExchange {
       }
     } else {
       do {
-        replies.readFrom(channel.stream);
+        replies.readFrom(channel.stream::read);
       } while (channel.hasBufferedInput());
       RespReader reader = replies.pollReply();
       Topology topology = reader == null ? null : handleReply(reader);
@@ -76,11 +77,10 @@ final class TopologyExchange {
   }
 
   private @Nullable Topology handleReply(RespReader reader) throws IOException {
-    CurrantException error = reader.pollError();
+    CurrantException error = ReplyElements.pollError(reader);
     // After a wrong password, TOPOLOGY fails with NOAUTH.
     if (error != null
-        && (step != Step.AUTH_REPLY
-            || String.valueOf(error.getMessage()).endsWith(ErrorDetails.TLS_REQUIRED))) {
+        && (step != Step.AUTH_REPLY || error.getReason() == ErrorReason.TLS_REQUIRED)) {
       throw error;
     }
     if (step == Step.TOPOLOGY_REPLY) {
@@ -100,6 +100,6 @@ final class TopologyExchange {
 
   private void queueCommand(Step nextStep, String... arguments) {
     step = nextStep;
-    unsentCommand = ByteBuffer.wrap(RespWriter.encodeCommand(arguments));
+    unsentCommand = ByteBuffer.wrap(RespEncoder.encodeCommand(arguments));
   }
 }

@@ -3,9 +3,9 @@ package dev.currant.client.internal.topology;
 import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
 
 import dev.currant.client.internal.platform.Platform;
-import dev.currant.client.internal.resp.RespWriter;
 import dev.currant.client.internal.timer.TaskLoop;
 import dev.currant.client.internal.timer.TimerWheel;
+import dev.currant.protocol.resp.RespEncoder;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
@@ -221,7 +221,7 @@ public final class TopologyRefresher extends TimerWheel.Timer {
   }
 
   private static byte[] encodeProbe(Topology topology) {
-    return RespWriter.encodeCommand(
+    return RespEncoder.encodeCommand(
         "TAG",
         Long.toString(PROBE_TAG),
         "HEALTH",

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.currant.protocol.resp.ReplyBuffer;
+import dev.currant.protocol.resp.RespReader;
 import java.io.ByteArrayInputStream;
 import java.net.ProtocolException;
 import java.nio.channels.Channels;
@@ -47,11 +49,11 @@ class ReplyBufferTest {
     for (String value : values) {
       RespReader reader = replies.pollReply();
       while (reader == null) {
-        replies.readFrom(channel);
+        replies.readFrom(channel::read);
         reader = replies.pollReply();
       }
       reader.expectArray(4);
-      assertThat(reader.readItem().getValueAsString()).isEqualTo(value);
+      assertThat(ReplyElements.readItem(reader).getValueAsString()).isEqualTo(value);
     }
   }
 
@@ -59,7 +61,7 @@ class ReplyBufferTest {
   void refusesMalformedReplies() throws Exception {
     for (String text : List.of("HTTP/1.1 400\r\n", "$\n", "$x\r\n", "*99999999999\r\n", "\n")) {
       ReplyBuffer replies = new ReplyBuffer();
-      replies.readFrom(Channels.newChannel(new ByteArrayInputStream(text.getBytes(UTF_8))));
+      replies.readFrom(Channels.newChannel(new ByteArrayInputStream(text.getBytes(UTF_8)))::read);
       assertThatThrownBy(replies::pollReply).isInstanceOf(ProtocolException.class);
     }
   }

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.FakeCluster;
-import dev.currant.client.internal.resp.RespReader;
 import dev.currant.client.internal.system.SystemPlatform;
 import dev.currant.client.internal.topology.Topology.NodeAddress;
+import dev.currant.protocol.resp.RespReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;

@@ -1,8 +1,5 @@
-package dev.currant.client.internal.resp;
+package dev.currant.protocol.resp;
 
-import dev.currant.client.CurrantException;
-import dev.currant.client.ReadResult;
-import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
@@ -67,18 +64,16 @@ public final class RespReader {
   }
 
   /** Consumes the next element if it is an error, and otherwise returns null. */
-  public @Nullable CurrantException pollError() throws ProtocolException {
-    if (peekType() != '-') {
-      return null;
-    }
+  public @Nullable ErrorReply pollError() throws ProtocolException {
+    return peekType() == '-' ? ErrorReply.parseText(readLineText()) : null;
+  }
+
+  /**
+   * Consumes an element of one line, such as a signed integer, and returns the text after its type.
+   */
+  public String readLineText() {
     readLine();
-    String text = decodeString();
-    for (ErrorCode code : ErrorCode.values()) {
-      if (text.equals(code.name()) || text.startsWith(code + " ")) {
-        return CurrantException.createForCode(code, text.substring(code.name().length()).strip());
-      }
-    }
-    return CurrantException.createForCode(ErrorCode.ERR, text);
+    return decodeString();
   }
 
   public String readText() throws ProtocolException {
@@ -108,11 +103,6 @@ public final class RespReader {
       throw new ProtocolException("version is not 16 hex digits");
     }
     return version;
-  }
-
-  /** Reads the four elements value, version, confidence and path. */
-  public ReadResult readItem() throws ProtocolException {
-    return new ReadResult(readValue(), readVersion(), readConfidence(), readPath());
   }
 
   public LeaseGrant readLeaseGrant() throws ProtocolException {
@@ -150,7 +140,7 @@ public final class RespReader {
     return readBytes();
   }
 
-  private double readConfidence() throws ProtocolException {
+  public double readConfidence() throws ProtocolException {
     readString();
     int fractionStart = stringStart + 2;
     if (stringEnd < fractionStart) {
@@ -171,7 +161,7 @@ public final class RespReader {
         + parseDigits(buffer, fractionStart, stringEnd) / scale;
   }
 
-  private ReadPath readPath() throws ProtocolException {
+  public ReadPath readPath() throws ProtocolException {
     readString();
     return switch (buffer[stringStart]) {
       case 'w' -> ReadPath.WATERMARK;
@@ -219,7 +209,7 @@ public final class RespReader {
     position = lineEnd + 1;
   }
 
-  private byte peekType() throws ProtocolException {
+  public byte peekType() throws ProtocolException {
     if (position >= limit) {
       throw new ProtocolException("reply has too few elements");
     }

@@ -1,10 +1,9 @@
-package dev.currant.client.internal.resp;
+package dev.currant.protocol.resp;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ReadableByteChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * that arrives in many pieces costs linear time. Not thread-safe.
  */
 public final class ReplyBuffer {
+  /** Provides bytes as a non-blocking channel does: 0 if it has none now, and -1 at its end. */
+  public interface ByteSource {
+    int readBytes(ByteBuffer target) throws IOException;
+  }
+
   private static final int MAX_REPLY_BYTES = 256 << 20;
   private static final int INITIAL_CAPACITY_BYTES = 2048;
 
@@ -25,11 +29,11 @@ public final class ReplyBuffer {
   private int end;
   private long missingElementCount = 1;
 
-  /** Reads once from {@code channel} and returns the byte count. Invalidates earlier readers. */
-  public int readFrom(ReadableByteChannel channel) throws IOException {
+  /** Reads once from {@code source} and returns the byte count. Invalidates earlier readers. */
+  public int readFrom(ByteSource source) throws IOException {
     compactBuffer();
     buffer.limit(Math.min(buffer.capacity(), end + MAX_READ_BYTES)).position(end);
-    int byteCount = channel.read(buffer);
+    int byteCount = source.readBytes(buffer);
     if (byteCount < 0) {
       throw new EOFException("the node closed the connection");
     }

@@ -1,0 +1,52 @@
+package dev.currant.protocol;
+
+/**
+ * The cause of an error, where its receiver must know more than the {@link ErrorCode}. Only this
+ * class matches the texts of {@link ErrorDetails}.
+ */
+public enum ErrorReason {
+  TLS_REQUIRED,
+  EXPIRED_WRITE,
+  EXPIRED_IN_SOCKET,
+  ABANDONED_WRITE,
+  SLOT_NOT_SERVED,
+  FORWARDING_REQUIRED,
+  REPLY_TOO_LARGE,
+  CURSOR_BEFORE_LOG,
+  CURSOR_EXPIRED,
+  BACKFILL_AFTER_PURGE,
+  MAX_VERSION_EXCEEDED,
+  SLOW_DISK,
+  OTHER;
+
+  /** Classifies the text that follows an error's code. */
+  public static ErrorReason parseDetail(String detail) {
+    return switch (detail) {
+      case ErrorDetails.TLS_REQUIRED -> TLS_REQUIRED;
+      case ErrorDetails.EXPIRED_IN_SOCKET -> EXPIRED_IN_SOCKET;
+      case ErrorDetails.ABANDONED_WRITE -> ABANDONED_WRITE;
+      case ErrorDetails.SLOT_NOT_SERVED -> SLOT_NOT_SERVED;
+      case LeaseGrant.FORWARDING_REQUIRED -> FORWARDING_REQUIRED;
+      case ErrorDetails.CURSOR_BEFORE_LOG -> CURSOR_BEFORE_LOG;
+      case ErrorDetails.CURSOR_EXPIRED -> CURSOR_EXPIRED;
+      case ErrorDetails.BACKFILL_AFTER_PURGE -> BACKFILL_AFTER_PURGE;
+      case ErrorDetails.MAX_VERSION_EXCEEDED -> MAX_VERSION_EXCEEDED;
+      default -> parseVariableDetail(detail);
+    };
+  }
+
+  /** Returns the shard's clock that the {@code detail} of an {@link #EXPIRED_WRITE} reports. */
+  public static long parseShardClock(String detail) {
+    return Long.parseLong(detail.substring(ErrorDetails.EXPIRED_WRITE_PREFIX.length()));
+  }
+
+  private static ErrorReason parseVariableDetail(String detail) {
+    if (detail.startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
+      return EXPIRED_WRITE;
+    }
+    if (detail.startsWith(ErrorDetails.SLOW_DISK_PREFIX)) {
+      return SLOW_DISK;
+    }
+    return detail.endsWith(ErrorDetails.REPLY_LIMIT_SUFFIX) ? REPLY_TOO_LARGE : OTHER;
+  }
+}
