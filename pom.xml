@@ -33,6 +33,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <errorprone.arguments>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.arguments>
+    <!-- Threads for the test classes that allow concurrent execution; see testing/run-tests. -->
+    <test.threadCount>1</test.threadCount>
   </properties>
 
   <dependencyManagement>
@@ -230,6 +232,13 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.config.strategy=fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism=${test.threadCount}
+              junit.jupiter.execution.parallel.config.fixed.max-pool-size=${test.threadCount}
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <plugin>
@@ -314,6 +323,21 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- With -Dtest.marker=FILE, only a module that has that file runs its tests. -->
+    <profile>
+      <id>unselected-module</id>
+      <activation>
+        <property>
+          <name>test.marker</name>
+        </property>
+        <file>
+          <missing>${basedir}/${test.marker}</missing>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
     </profile>
     <!-- Adds sources and Javadoc, and deploys without touching the local repository; for `./currant dist`. -->
     <profile>

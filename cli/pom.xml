@@ -9,11 +9,6 @@
   <artifactId>currant-cli</artifactId>
   <description>The command line.</description>
 
-  <properties>
-    <!-- Test classes that run at once, each with clusters of its own. `./currant test` sets it by the cores. -->
-    <cli.forkCount>1</cli.forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.currant</groupId>
@@ -54,17 +49,6 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${cli.forkCount}</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 
   <profiles>
     <!-- Collects the whole class path in target/lib, for ./currant. -->

@@ -2,18 +2,20 @@ package dev.currant.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The expected failures of the README's known issues. Remove a case when its bug is fixed. */
+/** The expected failures of docs/known-issues.md. Remove a case when its bug is fixed. */
+@Execution(ExecutionMode.CONCURRENT)
 final class KnownIssuesEndToEndTest {
-  private static final int BASE_PORT = 30_000;
-
   /** A script exits with 0 if the promise holds, and with 2 if its set-up fails. */
   private static final int BROKEN_PROMISE_EXIT_CODE = 1;
 
@@ -43,14 +45,20 @@ final class KnownIssuesEndToEndTest {
     ExternalProgram.requireProgram("python3");
     ExternalProgram.requireProgram("cc");
     List<String> words = List.of(commandLine.split(" ", -1));
-    ProcessBuilder builder =
-        ExternalProgram.createBuilder(
-                "python3", "-B", "testing/reproductions/" + words.getFirst(), BASE_PORT, directory)
-            .directory(Path.of("..").toFile());
-    builder.command(Stream.concat(builder.command().stream(), words.stream().skip(1)).toList());
+    try (ServerSocket reservation = TestCluster.reserveScriptPorts()) {
+      ProcessBuilder builder =
+          ExternalProgram.createBuilder(
+                  "python3",
+                  "-B",
+                  "testing/reproductions/" + words.getFirst(),
+                  reservation.getLocalPort() + 1,
+                  directory)
+              .directory(Path.of("..").toFile());
+      builder.command(Stream.concat(builder.command().stream(), words.stream().skip(1)).toList());
 
-    // Python also exits with 1 after an uncaught exception.
-    assertThat(ExternalProgram.runProgram(builder, expectedExitCode))
-        .doesNotContain("Traceback", "SyntaxError");
+      // Python also exits with 1 after an uncaught exception.
+      assertThat(ExternalProgram.runProgram(builder, expectedExitCode))
+          .doesNotContain("Traceback", "SyntaxError");
+    }
   }
 }

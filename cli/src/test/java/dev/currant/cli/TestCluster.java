@@ -60,6 +60,11 @@ final class TestCluster implements AutoCloseable {
         reservePortRange(/* firstPort= */ 12_400, /* portStep= */ 80, /* rangeCount= */ 4));
   }
 
+  /** Reserves the 109 ports after the returned one for a script that starts its own cluster. */
+  static ServerSocket reserveScriptPorts() throws IOException {
+    return reservePortRange(/* firstPort= */ 30_000, /* portStep= */ 110, /* rangeCount= */ 8);
+  }
+
   int getBasePort() {
     return reservation.getLocalPort() + 1;
   }
