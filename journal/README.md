@@ -5,6 +5,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Writes whose sender gave up](abandoned-writes.md)
 - [The acknowledgement hold](acknowledgement-hold.md)
 - [Two audits of the caveats, the libraries and the design](audit.md)
+- [The directory layout](layout.md)
+- [Sending bench's scenarios as stock clients do](bench-stock-clients.md)
 - [The baseline](baseline.md)
 - [Catching up on 50 million writes](catch-up-at-scale.md)
 - [Bulk catch-up and drift repair](catch-up.md)
