@@ -1,8 +1,7 @@
 """Bug 243: a client that scans each shard it knows misses the keys of a shard that was added an hour ago.
 
-The nodes' clocks are advanced by 61 minutes, or by 50 with --control. --reconnect scans on a new connection.
+The nodes' clocks are advanced by 61 minutes, or by 50 with --control. An old and a new connection then scan.
 """
-import sys
 import time
 
 import gate_cluster
@@ -34,7 +33,7 @@ def check_shard_scan(base_port, directory, is_control):
         for node in cluster.list_nodes():
             cluster.get_faults(node["id"]).update_state(lost_nanos=-(50 if is_control else 61) * 60 * 10**9)
         time.sleep(2)
-        key_count = len(scan_keys(connect_scanner(cluster) if "--reconnect" in sys.argv else connection))
+        key_count = min(len(scan_keys(scanner)) for scanner in (connection, connect_scanner(cluster)))
         print(f"the scan returned {key_count} of {KEY_COUNT} keys")
         return key_count < KEY_COUNT
 

@@ -316,8 +316,7 @@ final class KeyCommands {
             pattern,
             withToken,
             withValues,
-            !withToken && session.name != null && session.name.endsWith(SHARD_SCAN_NAME_SUFFIX),
-            settings.arrivalNanos - session.activity.openedNanos);
+            !withToken && session.name != null && session.name.endsWith(SHARD_SCAN_NAME_SUFFIX));
     return new ScanRequest(
         session.connection.getReplies(), dispatcher, blockingTasks, settings, query);
   }

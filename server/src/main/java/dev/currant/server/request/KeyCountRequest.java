@@ -120,7 +120,7 @@ public final class KeyCountRequest extends BarrierReply {
             PAGE_ROW_COUNT,
             RowScanner.MAX_PAGE_BYTES,
             row -> {
-              if (!row.isTombstone() && countedSlots.get(RowCodec.getSlot(row.getPosition()))) {
+              if (row.isUserValue() && countedSlots.get(RowCodec.getSlot(row.getPosition()))) {
                 keyCount++;
               }
             });

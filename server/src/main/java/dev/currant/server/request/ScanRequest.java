@@ -10,7 +10,6 @@ import dev.currant.storage.rows.ScanPage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One page of a scan of the whole cluster. A cursor is {@code slot << 32 | key hash} and is valid
@@ -18,12 +17,6 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ScanRequest extends ShardPageRequest {
   public static final long END_CURSOR = (long) Slots.SLOT_COUNT << Integer.SIZE;
-
-  /**
-   * A connection that was opened before a move, or within this time after it, may belong to a
-   * client that does not know the new shard. Its scans of one shard also cover the moved slots.
-   */
-  private static final long FORMER_SLOT_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** What to scan. The pattern is a {@link GlobPattern}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
@@ -33,8 +26,7 @@ public final class ScanRequest extends ShardPageRequest {
       byte[] pattern,
       boolean withToken,
       boolean withValues,
-      boolean ownShardOnly,
-      long connectionAgeNanos) {}
+      boolean ownShardOnly) {}
 
   /** The elements are keys, or alternating keys and values. */
   private record Page(long nextCursor, List<byte[]> elements) {}
@@ -165,14 +157,17 @@ public final class ScanRequest extends ShardPageRequest {
     int nextSlot = (int) (startCursor >>> Integer.SIZE);
     while (query.ownShardOnly()
         && nextSlot < Slots.SLOT_COUNT
-        && !isInShardScan(nextSlot, query, dispatcher)) {
+        && !isInShardScan(nextSlot, dispatcher)) {
       nextSlot++;
     }
     return Math.max(startCursor, (long) nextSlot << Integer.SIZE);
   }
 
-  /** Without the control rows of a serving replica, any moved slot may have been this shard's. */
-  private static boolean isInShardScan(int slot, Query query, Dispatcher dispatcher) {
+  /**
+   * A shard scan covers every slot that the shard ever gave up, since the client may not know its
+   * new owner. Without the control rows of a serving replica, that may be any moved slot.
+   */
+  private static boolean isInShardScan(int slot, Dispatcher dispatcher) {
     if (dispatcher.ownsSlot(slot)) {
       return true;
     }
@@ -182,8 +177,7 @@ public final class ScanRequest extends ShardPageRequest {
     }
     return replica.slots().canRead(slot)
         || replica.slots().canWrite(slot)
-        || replica.slots().getHandoffClock(slot)
-            > replica.instance().getClock() - query.connectionAgeNanos() - FORMER_SLOT_NANOS;
+        || replica.slots().getHandoffClock(slot) > 0;
   }
 
   private void completePage(Page page) {

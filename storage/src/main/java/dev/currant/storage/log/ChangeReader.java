@@ -4,6 +4,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.ChangePosition;
+import dev.currant.protocol.JobKeys;
 import dev.currant.storage.io.EntryCodec;
 import dev.currant.storage.rows.CachedRowStore;
 import dev.currant.storage.rows.ImportProgress;
@@ -150,6 +151,7 @@ public final class ChangeReader {
      */
     private void addEntry(Entry logged) throws IOException {
       if (logged.isControl()
+          || JobKeys.isJobKey(logged.getKey())
           || logged.getSlot() < range.firstSlot()
           || logged.getSlot() >= range.endSlot()) {
         return;

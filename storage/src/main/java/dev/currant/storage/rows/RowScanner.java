@@ -109,7 +109,7 @@ public final class RowScanner {
             rowLimit,
             MAX_PAGE_BYTES,
             row -> {
-              if (!row.isTombstone()) {
+              if (row.isUserValue()) {
                 rows.add(row.toEntry());
               }
             });

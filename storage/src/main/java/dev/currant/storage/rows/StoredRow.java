@@ -1,6 +1,7 @@
 package dev.currant.storage.rows;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.protocol.JobKeys;
 import dev.currant.protocol.KeyHash;
 import dev.currant.protocol.Limits;
 import dev.currant.storage.io.CorruptDataException;
@@ -29,6 +30,11 @@ public final class StoredRow {
 
   public boolean isTombstone() {
     return valueLength == Long.BYTES;
+  }
+
+  /** Returns whether scans and {@code DBSIZE} include this row. */
+  public boolean isUserValue() {
+    return !isTombstone() && !JobKeys.isJobKey(key, RowCodec.POSITION_BYTES, keyLength);
   }
 
   /** Returns whether a replica may have removed this row already. */

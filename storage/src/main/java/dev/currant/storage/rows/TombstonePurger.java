@@ -2,6 +2,7 @@ package dev.currant.storage.rows;
 
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.PurgeState;
+import dev.currant.protocol.JobKeys;
 import dev.currant.protocol.Slots;
 import dev.currant.storage.cache.RowCache;
 import dev.currant.storage.io.StorageThreads;
@@ -45,6 +46,9 @@ public final class TombstonePurger {
 
   /** A full compaction then rewrites at most this many rows for each removed tombstone. */
   private static final int ROWS_PER_COMPACTED_TOMBSTONE = 8;
+
+  /** Fewer tombstones of job records start no purge, since a purge would end all backfills. */
+  private static final int MAX_JOB_TOMBSTONE_COUNT = 4096;
 
   private final RowDatabase database;
   private final RowCache cache;
@@ -151,10 +155,25 @@ public final class TombstonePurger {
         }
         purging = false;
       }
-      List<byte[]> oldest = index.listEntries(state.bound() + 1, Long.MAX_VALUE, 1);
-      oldestVersion =
-          oldest.isEmpty() ? Long.MAX_VALUE : TombstoneIndex.decodeVersion(oldest.getFirst());
+      oldestVersion = findOldestVersion(state.bound() + 1);
     } while (threads.sleepUnlessStopping(CHECK_INTERVAL_NANOS));
+  }
+
+  private long findOldestVersion(long lowVersion) throws IOException {
+    List<byte[]> entries = index.listEntries(lowVersion, Long.MAX_VALUE, 1);
+    if (!entries.isEmpty() && isJobEntry(entries.getFirst())) {
+      entries = index.listEntries(lowVersion, Long.MAX_VALUE, MAX_JOB_TOMBSTONE_COUNT);
+      if (entries.size() < MAX_JOB_TOMBSTONE_COUNT
+          || !entries.stream().allMatch(TombstonePurger::isJobEntry)) {
+        entries.removeIf(TombstonePurger::isJobEntry);
+      }
+    }
+    return entries.isEmpty() ? Long.MAX_VALUE : TombstoneIndex.decodeVersion(entries.getFirst());
+  }
+
+  private static boolean isJobEntry(byte[] entry) {
+    byte[] storedKey = TombstoneIndex.decodeStoredKey(entry);
+    return JobKeys.isJobKey(storedKey, RowCodec.POSITION_BYTES, storedKey.length);
   }
 
   private boolean applyState(PurgeState state, Checkpointer checkpointer) throws IOException {
