@@ -7,6 +7,7 @@ import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.BulkPacer;
+import dev.currant.core.replication.WriteCoordinator;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.HeartbeatMode;
@@ -43,6 +44,7 @@ final class HeartbeatPolicy {
   private final LocalReplica local;
   private final PeerSet peers;
   private final ReaderFactory readers;
+  private final WriteCoordinator writes;
   private final BulkPacer bulkPacer;
   private final long delayNanos;
   private long readCount;
@@ -57,11 +59,16 @@ final class HeartbeatPolicy {
   private HeartbeatMode localMode = HeartbeatMode.URGENT;
   private HeartbeatMode shardMode = HeartbeatMode.URGENT;
 
-  HeartbeatPolicy(LocalReplica local, PeerSet peers, ReaderFactory readers, BulkPacer bulkPacer) {
-
+  HeartbeatPolicy(
+      LocalReplica local,
+      PeerSet peers,
+      ReaderFactory readers,
+      WriteCoordinator writes,
+      BulkPacer bulkPacer) {
     this.local = local;
     this.peers = peers;
     this.readers = readers;
+    this.writes = writes;
     this.bulkPacer = bulkPacer;
     this.delayNanos = local.config.idlePolicy().delayNanos();
     this.lastActivityNanos = local.getNowNanos();
@@ -121,6 +128,7 @@ final class HeartbeatPolicy {
     if (hasStreamActivity()
         || newReadCount > 0
         || readers.getWaitingCount() > 0
+        || writes.hasWaitingWrites()
         || local.leases.getLeaseNanos(nowNanos) > 0) {
       lastActivityNanos = nowNanos;
     }

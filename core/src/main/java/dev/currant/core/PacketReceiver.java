@@ -174,7 +174,6 @@ final class PacketReceiver {
     }
     local.observeVoterClock(header.clock);
     parts.peers.recordIncarnations(peer, header.incarnations);
-    parts.replicator.stampVerifier.recordPacket(peer, header.sendNanos, nowNanos);
     boolean wasReachable = peer.isReachable(nowNanos);
     long lostNanos = peer.recordPacket(header, nowNanos);
     if (lostNanos > 0) {
@@ -187,8 +186,6 @@ final class PacketReceiver {
       // a stop long after the writes that queued up in it.
       if (wasReachable && lostNanos > peer.getRoundTripNanos()) {
         parts.writes.recordPause(lostNanos, nowNanos);
-        parts.replicator.stampVerifier.requireClockProof();
-        parts.hold.recordClockStop(nowNanos);
       }
     }
   }
@@ -198,10 +195,6 @@ final class PacketReceiver {
       case PeerStatus status -> {
         peer.recordStatus(header, status, nowNanos);
         wallClockLead.updateLead(nowNanos);
-        if (!peer.isReadReplica()) {
-          parts.replicator.stampLimits.recordStatus(peer, status, nowNanos);
-          parts.replicator.stampVerifier.verifyRecentStamps(peer, nowNanos);
-        }
       }
       case HoldReport report -> local.recentInstalls.receiveReport(report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);

@@ -128,14 +128,12 @@ final class PacketSender {
             heartbeats.getLocalMode(),
             parts.bulkPacer.hasLocalReads(nowNanos),
             parts.commit.isBulkLimitExceeded() || local.environment.rowStore().needsBulkPause(),
-            parts.hold.getLowestShardOffsetNanos(nowNanos),
-            parts.replicator.stampVerifier.getAnsweredStampAtEcho(peer),
+            parts.commit.getRestartClock(),
             Math.max(
                 HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
                 local.config.holdMarginNanos() + local.leases.getLeaseNanos(nowNanos)),
             parts.replicator.getAckDelayNanos(),
-            parts.hold.readReplicas.computeDelayNanos(nowNanos),
-            parts.replicator.stampLimits.createGrantedLimits(peer, nowNanos))
+            parts.hold.readReplicas.computeDelayNanos(nowNanos))
         .writeTo(peer.writer);
     parts.purgeAgreement.writeStep(peer);
     peer.getIncoming().receiver.createAck().writeTo(peer.writer);

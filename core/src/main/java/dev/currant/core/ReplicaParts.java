@@ -102,12 +102,11 @@ final class ReplicaParts {
             peers,
             table,
             commit,
-            hold,
             replicator,
             bulkPacer,
             readers.createReader(local::executeUnlessStopped));
     purgeAgreement = new PurgeAgreement(local, peers, table, commit, purgeGossip, writes);
-    heartbeats = new HeartbeatPolicy(local, peers, readers, bulkPacer);
+    heartbeats = new HeartbeatPolicy(local, peers, readers, writes, bulkPacer);
   }
 
   private boolean requiresDiskFailover(long nowNanos) {

@@ -26,7 +26,7 @@ class BulkAdmissionOrderTest {
     for (int keyIndex = 0; keyIndex < BULK_WRITE_COUNT; keyIndex++) {
       submitWrite(keyIndex, new byte[200_000], /* bulk= */ true);
     }
-    shard.runSteps(5);
+    shard.runSteps(1);
     submitWrite(BULK_WRITE_COUNT, new byte[1], /* bulk= */ false);
     shard.runSteps(3000);
 

@@ -43,11 +43,13 @@ class LeaseTest {
   void clientThatStopsRequestingDelaysAWriteByAtMostALeaseAndLaterNotAtAll() {
     shard.runUntilServing();
     shard.runSteps(600);
+    // Each later write starts at an acknowledgement, and so in the same phase of the heartbeats.
+    measureWriteNanos();
     long usualNanos = measureWriteNanos();
     startLeasing();
 
     assertThat(measureWriteNanos())
-        .isBetween(usualNanos + 1, 2 * ONE_WAY_MILLIS * Times.MILLISECOND + 24 * Times.MILLISECOND);
+        .isBetween(usualNanos + 1, 4 * ONE_WAY_MILLIS * Times.MILLISECOND + 29 * Times.MILLISECOND);
     for (int count = 0; count < 20; count++) {
       measureWriteNanos();
     }

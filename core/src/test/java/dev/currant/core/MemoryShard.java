@@ -95,6 +95,12 @@ final class MemoryShard implements Clock {
     }
   }
 
+  /** Returns once a write has made its round trip, and before its coordinator has sent it. */
+  void runUntilPendingAt(int hostIndex) {
+    runUntil(
+        () -> !"0".equals(hosts.get(hostIndex).replica.describeStatus().get("pending_entries")));
+  }
+
   void runUntilServing() {
     runUntil(
         () -> hosts.stream().allMatch(host -> host.replica.getState() == ReplicaState.SERVING));

@@ -74,6 +74,7 @@ class SlowDiskTest {
 
     host.diskStalled = true;
     host.startRequests(new byte[] {1}, new byte[] {2});
+    shard.runUntilPendingAt(0);
     shard.runSteps(40);
     assertThat(host.replica.isDiskSlow()).isFalse();
     shard.runSteps(20);

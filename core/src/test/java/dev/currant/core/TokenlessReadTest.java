@@ -57,9 +57,10 @@ class TokenlessReadTest {
   @Test
   void readThatAwaitsSettledEntriesIncludesARowThatAnotherCopyReturned() {
     MemoryShard shard = startShard(2, AckHold.ALWAYS);
-    shard.isLinkCut = (sender, receiver) -> sender == 1 || receiver == 2;
-    shard.runSteps(30);
     shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runSteps(12); // Time for the heartbeat that the third voter echoes.
+    shard.isLinkCut = (sender, receiver) -> sender == 1 || receiver == 2;
+    shard.runUntilPendingAt(0);
     shard.runSteps(30);
     startRead(shard.hosts.get(1));
     shard.runUntil(() -> answerCount == 1);
@@ -89,8 +90,9 @@ class TokenlessReadTest {
   @Test
   void writeThatLacksVotersDoesNotBlockTheKey() {
     MemoryShard shard = startShard(3, AckHold.ALWAYS);
-    shard.isLinkCut = (sender, receiver) -> sender == 2 || receiver == 2;
     shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runUntilPendingAt(0);
+    shard.isLinkCut = (sender, receiver) -> sender == 2 || receiver == 2;
     shard.runSteps(100);
 
     startRead(shard.hosts.getFirst());
@@ -103,6 +105,7 @@ class TokenlessReadTest {
   void readsOfOneRowEndInOrder() {
     MemoryShard shard = startShard(2, AckHold.ALWAYS);
     shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runUntilPendingAt(0);
     shard.runSteps(50);
     List<Integer> endedIndexes = new ArrayList<>();
 
@@ -142,6 +145,7 @@ class TokenlessReadTest {
     MemoryShard shard = startShard(3, AckHold.ALWAYS);
     shard.hosts.getLast().diskStalled = true;
     shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runUntilPendingAt(0);
     shard.runSteps(100);
     RequestOptions options = new RequestOptions();
     options.tokenless = true;
@@ -158,6 +162,7 @@ class TokenlessReadTest {
     MemoryShard shard = startShard(3, AckHold.ALWAYS);
     MemoryHost coordinator = shard.hosts.getFirst();
     coordinator.startWrite(KEY, KEY, _ -> {});
+    shard.runUntilPendingAt(0);
     shard.runSteps(30);
     coordinator.threadStalled = true;
     shard.runSteps(800);
@@ -179,8 +184,9 @@ class TokenlessReadTest {
   @Test
   void knownIssueCoordinatorThatIsCutOffReturnsAnOlderRow() {
     MemoryShard shard = startShard(3, AckHold.ALWAYS);
-    shard.isLinkCut = (_, receiver) -> receiver == 0;
     shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
+    shard.runUntilPendingAt(0);
+    shard.isLinkCut = (_, receiver) -> receiver == 0;
     shard.runSteps(100);
     startRead(shard.hosts.get(1));
     shard.runUntil(() -> answerCount == 1);

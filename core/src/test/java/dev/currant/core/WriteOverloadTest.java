@@ -22,7 +22,7 @@ class WriteOverloadTest {
   /** Limits the shard to about 30,000 small writes per second. */
   private static final int PACKETS_PER_MILLI = 8;
 
-  private static final int SATURATING_WINDOW_SIZE = 4_000;
+  private static final int SATURATING_WINDOW_SIZE = 8_000;
 
   private final MemoryShard shard = new MemoryShard(2, AckHold.ALWAYS, 20, new SplittableRandom(1));
 
@@ -41,7 +41,6 @@ class WriteOverloadTest {
     runWriters(2_000, writer, otherWriter);
     runWriters(2_000, writer, otherWriter);
     int peakCount = writer.successCount;
-    int otherPeakCount = otherWriter.successCount;
 
     writer.windowSize *= overloadFactor;
     writer.options.timeoutNanos = timeoutMillis * Times.MILLISECOND;
@@ -54,7 +53,9 @@ class WriteOverloadTest {
         .isLessThanOrEqualTo(
             Math.min(writer.successCount, writer.failureCounts.getOrDefault(ErrorCode.BUSY, 0))
                 / 100);
-    assertThat(otherWriter.successCount).isGreaterThan(otherPeakCount * 8 / 10);
+    assertThat(2_000 * otherWriter.windowSize / (2 * otherWriter.successCount))
+        .as("milliseconds for each of the two round trips of another coordinator's write")
+        .isLessThan(109);
     assertThat(otherWriter.failureCounts).isEmpty();
   }
 
@@ -81,7 +82,7 @@ class WriteOverloadTest {
     writer.fillWindow();
     shard.runUntil(() -> writer.inFlightCount == 0);
 
-    assertThat(writer.failureCounts.get(ErrorCode.UNKNOWN)).isLessThan(writer.windowSize / 4);
+    assertThat(writer.failureCounts).isNotEmpty().doesNotContainKey(ErrorCode.UNKNOWN);
   }
 
   @Test

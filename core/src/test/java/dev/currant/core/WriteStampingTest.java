@@ -7,6 +7,7 @@ import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,7 @@ class WriteStampingTest {
   private final long[] latencyMillis = new long[WRITE_COUNT];
 
   @Test
-  void busyKeyRecoversFromOneWriteThatNeededARoundTrip() {
+  void writesOfABusyKeyKeepTheirOrderAndTakeTwoRoundTrips() {
     shard.runUntilServing();
     shard.runSteps(1_000);
 
@@ -32,10 +33,8 @@ class WriteStampingTest {
     }
     shard.runSteps(4 * ROUND_TRIP_MILLIS);
 
-    long limitMillis = latencyMillis[0] + ROUND_TRIP_MILLIS / 2;
     assertThat(versions).doesNotContain(0).isSorted();
-    assertThat(latencyMillis[1]).isGreaterThan(limitMillis);
-    assertThat(latencyMillis[WRITE_COUNT - 1]).isLessThan(limitMillis);
+    assertThat(Arrays.stream(latencyMillis)).allMatch(millis -> millis < 2.5 * ROUND_TRIP_MILLIS);
   }
 
   private void submitWrite(int index, RequestOptions options) {

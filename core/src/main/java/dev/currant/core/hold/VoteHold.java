@@ -8,7 +8,6 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestedHolds;
 import dev.currant.core.spi.Payload;
-import dev.currant.core.time.SlidingMinimum;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.HoldPromise;
 import dev.currant.core.wire.PeerStatus;
@@ -16,19 +15,15 @@ import dev.currant.protocol.Versions;
 import java.util.Arrays;
 
 /**
- * The promises that this replica makes about its votes, and the maturity that keeps them.
- *
- * <ul>
- *   <li>The hold: a vote matures no earlier than the last {@code safe_until} announced, for its
- *       key, to any peer but the entry's coordinator.
- *   <li>Version order: for {@link #ORDER_HORIZON_NANOS} after a status, no acknowledgement counts a
- *       vote for a version that is ahead of the shard time announced in it. A coordinator that
- *       stamps above N-W peers' shard times therefore stamps above every acknowledged write.
- * </ul>
- *
- * Owned by the replica thread.
+ * The holds that this replica promises for its votes, and the maturity that keeps them. A vote
+ * matures no earlier than the last {@code safe_until} announced, for its key, to any peer but the
+ * entry's coordinator. Owned by the replica thread.
  */
 public final class VoteHold {
+  /**
+   * No vote matures this soon after a start, even if the previous incarnation had a longer {@code
+   * max_hold_ms}. A write with the default deadline can wait this long.
+   */
   public static final long ORDER_HORIZON_NANOS = 500 * MILLISECOND;
 
   public final ReadReplicaHold readReplicas;
@@ -43,9 +38,6 @@ public final class VoteHold {
   /** The previous incarnation's promises have all expired by this time. */
   private final long inheritedSafeUntil;
 
-  private long unknownStatusEndNanos;
-
-  private final SlidingMinimum announcedShardOffsets = new SlidingMinimum(ORDER_HORIZON_NANOS);
   private final SurgeDetector surgeDetector = new SurgeDetector();
 
   public VoteHold(LocalReplica local, PeerSet peers) {
@@ -55,7 +47,6 @@ public final class VoteHold {
     this.promisedKeys = new RequestedHolds[promises.length];
     Arrays.fill(promises, new HoldPromise(Times.DISTANT_PAST, Times.DISTANT_PAST, 0));
     Arrays.fill(promisedKeys, new RequestedHolds());
-    this.unknownStatusEndNanos = local.getNowNanos() + ORDER_HORIZON_NANOS;
     this.inheritedSafeUntil =
         local.getNowNanos() + Math.max(local.config.maxHoldNanos(), ORDER_HORIZON_NANOS);
     this.readReplicas = new ReadReplicaHold(local, peers, inheritedSafeUntil);
@@ -103,29 +94,6 @@ public final class VoteHold {
     return promises[peer.index];
   }
 
-  /**
-   * Returns the lowest shard offset in the statuses that have not expired, including one sent now.
-   * Those of an earlier incarnation are unknown.
-   */
-  public long getLowestShardOffsetNanos(long nowNanos) {
-    if (!local.isVoting()) {
-      return PeerStatus.UNKNOWN_OFFSET;
-    }
-    long lowestOffsetNanos = recordShardOffset(nowNanos);
-    return nowNanos < unknownStatusEndNanos ? PeerStatus.UNKNOWN_OFFSET : lowestOffsetNanos;
-  }
-
-  /**
-   * An offset from before a stop of the local clock could hide a peer's stop of the same length.
-   */
-  public void recordClockStop(long nowNanos) {
-    unknownStatusEndNanos = nowNanos + announcedShardOffsets.getMaxSampleAgeNanos();
-  }
-
-  private long recordShardOffset(long nowNanos) {
-    return announcedShardOffsets.addSample(local.clock.getShardOffsetNanos(), nowNanos);
-  }
-
   /** Returns how far past its send time a watermark to {@code peer} reaches for every key. */
   public long computeHoldNanos(Peer peer, long nowNanos) {
     long fullHoldNanos = computeFullHoldNanos(peer, nowNanos);
@@ -148,13 +116,10 @@ public final class VoteHold {
 
   /** Returns the time before which a vote cast now for {@code payload} must not be counted. */
   public long computeMaturityNanos(Payload payload, long nowNanos) {
-    long highestStamp = Versions.getStamp(payload.getHighestVersion());
-    // Later statuses must cover the version. A relayed entry brings no status that raises the time.
-    local.clock.raiseShardOffset(highestStamp - (nowNanos + ORDER_HORIZON_NANOS));
-    long lowestShardOffset = recordShardOffset(nowNanos);
-    long maturityNanos = Math.min(nowNanos + ORDER_HORIZON_NANOS, highestStamp - lowestShardOffset);
+    int coordinatorIndex = Versions.getCoordinatorIndex(payload.getVersion());
+    long maturityNanos = nowNanos;
     for (int index = 0; index < promises.length; index++) {
-      if (index != Versions.getCoordinatorIndex(highestStamp)) {
+      if (index != coordinatorIndex) {
         HoldPromise promise = promises[index];
         boolean held = promisedKeys[index].containsAnyKey(payload);
         maturityNanos =

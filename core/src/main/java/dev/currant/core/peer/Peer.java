@@ -43,8 +43,8 @@ public final class Peer {
   /** The votes of all N end a longer hold for a voter, but not for a read replica. */
   private static final long MAX_READ_REPLICA_MARGIN_NANOS = 20 * MILLISECOND;
 
-  /** A smaller rise of a status's sample is taken for jitter, and not for lost time. */
-  private static final long MAX_SAMPLE_JITTER_NANOS = 20 * MILLISECOND;
+  /** Room for 2,048 stamps per status. Further rows wait for the next status. */
+  private static final long RESERVED_RANGE_NANOS = 16_384;
 
   /** The member id. */
   public final int index;
@@ -74,10 +74,7 @@ public final class Peer {
   private long lastContactNanos = DISTANT_PAST;
   private long requiredEchoNanos = DISTANT_PAST;
   private long newestReport = WindowedMaximum.EMPTY;
-  private long lowestSampleSinceRise;
-  private long sampleRiseNanos = Times.DISTANT_FUTURE;
-  private long shardOffsetStepNanos = DISTANT_PAST;
-  private long measuredAfterStepNanos = DISTANT_PAST;
+  private long clockAtEcho = PeerStatus.NO_CLOCK;
   private boolean serving;
   private long highestPacketNumber;
   private long highestPacketClock;
@@ -129,7 +126,10 @@ public final class Peer {
     return raised;
   }
 
-  /** Records a packet, and returns how much time the local clock may have lost, or 0. */
+  /**
+   * Records a packet whose clock has been merged, and returns how much time the local clock may
+   * have lost, or 0.
+   */
   public long recordPacket(PacketHeader header, long nowNanos) {
     lastContactNanos = nowNanos;
     receivedPacketCount++;
@@ -137,6 +137,9 @@ public final class Peer {
     highestPacketNumber = Math.max(highestPacketNumber, header.packetNumber);
     if (header.sendNanos >= newestSendNanos) {
       newestSendNanos = header.sendNanos;
+      // A recovering voter may not have its earlier clock back yet.
+      clockAtEcho =
+          local.isVoting() && !isReadReplica() ? local.clock.readClock() : PeerStatus.NO_CLOCK;
       serving = header.serving;
       newestSample = header.sendNanos - nowNanos;
       newestReport = header.clockReport;
@@ -148,8 +151,6 @@ public final class Peer {
     if (header.sendNanos <= statusSendNanos) {
       return;
     }
-    recordStatusSample(header.sendNanos - nowNanos, nowNanos);
-    recordShardOffsetStep(newStatus, nowNanos);
     status = newStatus;
     statusSendNanos = header.sendNanos;
     clock.recordStatus(
@@ -172,41 +173,6 @@ public final class Peer {
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
   }
 
-  private void recordStatusSample(long sample, long nowNanos) {
-    if (status == null || sample - lowestSampleSinceRise > MAX_SAMPLE_JITTER_NANOS) {
-      sampleRiseNanos = nowNanos;
-      lowestSampleSinceRise = sample;
-    }
-    lowestSampleSinceRise = Math.min(lowestSampleSinceRise, sample);
-  }
-
-  /**
-   * Returns whether the statuses from {@code sinceNanos} on allow that the local clock has lost
-   * time against this peer's since the status before them. Needs no adopted offset.
-   */
-  public boolean mayHaveLostTimeSince(long sinceNanos) {
-    return sampleRiseNanos >= sinceNanos;
-  }
-
-  private void recordShardOffsetStep(PeerStatus newStatus, long nowNanos) {
-    if (status != null
-        && newStatus.shardOffsetNanos() - status.shardOffsetNanos()
-            > local.config.clockErrorNanos()) {
-      shardOffsetStepNanos = nowNanos;
-      measuredAfterStepNanos = Times.DISTANT_FUTURE;
-    } else if (nowNanos - clock.getOffsetAgeNanos(nowNanos) > shardOffsetStepNanos) {
-      measuredAfterStepNanos = Math.min(measuredAfterStepNanos, nowNanos);
-    }
-  }
-
-  /**
-   * Returns when the clock offset was first measured after the last step of the peer's shard
-   * offset, which may have made up for a stop of the peer's clock; or the distant future.
-   */
-  public long getMeasuredAfterStepNanos() {
-    return measuredAfterStepNanos;
-  }
-
   /** No estimate builds on another, or their errors would push the clocks ahead without end. */
   private void followShardTime(PeerStatus newStatus, long sample, long nowNanos) {
     local.clock.raiseShardOffset(newStatus.causalOffsetNanos() + sample);
@@ -221,12 +187,10 @@ public final class Peer {
       HeartbeatMode heartbeatMode,
       boolean hasReads,
       boolean pausesBulk,
-      long lowestShardOffsetNanos,
-      long answeredStampAtEcho,
+      long restartClock,
       long holdMarginNanos,
       long ackDelayNanos,
-      long readReplicaDelayNanos,
-      PeerStatus.GrantedLimits grantedLimits) {
+      long readReplicaDelayNanos) {
     return new PeerStatus(
         local.isVoting(),
         heartbeatMode,
@@ -234,11 +198,11 @@ public final class Peer {
         pausesBulk,
         local.clock.getShardOffsetNanos(),
         local.clock.getCausalOffsetNanos(),
-        lowestShardOffsetNanos,
         local.clock.getWallOffsetNanos(),
         newestSendNanos,
         newestSample,
-        answeredStampAtEcho,
+        clockAtEcho,
+        reserveStamps(restartClock),
         highestPacketNumber,
         receivedPacketCount,
         watermarkAge.getQuantile() + holdMarginNanos,
@@ -246,8 +210,16 @@ public final class Peer {
         local.config.isReadReplica()
             ? watermarkAge.getQuantile()
                 + Math.min(local.config.holdMarginNanos(), MAX_READ_REPLICA_MARGIN_NANOS)
-            : readReplicaDelayNanos,
-        grantedLimits);
+            : readReplicaDelayNanos);
+  }
+
+  /** Returns {@link PeerStatus#reservedClock}, after advancing the local clock to it. */
+  private long reserveStamps(long restartClock) {
+    if (clockAtEcho == PeerStatus.NO_CLOCK) {
+      return 0;
+    }
+    long clock = local.clock.advanceClock(local.getNowNanos(), clockAtEcho + RESERVED_RANGE_NANOS);
+    return Math.min(clock, restartClock);
   }
 
   public @Nullable PeerStatus getStatus() {

@@ -175,7 +175,6 @@ public final class CatchUp {
             activeFetch = null;
             // A snapshot import bypasses the replica thread.
             local.leases.recordUnlistedChanges();
-            replicator.stampVerifier.requireClockProof();
             local.installHistory.recordUnlistedInstallations();
             local.observeVoterClock(donorVisibleThrough);
             local.raiseVisibleThrough(Math.min(donorVisibleThrough, getHighestPacketClock()));

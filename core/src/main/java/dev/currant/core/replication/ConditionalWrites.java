@@ -19,7 +19,7 @@ import java.util.function.BiConsumer;
  */
 final class ConditionalWrites {
   /** Covers the default deadline of the last write that can have a lower version. */
-  private static final long CHECK_DELAY_NANOS = Times.SECOND + CommitWait.OVERLAP_NANOS;
+  private static final long CHECK_DELAY_NANOS = Times.SECOND;
 
   /** Leaves half of the quorum reads in flight to the clients. */
   private static final int MAX_STARTED_CHECK_COUNT = 1_024;

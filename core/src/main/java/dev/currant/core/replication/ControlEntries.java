@@ -41,7 +41,7 @@ public final class ControlEntries {
    * floor, since control rows are ordered by value.
    */
   public long writeRow(byte[] value, @Nullable RequestCallback<Long> callback, long nowNanos) {
-    long version = local.clock.advanceClock(nowNanos, 0) | local.config.replicaIndex();
+    long version = local.clock.takeStamp(local.clock.readClock()) | local.config.replicaIndex();
     Entry row = Entry.createControl(value, version);
     local.slots.observePayload(row);
     if (callback == null) {

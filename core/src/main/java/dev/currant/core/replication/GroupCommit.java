@@ -100,9 +100,14 @@ public final class GroupCommit {
       return 0;
     }
     long clock = inFlightClock != 0 ? inFlightClock - 1 : local.clock.advanceClock(nowNanos, 0);
-    long watermarkClock = Math.min(clock, durableClock + HybridClock.RESERVATION_NANOS);
+    long watermarkClock = Math.min(clock, getRestartClock());
     highestWatermarkClock = Math.max(highestWatermarkClock, watermarkClock);
     return watermarkClock;
+  }
+
+  /** Returns the lowest clock from which this replica would resume after a crash. */
+  public long getRestartClock() {
+    return durableClock + HybridClock.RESERVATION_NANOS;
   }
 
   /** Returns the size of the entries that wait for the disk. */
@@ -211,7 +216,7 @@ public final class GroupCommit {
     boolean due =
         (batchRequested && spaced)
             || queuedBytes > MAX_DEFERRED_BYTES
-            || nowNanos + local.clock.getShardOffsetNanos() - durableClock >= MAX_IDLE_NANOS;
+            || local.clock.getClockAt(nowNanos) - durableClock >= MAX_IDLE_NANOS;
     if (inFlightClock != 0 || !due) {
       return;
     }

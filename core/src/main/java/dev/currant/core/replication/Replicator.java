@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Replicator {
   private static final long ACK_DELAY_WINDOW_NANOS = Times.SECOND;
 
-  public final StampLimits stampLimits;
-  public final StampVerifier stampVerifier;
   public final LossAgreement lossAgreement;
 
   private final LocalReplica local;
@@ -59,8 +57,6 @@ public final class Replicator {
       VotePublisher publisher,
       RowStore.HistoryUpdater historyUpdater,
       LongSupplier horizonSupplier) {
-    this.stampLimits = new StampLimits(local, peers);
-    this.stampVerifier = new StampVerifier(local, peers, stampLimits);
     this.lossAgreement = new LossAgreement(local, peers, commit);
     this.local = local;
     this.peers = peers;
@@ -73,7 +69,7 @@ public final class Replicator {
     this.localIndex = local.config.replicaIndex();
   }
 
-  /** Returns the shortest recent delay from stamp to acknowledgement, or 0 without writes. */
+  /** Returns the shortest recent delay from replication to acknowledgement, or 0 without writes. */
   public long getAckDelayNanos() {
     long maximum = negatedAckDelay.getMaximum(local.getNowNanos());
     return maximum == WindowedMaximum.EMPTY ? 0 : -maximum;
@@ -109,7 +105,6 @@ public final class Replicator {
       if (payload == null || isPurged(payload)) {
         return;
       }
-      stampVerifier.observePayload(payload);
       if (!record.committed() && local.slots.hasObsoleteRow(payload)) {
         obsoleteEntries.splitPayload(payload);
         obsoleteEntries.requestRepetition(peer, payload);
@@ -202,7 +197,6 @@ public final class Replicator {
   }
 
   private void acceptCommittedRow(Entry row) {
-    stampVerifier.observePayload(row);
     if (local.slots.hasObsoleteRow(row)) {
       return;
     }
@@ -270,9 +264,6 @@ public final class Replicator {
 
   /** Restarts every stream as a voting one, and votes for what arrived during recovery. */
   void startVoting() {
-    // An earlier incarnation may have answered any write up to the recovered clock.
-    stampVerifier.recordAnswer(local.clock.getLastClock() | Versions.REPLICA_INDEX_MASK);
-    stampLimits.raiseAllLimits(local.getNowNanos());
     peers.getAllPeers().forEach(peer -> peer.outgoing.closeStream());
     table.listPendingEntries().forEach(commit::enqueueEntry);
     commit.requestBatch();
@@ -280,11 +271,6 @@ public final class Replicator {
 
   void replicateWrite(Payload payload, WriteRequest request, long nowNanos) {
     InFlightEntry inFlight = table.addOwnPending(payload, nowNanos);
-    long highestStamp = Versions.getStamp(payload.getHighestVersion());
-    request.answerRecorder = () -> stampVerifier.recordAnswer(highestStamp);
-    if (request.unverifiedStamp != null) {
-      request.unverifiedStamp.inFlight = inFlight;
-    }
     inFlight.write =
         new PendingWrite(request, local.config.replicaCount(), local.config.writeQuorum());
     commit.enqueueEntry(inFlight);
@@ -367,7 +353,7 @@ public final class Replicator {
       inFlight.write = null;
       negatedAckDelay.addSample(inFlight.arrivalNanos - nowNanos, nowNanos);
       acknowledgedCount += write.getRequest().getRowCount();
-      stampVerifier.acknowledgeWrite(write.getRequest(), inFlight.version, nowNanos);
+      write.getRequest().reportSuccess(inFlight.version);
     }
   }
 }

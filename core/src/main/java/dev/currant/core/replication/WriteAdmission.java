@@ -35,6 +35,7 @@ final class WriteAdmission {
   private final RowBatchQueue batches;
   private final ArrayDeque<WriteRequest> ordinaryWrites = new ArrayDeque<>();
   private final ArrayDeque<WriteRequest> bulkWrites = new ArrayDeque<>();
+  private long lastCongestionNanos = Times.DISTANT_PAST;
   private long latestExpiryNanos = Times.DISTANT_PAST;
 
   WriteAdmission(
@@ -55,12 +56,15 @@ final class WriteAdmission {
     this.batches = batches;
   }
 
-  /** Returns true if {@code write} need not wait. Otherwise the consumer gets it, or it fails. */
+  /**
+   * Returns true if {@code write} need not wait. Otherwise the consumer gets it, or it fails. Only
+   * a bulk write may still lack its floor.
+   */
   boolean admitOrQueueWrite(WriteRequest write, long nowNanos) {
     long expiryNanos = write.getHalfDeadlineNanos();
     if (!write.bulk
         && ordinaryWrites.isEmpty()
-        && nowNanos < expiryNanos
+        && (write.submitNanos > lastCongestionNanos || !isTooLateUnderOverload(write, nowNanos))
         && tryAdmitOrdinaryWrite(write, nowNanos)) {
       return true;
     }
@@ -101,10 +105,17 @@ final class WriteAdmission {
   }
 
   /** Under overload every write is stamped just before it expires, and still needs a round trip. */
+  private boolean isTooLateUnderOverload(WriteRequest write, long nowNanos) {
+    // Unlike the links' round trips, the age of the newest echo includes their queues.
+    long roundTripNanos =
+        Math.max(peers.getLongestRoundTripNanos(nowNanos), nowNanos - peers.getQuorumEchoNanos());
+    return isPastHalfDeadline(write, nowNanos + roundTripNanos);
+  }
+
   private void admitOrdinaryWrites(long nowNanos) {
     while (!ordinaryWrites.isEmpty()) {
       WriteRequest write = ordinaryWrites.element();
-      if (isPastHalfDeadline(write, nowNanos + peers.getLongestRoundTripNanos(nowNanos))) {
+      if (isTooLateUnderOverload(write, nowNanos)) {
         ordinaryWrites.remove().refuseIfQueued();
       } else if (tryAdmitOrdinaryWrite(write, nowNanos)) {
         write.queued = false;
@@ -125,6 +136,8 @@ final class WriteAdmission {
         };
     if (admitted) {
       backlog.addWrite(recordBytes);
+    } else {
+      lastCongestionNanos = nowNanos;
     }
     return admitted;
   }
@@ -152,7 +165,10 @@ final class WriteAdmission {
       write.refuseIfQueued();
       return true;
     }
-    Congestion congestion = allowed ? measureCongestion(nowNanos) : Congestion.TOTAL;
+    Congestion congestion =
+        allowed && write.floor != ClockQuorum.NO_FLOOR
+            ? measureCongestion(nowNanos)
+            : Congestion.TOTAL;
     if (congestion == Congestion.TOTAL
         || !bulkPacer.tryAdmitWrite(
             write.sizeBytes, staged, congestion == Congestion.PARTIAL, nowNanos)) {

@@ -1,13 +1,12 @@
 package dev.currant.core.replication;
 
 import static dev.currant.core.time.Times.MILLISECOND;
-import static dev.currant.protocol.Versions.REPLICA_INDEX_MASK;
 
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
-import dev.currant.core.hold.VoteHold;
+import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
@@ -20,18 +19,14 @@ import dev.currant.core.wire.Watermark;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes clients' writes and stamps their versions, above every acknowledged write and above all
- * that the session has seen. When the clocks cannot show that, a round trip to N-W peers merges
- * their clocks first, so neither a token nor a client's clock ever moves this replica's clock.
- * Owned by the replica thread, except {@link #submitWrite} and {@link #submitBatch}.
+ * Takes clients' writes through the {@link FloorWait}, {@link WriteAdmission}, their stamp and the
+ * {@link CommitWait}. Admission follows the round trip, so that the streams show each write's load
+ * without that delay. Neither a token nor a client's clock moves this replica's clock. Owned by the
+ * replica thread, except {@link #submitWrite} and {@link #submitBatch}.
  */
 public final class WriteCoordinator {
   /** A longer gap in the replica's activity is a pause, after which queued writes are refused. */
@@ -53,27 +48,25 @@ public final class WriteCoordinator {
   /** The memory of the writes in progress: for ordinary writes, and again for bulk writes. */
   private static final long MAX_ADMITTED_BYTES = 64 << 20;
 
-  private static final long NO_FLOOR = Long.MAX_VALUE;
-
-  /** The local clock is above every acknowledged version by causality alone. */
-  private static final long CAUSAL_FLOOR = 0;
+  /**
+   * Stamps start at most this far below the reserved clock, which leaves room for 125,000. The
+   * floor of a write that has waited is older, and a purge may have passed it.
+   */
+  private static final long STAMP_RANGE_NANOS = MILLISECOND;
 
   private final LocalReplica local;
   private final PeerSet peers;
   private final GroupCommit commit;
-  private final StampVerifier stampVerifier;
+  private final ClockQuorum clockQuorum;
   private final CommitWait commitWait;
 
   private final AtomicLong admittedBytes = new AtomicLong();
   private final AtomicLong admittedBulkBytes = new AtomicLong();
   private final RequestInbox<WriteRequest> inbox;
   private final WriteAdmission admission;
+  private final FloorWait floorWait;
 
-  /** Writes that wait for a round trip, and later writes of the same key, in order. */
-  private final ArrayDeque<WriteRequest> unstampedWrites = new ArrayDeque<>();
-
-  private final Map<ByteBuffer, Integer> unstampedCountByKey = new HashMap<>();
-
+  private SlotView appliedView;
   private long lastActivityNanos;
   private long refuseUntilNanos = Times.DISTANT_PAST;
 
@@ -82,14 +75,12 @@ public final class WriteCoordinator {
       PeerSet peers,
       EntryTable table,
       GroupCommit commit,
-      VoteHold hold,
       Replicator replicator,
       BulkPacer bulkPacer,
       ReplicaReader reader) {
     this.local = local;
     this.peers = peers;
     this.commit = commit;
-    this.stampVerifier = replicator.stampVerifier;
     this.inbox = new RequestInbox<>(local, this::receiveWrite, () -> local.batchIntervalNanos);
     this.admission =
         new WriteAdmission(
@@ -100,8 +91,11 @@ public final class WriteCoordinator {
             bulkPacer,
             new RowBatchQueue(local, peers),
             this::resumeQueuedWrite);
+    this.clockQuorum = new ClockQuorum(local, peers, commit);
+    this.floorWait = new FloorWait(clockQuorum);
     this.commitWait =
-        new CommitWait(local, peers, commit, hold, replicator, admission.backlog, reader);
+        new CommitWait(local, clockQuorum, commit, replicator, admission.backlog, reader);
+    this.appliedView = local.slots.getView();
     this.lastActivityNanos = local.getNowNanos();
   }
 
@@ -146,12 +140,16 @@ public final class WriteCoordinator {
       refuseQueuedWrites(STALLED_DISK_MESSAGE);
     }
     long nextNanos = inbox.deliverRequests(nowNanos);
+    floorWait.removeEchoedWrites(nowNanos, this::admitEchoedWrite);
     boolean writesWait = admission.admitWrites(nowNanos);
-    long stampNanos = local.getNowNanos();
-    stampReadyWrites(stampNanos);
-    nextNanos = Math.min(nextNanos, commitWait.releaseDueWrites(stampNanos));
-    stampVerifier.pollWrites(stampNanos);
+    applySlotView();
+    commitWait.releaseReservedWrites(local.getNowNanos());
     return writesWait ? Math.min(nextNanos, nowNanos + local.config.heartbeatNanos()) : nextNanos;
+  }
+
+  /** Returns whether a write waits for the peers' statuses, or for a flush. */
+  public boolean hasWaitingWrites() {
+    return !floorWait.isEmpty() || !commitWait.isEmpty();
   }
 
   /** Returns whether the local disk is stalled while W peers have healthy ones. */
@@ -193,45 +191,41 @@ public final class WriteCoordinator {
   public void refuseUnstampedWrites(String reason) {
     inbox.deliverRequests(local.getNowNanos());
     refuseQueuedWrites(reason);
-    stampVerifier.abandonWrites(reason);
   }
 
   private void refuseQueuedWrites(String reason) {
     commitWait.refuseAllWrites(reason);
     admission.refuseAllWrites(reason);
-    unstampedWrites.forEach(write -> write.reportFailure(ErrorCode.UNAVAILABLE, reason));
-    unstampedWrites.clear();
-    unstampedCountByKey.clear();
+    floorWait.refuseAllWrites(reason);
   }
 
   /** A write that can go to another replica is refused before it waits or gets {@code BUSY}. */
   private boolean receiveWrite(WriteRequest write) {
     long nowNanos = local.getNowNanos();
-    boolean admitted =
-        !refuseIfUnavailable(write, nowNanos) && admission.admitOrQueueWrite(write, nowNanos);
-    if (admitted) {
-      startWrite(write, nowNanos);
+    if (refuseIfUnavailable(write, nowNanos)) {
+      return false;
     }
-    return admitted;
+    if (nowNanos >= write.getHalfDeadlineNanos()) {
+      write.refuseAsBusy();
+      return false;
+    }
+    write.scheduleRefusal(local.timers, nowNanos);
+    floorWait.addWrite(write);
+    // A bulk write is paced, and a batch is staged, during its round trip.
+    return !write.bulk || admission.admitOrQueueWrite(write, nowNanos);
+  }
+
+  private void admitEchoedWrite(WriteRequest write) {
+    long nowNanos = local.getNowNanos();
+    if (!write.bulk && admission.admitOrQueueWrite(write, nowNanos)) {
+      stampWrite(write, nowNanos);
+    }
   }
 
   private void resumeQueuedWrite(WriteRequest write) {
     long nowNanos = local.getNowNanos();
     if (!refuseIfUnavailable(write, nowNanos)) {
-      startWrite(write, nowNanos);
-    }
-  }
-
-  private void startWrite(WriteRequest write, long nowNanos) {
-    long floor = computeVersionFloor(write, nowNanos);
-    boolean keyBlocked =
-        !unstampedWrites.isEmpty()
-            && (write.content instanceof WriteRequest.Batch
-                || unstampedCountByKey.containsKey(write.getOrderedKey()));
-    if (floor == NO_FLOOR || keyBlocked) {
-      stampAfterRoundTrip(write);
-    } else {
-      stampWrite(write, floor, nowNanos);
+      stampWrite(write, nowNanos);
     }
   }
 
@@ -275,77 +269,33 @@ public final class WriteCoordinator {
     return null;
   }
 
-  /** Returns a clock that the version must exceed, or {@link #NO_FLOOR} if none is known. */
-  private long computeVersionFloor(WriteRequest request, long nowNanos) {
-    if (request.submitNanos < peers.getQuorumEchoNanos()) {
-      return CAUSAL_FLOOR;
-    }
-    // Staging has usually made the round trip, so the keys of a batch need no StampVerifier.
-    if (request.content instanceof WriteRequest.Batch) {
-      return NO_FLOOR;
-    }
-    long floor = -peers.getQuorumValue(peer -> -getHighestShardTime(peer, nowNanos), 0);
-    boolean proven =
-        request.lostNanos <= local.config.clockErrorNanos()
-            && request.sessionClock <= Math.max(floor, local.clock.getLastClock());
-    return proven ? floor : NO_FLOOR;
-  }
-
-  private static long getHighestShardTime(Peer peer, long nowNanos) {
-    PeerStatus status = peer.getStatus();
-    long promiseEndNanos = peer.getStatusSendNanos() + VoteHold.ORDER_HORIZON_NANOS;
-    if (status == null
-        || !status.voting()
-        || peer.convertToEarliest(promiseEndNanos, nowNanos) <= nowNanos) {
-      return NO_FLOOR;
-    }
-    long offsetNanos = peer.clock.getHighestPromiseOffset(nowNanos);
-    // A version that is further ahead would wait longer for its votes than a round trip takes.
-    return offsetNanos - peer.clock.getHighestOffset(nowNanos) > peer.getRoundTripNanos()
-        ? NO_FLOOR
-        : nowNanos + offsetNanos + status.shardOffsetNanos();
-  }
-
-  private void stampAfterRoundTrip(WriteRequest write) {
-    unstampedWrites.add(write);
-    addToUnstampedCount(write, 1);
-    write.scheduleRefusal(local.timers, local.getNowNanos());
-  }
-
-  private void addToUnstampedCount(WriteRequest write, int delta) {
-    ByteBuffer key = write.getOrderedKey();
-    if (key != null) {
-      unstampedCountByKey.merge(key, delta, (count, _) -> count == -delta ? null : count + delta);
+  private void applySlotView() {
+    if (!appliedView.equals(local.slots.getView())) {
+      appliedView = local.slots.getView();
+      commitWait.refuseMovedWrites();
+      // A floor lies in the past, and so may precede the step that opened a slot.
+      local.clock.skipStampsThrough(local.clock.getLastClock());
     }
   }
 
-  /**
-   * Stamps the waiting writes whose round trip is complete. One that only kept its key's order
-   * needs none, or a busy key would never leave the queue.
-   */
-  private void stampReadyWrites(long nowNanos) {
-    while (!unstampedWrites.isEmpty()) {
-      WriteRequest write = unstampedWrites.element();
-      boolean expired = nowNanos >= write.deadlineNanos;
-      long floor = computeVersionFloor(write, nowNanos);
-      if (!expired && floor == NO_FLOOR) {
-        return;
-      }
-      unstampedWrites.remove();
-      addToUnstampedCount(write, -1);
-      if (!expired) {
-        stampWrite(write, floor, nowNanos);
-      }
+  /** A stamp at the current clock would take another round trip to be reserved. */
+  private long chooseStamp(WriteRequest write, long nowNanos) {
+    long clock = local.clock.getClockAt(nowNanos);
+    long highestStamp = Math.min(clock, clockQuorum.getReservedClock());
+    long floor = Math.max(write.floor, highestStamp - STAMP_RANGE_NANOS);
+    if (write.afterClock <= clock) {
+      floor = Math.max(floor, write.afterClock);
     }
+    return local.clock.takeStamp(floor) | local.config.replicaIndex();
   }
 
-  private void stampWrite(WriteRequest write, long floor, long nowNanos) {
+  private void stampWrite(WriteRequest write, long nowNanos) {
     if (write.isAbandoned()) {
       write.reportFailure(ErrorCode.UNAVAILABLE, ErrorDetails.ABANDONED_WRITE);
       return;
     }
-    commitWait.refuseMovedWrites();
-    long stamp = local.clock.advanceClock(nowNanos, floor) | local.config.replicaIndex();
+    applySlotView();
+    long stamp = chooseStamp(write, nowNanos);
     Payload payload = write.createPayload(stamp);
     long highestStamp = Versions.getStamp(payload.getHighestVersion());
     if (local.slots.refusesWrite(payload)) {
@@ -360,11 +310,7 @@ public final class WriteCoordinator {
             || !local.purgeBound.tryIntroduceEntry(payload.getVersion()))) {
       write.reportFailure(ErrorCode.ERR, ErrorDetails.BACKFILL_AFTER_PURGE);
     } else {
-      local.clock.observeClock(highestStamp & ~REPLICA_INDEX_MASK);
-      if (floor != CAUSAL_FLOOR
-          || (local.config.getRequiredPeerCount() == 0 && local.config.replicaCount() > 1)) {
-        stampVerifier.recordStamp(write, payload, nowNanos);
-      }
+      local.clock.skipStampsThrough(highestStamp);
       commitWait.addWrite(write, payload, nowNanos);
     }
   }

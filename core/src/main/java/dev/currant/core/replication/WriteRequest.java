@@ -9,7 +9,6 @@ import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.TimerQueue;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ final class WriteRequest {
 
   record Batch(RowBatch rows) implements Content {}
 
-  /** Null once stamped or expired in a queue, since timers keep this object until its deadline. */
+  /** Null once stamped or refused, since timers and queues may keep this object for longer. */
   @Nullable Content content;
 
   final int sizeBytes;
@@ -38,19 +37,15 @@ final class WriteRequest {
   private final boolean backfill;
   final long submitNanos;
   final long deadlineNanos;
-  final long sessionClock;
-  final long lostNanos;
   final long afterClock;
   final long beforeClock;
   final long maxReplacedVersion;
 
+  /** The stamp must exceed this clock. Set by {@link FloorWait}. */
+  long floor = ClockQuorum.NO_FLOOR;
+
   /** Whether the write was handed to the log, and so may appear. */
   boolean replicating;
-
-  StampVerifier.@Nullable UnverifiedStamp unverifiedStamp;
-
-  /** Passes the write's stamp to {@link StampVerifier#recordAnswer}, once it is replicating. */
-  Runnable answerRecorder = () -> {};
 
   /** Whether this write waits for admission. */
   boolean queued;
@@ -77,8 +72,6 @@ final class WriteRequest {
     this.backfill = options.backfill;
     this.submitNanos = submitNanos;
     this.deadlineNanos = submitNanos + options.timeoutNanos;
-    this.sessionClock = options.sessionClock;
-    this.lostNanos = options.lostNanos;
     this.afterClock = options.afterClock;
     this.beforeClock = options.beforeClock;
     this.maxReplacedVersion = options.maxReplacedVersion;
@@ -94,11 +87,6 @@ final class WriteRequest {
 
   int getRowCount() {
     return rowCount;
-  }
-
-  /** Returns the key whose later writes must follow this one, or null for a batch. */
-  @Nullable ByteBuffer getOrderedKey() {
-    return content instanceof SingleRow row ? ByteBuffer.wrap(row.key) : null;
   }
 
   /** Moves the content into the result. */
@@ -134,19 +122,22 @@ final class WriteRequest {
 
   void refuseIfQueued() {
     if (queued) {
-      content = null;
-      reportFailure(
-          ErrorCode.BUSY,
-          bulk
-              ? "the bulk write waited for half its deadline"
-              : "writes arrive faster than they are replicated");
+      refuseAsBusy();
     }
+  }
+
+  void refuseAsBusy() {
+    reportFailure(
+        ErrorCode.BUSY,
+        bulk
+            ? "the bulk write waited for half its deadline"
+            : "writes arrive faster than they are replicated");
   }
 
   /** The timer is dropped soon after the outcome, since no memory limit covers a finished write. */
   void scheduleRefusal(TimerQueue timers, long nowNanos) {
     timers.scheduleTimeout(
-        deadlineNanos, nowNanos, this::hasOutcome, this::refuseUnlessReplicating);
+        deadlineNanos, nowNanos, () -> replicating || hasOutcome(), this::refuseUnlessReplicating);
   }
 
   void refuseUnlessReplicating() {
@@ -163,7 +154,6 @@ final class WriteRequest {
   }
 
   void reportUnknown(String reason) {
-    answerRecorder.run();
     reportFailure(ErrorCode.UNKNOWN, reason + "; it may still appear");
   }
 
@@ -179,9 +169,7 @@ final class WriteRequest {
     callback = null;
     if (receiver != null) {
       admittedBytes.addAndGet(-getMemoryBytes());
-      if (unverifiedStamp != null) {
-        unverifiedStamp.releaseStamp();
-      }
+      content = null;
     }
     return receiver;
   }

@@ -33,6 +33,7 @@ public final class HybridClock {
   /** The shard offset without the steps of {@link #raiseEstimatedOffset}. */
   private long causalOffsetNanos;
 
+  private long lastStamp;
   private long lastSlewNanos;
   private long targetOffsetNanos = NO_TARGET;
   private long gainedNanos;
@@ -56,6 +57,21 @@ public final class HybridClock {
     return lastClock.accumulateAndGet(minimum, (last, min) -> (Math.max(last, min) + TICK) & -TICK);
   }
 
+  /**
+   * Returns the lowest stamp above {@code floor} and above this incarnation's earlier stamps, with
+   * the low bits clear. It may lie below the current clock.
+   */
+  public long takeStamp(long floor) {
+    skipStampsThrough((Math.max(lastStamp, floor) + TICK) & -TICK);
+    return lastStamp;
+  }
+
+  /** Makes every later stamp and clock higher than {@code stamp}. */
+  public void skipStampsThrough(long stamp) {
+    lastStamp = Math.max(lastStamp, stamp & -TICK);
+    observeClock(lastStamp);
+  }
+
   /** Merges a clock from another replica. Thread-safe. */
   public void observeClock(long clock) {
     if (clock > lastClock.get()) {
@@ -70,7 +86,12 @@ public final class HybridClock {
 
   /** Returns the current clock without advancing it. Thread-safe. */
   public long readClock() {
-    return Math.max(lastClock.get(), source.getMonotonicNanos() + shardOffsetNanos.get());
+    return getClockAt(source.getMonotonicNanos());
+  }
+
+  /** As {@link #readClock}, at the monotonic time {@code nowNanos}. */
+  public long getClockAt(long nowNanos) {
+    return Math.max(lastClock.get(), nowNanos + shardOffsetNanos.get());
   }
 
   /** Returns shard time minus monotonic time. */

@@ -31,10 +31,6 @@ public final class SlidingMinimum {
     return minimum;
   }
 
-  public long getMaxSampleAgeNanos() {
-    return periodNanos * minimumByPeriod.length;
-  }
-
   private int getIndex(long period) {
     return Math.floorMod(period, minimumByPeriod.length);
   }

@@ -144,16 +144,15 @@ final class LinkSimulation {
             0,
             0,
             0,
-            0,
             receivedHeader.sendNanos,
+            0,
             0,
             0,
             receivedHeader.packetNumber,
             receivedCount,
             0,
             0,
-            0,
-            PeerStatus.GrantedLimits.NONE);
+            0);
     replies.add(
         new Reply(nowNanos, receiverClock.getReport(nowNanos), status, receiver.createAck()));
   }

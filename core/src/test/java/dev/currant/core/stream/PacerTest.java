@@ -31,16 +31,15 @@ class PacerTest {
               0,
               0,
               0,
-              0,
               echoNanos,
               0,
               0,
+              0,
               millis,
               millis,
               0,
               0,
-              0,
-              PeerStatus.GrantedLimits.NONE);
+              0);
       pacer.recordDelivery(status, 30 * MILLISECOND, millis * MILLISECOND);
     }
     assertThat(pacer.getBytesPerSecond()).isEqualTo(expectedRate);

@@ -67,7 +67,6 @@ class StreamTest {
               0,
               0,
               0,
-              0,
               nowNanos - 2 * MILLISECOND,
               0,
               0,
@@ -76,7 +75,7 @@ class StreamTest {
               0,
               0,
               0,
-              PeerStatus.GrantedLimits.NONE),
+              0),
           MILLISECOND,
           nowNanos);
       sender.sendSegments(writer, nowNanos);

@@ -1,14 +1,12 @@
 package dev.currant.server.replica;
 
 import dev.currant.core.api.Replica;
-import dev.currant.core.replication.CommitWait;
 import dev.currant.core.spi.Clock;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,16 +45,7 @@ final class ReplicaLoop implements Executor {
     replica = null;
     if (stopped != null) {
       socket.setReceiver(null);
-      awaitCommitWaitOverlap();
       stopped.stopReplica();
-    }
-  }
-
-  /** The stop reports {@code UNKNOWN}, and the senders' next writes must get higher versions. */
-  private void awaitCommitWaitOverlap() {
-    long endNanos = clock.getMonotonicNanos() + CommitWait.OVERLAP_NANOS;
-    while (clock.getMonotonicNanos() < endNanos) {
-      LockSupport.parkNanos(endNanos - clock.getMonotonicNanos());
     }
   }
 

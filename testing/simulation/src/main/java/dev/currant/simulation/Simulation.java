@@ -182,8 +182,7 @@ public final class Simulation {
 
   private void checkHistory() {
     HistoryChecker checker =
-        new HistoryChecker(
-            _ -> false, scenario.isWithinTimingAssumption(), scenario.promisesVersionOrder());
+        new HistoryChecker(_ -> false, scenario.isWithinTimingAssumption(), true);
     checker.addOperations(clients.getHistory());
     HistoryReport report = checker.finishCheck(0);
     worstBudgetShare = scenario.isWithinTimingAssumption() ? report.findWorstBudgetShare() : 0;

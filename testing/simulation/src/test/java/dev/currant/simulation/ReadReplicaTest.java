@@ -31,8 +31,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs and the latency of read replicas, with one in each region of the headline geometry. */
 class ReadReplicaTest {
@@ -96,9 +96,9 @@ class ReadReplicaTest {
       createShard(seed);
       runSaleWithImpairedReadReplicas(kind);
       assertThat(getQuantile(writeLatencyNanos, 0.98))
-          .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 40 * MILLISECOND);
+          .isLessThan(computeFloorWaitNanos(62) + FARTHEST_ROUND_TRIP_NANOS + 40 * MILLISECOND);
       assertThat(getQuantile(writeLatencyNanos, 0.5))
-          .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 20 * MILLISECOND);
+          .isLessThan(computeFloorWaitNanos(12) + FARTHEST_ROUND_TRIP_NANOS + 20 * MILLISECOND);
     }
   }
 
@@ -121,10 +121,13 @@ class ReadReplicaTest {
     events.runUntil(END_NANOS + 2 * SECOND);
   }
 
-  /** {@code deadIndex} is -1 if every voter is alive. */
+  /**
+   * {@code deadIndex} is -1 if every voter is alive. Most writes have a live peer within {@code
+   * roundTripMillis}.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {-1, 0, 1, 2})
-  void readReplicasLeaseTheSaleKey(int deadIndex) {
+  @CsvSource({"-1, 12", "0, 62", "1, 70", "2, 12"})
+  void readReplicasLeaseTheSaleKey(int deadIndex, int roundTripMillis) {
     if (deadIndex >= 0) {
       scenario.faults.add(new Fault(FaultKind.CRASH, 2 * SECOND, END_NANOS, deadIndex));
     }
@@ -143,7 +146,13 @@ class ReadReplicaTest {
         .map(leaseNanos -> getQuantile(leaseNanos, 0.05))
         .allMatch(nanos -> nanos > 5 * MILLISECOND);
     assertThat(getQuantile(writeLatencyNanos, 0.5))
-        .isLessThan(FARTHEST_ROUND_TRIP_NANOS + 20 * MILLISECOND);
+        .isLessThan(
+            computeFloorWaitNanos(roundTripMillis) + FARTHEST_ROUND_TRIP_NANOS + 20 * MILLISECOND);
+  }
+
+  /** Before its stamp, a write waits for a round trip and for a heartbeat of 3 ms. */
+  private static long computeFloorWaitNanos(int roundTripMillis) {
+    return (roundTripMillis + 3) * MILLISECOND;
   }
 
   @Test

@@ -3,8 +3,6 @@ package dev.currant.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.simulation.scenario.Scenario;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,11 +11,11 @@ import org.junit.jupiter.params.provider.CsvSource;
  * tests too. {@code -Dscenario.runCount=N} runs each with N run seeds.
  */
 class RecordedScenarioTest {
-  private static final int MAX_KNOWN_ISSUE_RUN_COUNT = 100;
-
   @ParameterizedTest
   @CsvSource({
     "852, 852, 1",
+    "1796, 1796, 1",
+    "7424, 20, 1",
     "46014748, 1, 5",
     "7003547, 7003547, 1",
     "7004845, 7004845, 1",
@@ -32,6 +30,12 @@ class RecordedScenarioTest {
     "11031041, 11031041, 1",
     "8049939, 8049939, 1",
     "8047875, 8047875, 1",
+    "9011555, 9011559, 1",
+    "9102879, 9102880, 1",
+    "9137308, 9137308, 1",
+    "11033714, 11033714, 1",
+    "11049589, 11049589, 1",
+    "14004788, 14004788, 1",
     "9129084, 9129084, 1",
     "9400981, 9400981, 1"
   })
@@ -42,40 +46,5 @@ class RecordedScenarioTest {
           .as("run seed %d", scenario.seed)
           .isEmpty();
     }
-  }
-
-  /**
-   * An expected failure: see journal/bug-185-failing-seeds.md. {@code firstRunSeed} fails; the
-   * later run seeds are tried only if an unrelated change of the protocol lets it pass by chance.
-   */
-  @ParameterizedTest
-  @CsvSource({
-    "1796, 1796",
-    "9011555, 9011559",
-    "9102879, 9102880",
-    "9137308, 9137308",
-    "11033714, 11033714",
-    "11049589, 11049589"
-  })
-  void knownIssueScenarioMissesAvailability(long recordedSeed, long firstRunSeed) {
-    List<String> violations = List.of();
-    for (int index = 0; index < MAX_KNOWN_ISSUE_RUN_COUNT && violations.isEmpty(); index++) {
-      Scenario scenario = RecordedScenarios.loadScenario(recordedSeed, firstRunSeed + index);
-      violations = Simulation.runScenario(scenario, null).violations();
-    }
-    assertThat(violations)
-        .singleElement()
-        .asString()
-        .startsWith("AVAILABILITY: ")
-        .contains("requests to a healthy quorum failed");
-  }
-
-  /** An expected failure: see journal/bug-433-stale-read-at-a-read-replica.md. */
-  @Test
-  void knownIssueScenarioGivesStaleReads() {
-    Scenario scenario = RecordedScenarios.loadScenario(14004788, 14004788);
-
-    assertThat(Simulation.runScenario(scenario, null).violations())
-        .anyMatch(violation -> violation.startsWith("CERTAIN_READS: "));
   }
 }

@@ -67,7 +67,7 @@ class TrafficScenarioTest {
 
     assertThat(result.slowSaleReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
     assertThat(result.saleP99Millis()).isLessThan(3);
-    assertThat(Math.max(result.writeP50Millis(), result.farWriteP50Millis())).isLessThan(90);
+    assertThat(Math.max(result.writeP50Millis(), result.farWriteP50Millis())).isLessThan(162);
   }
 
   /** The lower limit shows that the followers meet estimates, in two thirds of the seeds. */
@@ -116,6 +116,6 @@ class TrafficScenarioTest {
     TrafficResult result = runAndCheck(TrafficScenario.CALM_LOW_CONFIDENCE, AckHold.ADAPTIVE, 25);
 
     assertThat(result.slowReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
-    assertThat(result.writeP50Millis()).isLessThan(20);
+    assertThat(result.writeP50Millis()).isLessThan(34);
   }
 }

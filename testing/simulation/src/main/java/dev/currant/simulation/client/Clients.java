@@ -134,10 +134,6 @@ public final class Clients {
 
   /** Called on the node, at the moment at which it replies. */
   void transmitReply(Call call) {
-    if (call.errorCode == ErrorCode.UNKNOWN && !shard.getScenario().promisesVersionOrder()) {
-      // Without BEFORE and AFTER, only clocks order this write before the session's next.
-      call.session = null;
-    }
     if (call.hasSucceeded()) {
       diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
       if (!shard.getScenario().clientsSendClock && hasJustResumed(call)) {

@@ -5,11 +5,9 @@ import dev.currant.core.api.LeaseCursor;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaReader;
-import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.move.SlotAccess;
-import dev.currant.core.replication.CommitWait;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowBatch;
@@ -281,7 +279,7 @@ public final class RequestHandler {
         @Override
         public void onFailure(ErrorCode code, String message) {
           closeExchange();
-          sendError(code, message);
+          request.replyWithError(code, message);
         }
       };
     }
@@ -294,20 +292,9 @@ public final class RequestHandler {
     }
 
     void resetConnection() {
-      sendError(
+      request.replyWithError(
           request.isWrite() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           "the connection was reset");
-    }
-
-    /** The server waits this long before it stops a replica, and a process takes as long to end. */
-    private void sendError(ErrorCode code, String message) {
-      if (code == ErrorCode.UNKNOWN && (isClosed() || replica.getState() == ReplicaState.STOPPED)) {
-        context
-            .events()
-            .scheduleAfter(CommitWait.OVERLAP_NANOS, () -> request.replyWithError(code, message));
-      } else {
-        request.replyWithError(code, message);
-      }
     }
 
     private void closeExchange() {

@@ -222,7 +222,9 @@ public enum TrafficScenario {
     double voteDelaySeconds = (double) (plan.scenario.delayNanos[0][1] + 2 * flushNanos) / SECOND;
     plan.addFault(FaultKind.ONE_WAY_CUT, 0, 0.15, 0, 0);
     plan.addFault(FaultKind.ONE_WAY_CUT, voteDelaySeconds, 0.15, 1, 0);
-    Flow writes = plan.addWrites(0, 0.001, 1_000_000, plan::drawColdKey);
+    // A round trip to b and its heartbeats end at the cut, and the writes are logged then.
+    double startSeconds = -(2.0 * plan.scenario.delayNanos[0][1] + 1.5 * MILLISECOND) / SECOND;
+    Flow writes = plan.addWrites(startSeconds, startSeconds + 0.001, 1_000_000, plan::drawColdKey);
     writes.regionCount = 1;
     writes.isFollowedAt = _ -> true;
   }

@@ -91,7 +91,7 @@ class ConditionalWriteTest {
       ScriptedShard shard, LongConsumer delaySetter, long delayMillis) {
     long version = shard.writeKey(0, VALUE);
     delaySetter.accept(delayMillis);
-    CompletableFuture<Long> live = shard.startWrite(2, 0, null, createLongDeadlineOptions());
+    CompletableFuture<Long> live = shard.startPendingWrite(2, 0, null, createLongDeadlineOptions());
     shard.runFor(50);
     CompletableFuture<Long> attempt = startConditionalWrite(shard, version);
     shard.runUntil(attempt::isDone);

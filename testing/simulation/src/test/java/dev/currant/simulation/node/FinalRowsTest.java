@@ -30,9 +30,11 @@ class FinalRowsTest {
   @Test
   void rowsAreNotFinalWhileOneIsPending() {
     startMove(2);
-    shard.runUntil(() -> getSlots(0).getMovePhase() == MovePhase.SEALED);
+    while (getSlots(0).getMovePhase() != MovePhase.SEALED) {
+      var _ = shard.startWrite(2, 0, new byte[1], new RequestOptions());
+      shard.runFor(1);
+    }
     shard.changeLinksFrom(2, link -> link.cutCount++);
-    var _ = shard.startWrite(2, 0, new byte[1], new RequestOptions());
     shard.runUntil(() -> hasFinalRows(0));
     shard.runFor(50);
 

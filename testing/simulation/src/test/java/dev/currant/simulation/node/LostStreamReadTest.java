@@ -91,11 +91,11 @@ class LostStreamReadTest {
   void repeatedVoteBlocksReadsWhileTheWatermarksAreValid() {
     shard.getLink(1, READ_REPLICA).cutCount++;
     shard.runFor(1000);
+    var _ = shard.startPendingWrite(0, 0, new byte[1], new RequestOptions());
     shard.getLink(0, 1).cutCount++;
     shard.getLink(0, 2).cutCount++;
     shard.getLink(0, READ_REPLICA).unlistedCount++;
     shard.getProcess(0).updateReadReplicas();
-    var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
     shard.runFor(250);
     shard.getLink(0, READ_REPLICA).unlistedCount--;
     shard.getProcess(0).updateReadReplicas();
@@ -117,9 +117,9 @@ class LostStreamReadTest {
 
   @Test
   void entryThatOnlyADeadVoterAndTheReadReplicaKnowIsCompleted() {
+    var _ = shard.startPendingWrite(0, 0, new byte[1], new RequestOptions());
     shard.getLink(0, 1).cutCount++;
     shard.getLink(0, 2).cutCount++;
-    var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
     shard.runFor(30);
     shard.killNode(0, 10_000);
     shard.runFor(1000);

@@ -388,14 +388,14 @@ class PurgeFaultTest {
     shard.runFor(1000);
     shard.getLink(2, READ_REPLICA).extraDelayNanos = 2000 * MILLISECOND;
     List<Link> voterLinks = List.of(shard.getLink(2, 0), shard.getLink(2, 1));
+    var _ = shard.startPendingWrite(2, KEY, VALUE, new RequestOptions());
     voterLinks.forEach(link -> link.cutCount++);
-    var _ = shard.startWrite(2, KEY, VALUE, new RequestOptions());
     shard.runFor(50);
     long version = shard.writeKey(OTHER_KEY, null);
     shard.runUntil(
         () ->
-            getPendingCount(READ_REPLICA) == 1
-                && getPendingCount(0) == 0
+            shard.getPendingCount(READ_REPLICA) == 1
+                && shard.getPendingCount(0) == 0
                 && shard.getReplica(0).getSessionClock() > version + 1000 * MILLISECOND);
 
     shard.changeLinksFrom(READ_REPLICA, link -> link.cutCount++);
@@ -406,7 +406,7 @@ class PurgeFaultTest {
 
     assertThat(shard.listHoldersAfterRecovery(KEY)).isEmpty();
     assertThat(shard.getNode(READ_REPLICA).getDiscardCount()).isZero();
-    assertThat(getPendingCount(READ_REPLICA)).isZero();
+    assertThat(shard.getPendingCount(READ_REPLICA)).isZero();
   }
 
   /** Voter 2 applies no stream from the backfill on, so the bound can overtake it there. */
@@ -509,10 +509,6 @@ class PurgeFaultTest {
             !"-1".equals(shard.getReplica(nodeIndex).describeStatus().get("catch_up_donor_index")));
   }
 
-  private int getPendingCount(int nodeIndex) {
-    return Integer.parseInt(shard.getReplica(nodeIndex).describeStatus().get("pending_entries"));
-  }
-
   private void stallStreamsAt(int nodeIndex) {
     shard.getNode(nodeIndex).getDiskConditions().overloadCount++;
     shard.runFor(1000);
@@ -523,8 +519,8 @@ class PurgeFaultTest {
   private void startLateDelete() {
     startShard(3, 2000, 4);
     shard.writeKey(KEY, VALUE);
+    var _ = shard.startPendingWrite(1, KEY, null, new RequestOptions());
     shard.changeLinksFrom(1, link -> link.cutCount++);
-    var _ = shard.startWrite(1, KEY, null, new RequestOptions());
     shard.runFor(3000);
   }
 
@@ -559,8 +555,8 @@ class PurgeFaultTest {
   /** Returns a copy of the disk of voter 4 of 5, with an entry that the shard has lost since. */
   private Disk createDiskWithOrphanedEntry() {
     startShard(5, 10, 4);
+    var _ = shard.startPendingWrite(4, KEY, VALUE, new RequestOptions());
     shard.changeLinksFrom(4, link -> link.cutCount++);
-    var _ = shard.startWrite(4, KEY, VALUE, new RequestOptions());
     shard.runFor(50);
     Disk oldDisk = new Disk(shard.getNode(4).getDisk());
     shard.restartWithDisk(4, new Disk(scenario.keyCount));

@@ -86,6 +86,23 @@ final class ScriptedShard {
     return outcome;
   }
 
+  /** Starts a write, and returns once its coordinator has queued it for the log but not sent it. */
+  CompletableFuture<Long> startPendingWrite(
+      int nodeIndex, int keyIndex, byte @Nullable [] value, RequestOptions options) {
+    CompletableFuture<Long> outcome = startWrite(nodeIndex, keyIndex, value, options);
+    int previousCount;
+    do {
+      assertThat(outcome).isNotDone();
+      previousCount = getPendingCount(nodeIndex);
+      events.runUntil(events.getNowNanos() + MILLISECOND / 100);
+    } while (getPendingCount(nodeIndex) <= previousCount);
+    return outcome;
+  }
+
+  int getPendingCount(int nodeIndex) {
+    return Integer.parseInt(getReplica(nodeIndex).describeStatus().get("pending_entries"));
+  }
+
   /** Writes through voter 0, and returns the version. */
   long writeKey(int keyIndex, byte @Nullable [] value) {
     return awaitSuccess(startWrite(0, keyIndex, value, new RequestOptions()));

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A stamp is verified while the coordinator does not hear one of the voters. */
+/** Writes keep their order, and succeed, while the coordinator does not hear one of the voters. */
 class SilentVoterTest {
   private static final int FAR_NODE = 2;
   private static final int MAX_SLEW_PPM = 83_333;
@@ -41,7 +41,7 @@ class SilentVoterTest {
 
   /** Bug 220, without a gap between the packets of node 1. */
   @ParameterizedTest
-  @CsvSource({"60, 0", "60, 83333", "200, 0", "200, 83333"})
+  @CsvSource({"25, 0", "25, 83333", "60, 0", "60, 83333", "200, 0", "200, 83333"})
   void writeAfterAStopThatADelayHidesDoesNotLoseToAnUnknownOne(long stopMillis, int slewPpm) {
     ScriptedShard shard = startShard();
 
@@ -49,7 +49,7 @@ class SilentVoterTest {
   }
 
   /** Cuts the links from node 0. A slower link from node 1 hides the far node's stop. */
-  static CompletableFuture<Long> startWriteAfterHiddenStop(
+  private static CompletableFuture<Long> startWriteAfterHiddenStop(
       ScriptedShard shard, long stopMillis, int slewPpm) {
     shard.changeLinksFrom(0, link -> link.cutCount++);
     shard.getLink(1, FAR_NODE).extraDelayNanos = stopMillis * MILLISECOND;
@@ -69,7 +69,7 @@ class SilentVoterTest {
     shard.suspendNode(FAR_NODE, 100, /* stopsWallClock= */ true);
     shard.runFor(90);
     shard.getNode(0).getDiskConditions().throttleNanos = 800 * MILLISECOND;
-    VersionOrderTest.runWriteUntilUnknown(shard);
+    VersionOrderTest.runWriteUntilTimeout(shard);
 
     VersionOrderTest.assertWinsIfAcknowledged(shard, startWrite(shard, FAR_NODE, 3000));
   }
@@ -89,9 +89,9 @@ class SilentVoterTest {
     shard.awaitSuccess(waitingWrite);
   }
 
-  /** The stamp limit of the dead voter expires after 500 ms. */
+  /** Bug 361. */
   @ParameterizedTest
-  @CsvSource({"10, 50", "10, 250", "600, 600"})
+  @CsvSource({"10, 50", "10, 250", "10, 600", "600, 600"})
   void pauseOfAPeerBesideADeadVoterFailsNoWrite(long downMillis, long pauseMillis) {
     ScriptedShard shard = startShard();
     shard.killNode(0, 60_000);
@@ -101,26 +101,22 @@ class SilentVoterTest {
     shard.awaitSuccess(startWrite(shard, FAR_NODE, 1000));
   }
 
-  @Test
-  void slightlySlowerLinkInAPartialPartitionFailsNoWrite() {
+  /** Bug 361. */
+  @ParameterizedTest
+  @ValueSource(longs = {45, 100})
+  void slowerLinkInAPartialPartitionFailsNoWrite(long extraDelayMillis) {
     ScriptedShard shard = startShard();
-
-    shard.awaitSuccess(startWriteInPartialPartition(shard, /* extraDelayMillis= */ 45));
-  }
-
-  /** Node 1 still hears node 0, whose stamp limit therefore never expires. */
-  static CompletableFuture<Long> startWriteInPartialPartition(
-      ScriptedShard shard, long extraDelayMillis) {
     shard.getLink(0, FAR_NODE).cutCount++;
     shard.getLink(FAR_NODE, 0).cutCount++;
     shard.runFor(2000);
     shard.getLink(FAR_NODE, 1).extraDelayNanos = extraDelayMillis * MILLISECOND;
-    return startWrite(shard, FAR_NODE, 1000);
+
+    shard.awaitSuccess(startWrite(shard, FAR_NODE, 1000));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restartedVoterGrantsStampLimitsAgain(boolean wipesDisk) {
+  void restartedVoterReservesStampsAgain(boolean wipesDisk) {
     ScriptedShard shard = startShard();
     if (wipesDisk) {
       shard.restartWithDisk(1, new Disk(new Scenario(1, 3, 2).keyCount));
@@ -149,15 +145,13 @@ class SilentVoterTest {
     shard.awaitSuccess(write);
   }
 
-  /** A write at node 0 gets {@code UNKNOWN} while the far node is suspended. */
+  /** A write at node 0 times out while the far node is suspended. */
   private static CompletableFuture<Long> startWriteAfterSuspend(
       ScriptedShard shard, long stopMillis) {
     shard.runFor(35);
     shard.suspendNode(FAR_NODE, stopMillis, /* stopsWallClock= */ true);
     shard.runFor(stopMillis - 10);
-    CompletableFuture<Long> first = startWrite(shard, 0, 9);
-    shard.runFor(10);
-    assertThat(first.exceptionNow()).hasMessageStartingWith("UNKNOWN");
+    VersionOrderTest.runWriteUntilTimeout(shard);
     return startWrite(shard, FAR_NODE, 3000);
   }
 

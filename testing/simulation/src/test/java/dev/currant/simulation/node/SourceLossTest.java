@@ -139,10 +139,10 @@ class SourceLossTest {
 
   @Test
   void writeFromBeforeTheLossIsNotAcknowledgedAfterTheRelease() {
-    setSurvivorCutCount(1);
     RequestOptions options = new RequestOptions();
     options.timeoutNanos = 60 * SECOND;
-    CompletableFuture<Long> outcome = source.startWrite(1, LOST_KEY, VALUE, options);
+    CompletableFuture<Long> outcome = source.startPendingWrite(1, LOST_KEY, VALUE, options);
+    setSurvivorCutCount(1);
     runUntilPhase(MovePhase.RELEASED);
 
     recoverFromSurvivor();

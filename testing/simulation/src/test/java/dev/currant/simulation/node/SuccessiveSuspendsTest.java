@@ -9,22 +9,29 @@ import dev.currant.simulation.scenario.Scenario;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A coordinator's peer stops for as long as the coordinator did, which restores their offset. */
 class SuccessiveSuspendsTest {
   private static final int FAR_NODE = 2;
   private static final byte[] VALUE = {1};
 
-  /** Bug 300. The echo is late for a stop of over 30 ms plus a one-way delay, and else prompt. */
+  /** Bug 300. */
   @ParameterizedTest
-  @CsvSource({"OFF, 4, 40", "OFF, 62, 28", "OFF, 62, 56", "ADAPTIVE, 4, 40", "ADAPTIVE, 62, 60"})
+  @CsvSource({
+    "OFF, 4, 20",
+    "OFF, 4, 40",
+    "OFF, 62, 28",
+    "OFF, 62, 56",
+    "ADAPTIVE, 4, 40",
+    "ADAPTIVE, 62, 60"
+  })
   void suspendsLoseNoAcknowledgedWrite(AckHold ackHold, int roundTripMillis, long stopMillis) {
     assertThat(losesAcknowledgedWrite(ackHold, roundTripMillis, stopMillis)).isFalse();
   }
 
   /** {@code roundTripMillis} is that of the far node's links. */
-  static boolean losesAcknowledgedWrite(AckHold ackHold, int roundTripMillis, long stopMillis) {
+  private static boolean losesAcknowledgedWrite(
+      AckHold ackHold, int roundTripMillis, long stopMillis) {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(4, roundTripMillis, roundTripMillis);
     scenario.ackHold = ackHold;
@@ -51,12 +58,12 @@ class SuccessiveSuspendsTest {
 
   /** Bug 215. */
   @ParameterizedTest
-  @ValueSource(longs = {15, 30})
-  void suspendsAtFullQuorumLoseNoWriteToAnUnknownOne(long stopMillis) {
-    assertThat(losesWriteAtFullQuorum(/* roundTripMillis= */ 70, stopMillis)).isFalse();
+  @CsvSource({"70, 15", "70, 30", "4, 20"})
+  void suspendsAtFullQuorumLoseNoWriteToAnUnknownOne(int roundTripMillis, long stopMillis) {
+    assertThat(losesWriteAtFullQuorum(roundTripMillis, stopMillis)).isFalse();
   }
 
-  static boolean losesWriteAtFullQuorum(int roundTripMillis, long stopMillis) {
+  private static boolean losesWriteAtFullQuorum(int roundTripMillis, long stopMillis) {
     Scenario scenario = new Scenario(1, 2, 2);
     scenario.setRoundTripsMillis(roundTripMillis);
     ScriptedShard shard = startShard(scenario);
@@ -66,7 +73,7 @@ class SuccessiveSuspendsTest {
     shard.runFor(delayMillis);
     shard.suspendNode(1, stopMillis, /* stopsWallClock= */ true);
     shard.runFor(stopMillis - 10);
-    VersionOrderTest.runWriteUntilUnknown(shard);
+    VersionOrderTest.runWriteUntilTimeout(shard);
 
     CompletableFuture<Long> second = shard.startWrite(1, 0, VALUE, new RequestOptions());
     shard.suspendNode(0, stopMillis, /* stopsWallClock= */ true);

@@ -21,7 +21,7 @@ class VersionOrderTest {
   private static final int FAR_NODE = 2;
   private static final byte[] VALUE = {1};
 
-  private static Scenario createScenario() {
+  static Scenario createScenario() {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);
     return scenario;
@@ -129,6 +129,27 @@ class VersionOrderTest {
         .matches(row -> row.getVersion() <= second.exceptionally(_ -> Long.MAX_VALUE).join());
   }
 
+  /** Bug 118. */
+  @Test
+  void writeOfTwoResumedVotersDoesNotLoseToAnEarlierOne() {
+    ScriptedShard shard = startShard();
+    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount++);
+    shard.suspendNode(0, 400, true);
+    shard.suspendNode(1, 400, true);
+    shard.runFor(200);
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos = 100 * MILLISECOND;
+    CompletableFuture<Long> first = shard.startWrite(FAR_NODE, 0, VALUE, options);
+    shard.runFor(200);
+    assertThat(first).isCompletedExceptionally();
+
+    CompletableFuture<Long> second = shard.startWrite(0, 0, VALUE, new RequestOptions());
+    shard.awaitSuccess(second);
+    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount--);
+
+    assertWinsIfAcknowledged(shard, second);
+  }
+
   /** Bug 215. The clock steps by less than the stop, or not at all if the peer stops next. */
   @ParameterizedTest
   @CsvSource({"20, 0", "50, 0", "400, 400"})
@@ -138,7 +159,7 @@ class VersionOrderTest {
     shard.runFor(35);
     shard.suspendNode(1, stopMillis, true);
     shard.runFor(stopMillis - 10);
-    runWriteUntilUnknown(shard);
+    runWriteUntilTimeout(shard);
 
     CompletableFuture<Long> second = shard.startWrite(1, 0, VALUE, new RequestOptions());
     shard.suspendNode(0, peerStopMillis, true);
@@ -153,7 +174,7 @@ class VersionOrderTest {
     List<CompletableFuture<Long>> writes = new ArrayList<>();
     for (int index = 0; index < 100; index++) {
       writes.add(shard.startWrite(1, 0, VALUE, new RequestOptions()));
-      runWriteUntilUnknown(shard);
+      runWriteUntilTimeout(shard);
     }
 
     writes.forEach(shard::awaitSuccess);
@@ -164,7 +185,7 @@ class VersionOrderTest {
     ScriptedShard shard = startShardOfTwo();
     shard.suspendNode(1, 100, true);
     shard.runFor(90);
-    runWriteUntilUnknown(shard);
+    runWriteUntilTimeout(shard);
 
     shard.awaitSuccess(shard.startWrite(1, 1, VALUE, new RequestOptions()));
   }
@@ -178,7 +199,7 @@ class VersionOrderTest {
     shard.runFor(35);
     shard.suspendNode(FAR_NODE, stopMillis, true);
     shard.runFor(stopMillis - 10);
-    runWriteUntilUnknown(shard);
+    runWriteUntilTimeout(shard);
 
     CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
     shard.runUntil(second::isDone);
@@ -196,7 +217,7 @@ class VersionOrderTest {
     shard.runFor(35);
     shard.suspendNode(FAR_NODE, 30, true);
     shard.runFor(20);
-    runWriteUntilUnknown(shard);
+    runWriteUntilTimeout(shard);
 
     CompletableFuture<Long> second = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
     shard.runFor(350);
@@ -207,15 +228,10 @@ class VersionOrderTest {
     assertWinsIfAcknowledged(shard, second);
   }
 
-  /** Bug 220. */
+  /** Bug 220. Key 0 is written during node 1's stop. Node 1 then writes, and slews by the stop. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void slewAfterAStopDoesNotConfirmALowStamp(boolean isolatesNode) {
-    assertThat(acknowledgesLowStampAfterSlew(/* keyIndex= */ 0, isolatesNode)).isFalse();
-  }
-
-  /** Key 0 is written during node 1's stop. Node 1 then stamps a write, and slews by the stop. */
-  static boolean acknowledgesLowStampAfterSlew(int keyIndex, boolean isolatesNode) {
+  @CsvSource({"0, false", "0, true", "1, true"})
+  void slewAfterAStopDoesNotConfirmALowStamp(int keyIndex, boolean isolatesNode) {
     ScriptedShard shard = startShard();
     long firstVersion = writeDuringSuspend(shard, 1);
     int cutCount = isolatesNode ? 1 : 0;
@@ -228,7 +244,8 @@ class VersionOrderTest {
     shard.changeLinksFrom(1, link -> link.cutCount -= cutCount);
     shard.changeLinksTo(1, link -> link.cutCount -= cutCount);
     shard.runUntil(second::isDone);
-    return second.exceptionally(_ -> Long.MAX_VALUE).join() < firstVersion;
+
+    assertThat(second.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThan(firstVersion);
   }
 
   /** Bug 221. The restarted node 1 hears only the node whose clocks lag. */
@@ -252,13 +269,14 @@ class VersionOrderTest {
     return shard.startWrite(nodeIndex, keyIndex, VALUE, options);
   }
 
-  /** The prompt echoes wait in the socket, followed by late ones and by the higher version. */
-  @Test
-  void pauseOfTheCoordinatorFailsNoWriteOfAContendedKey() {
+  /** A pause of 250 ms refuses a write that is not logged yet, since its client may be gone. */
+  @ParameterizedTest
+  @CsvSource({"20, 240", "80, 250", "80, 800"})
+  void pauseOfTheCoordinatorFailsNoWriteOfAContendedKey(long startMillis, long pauseMillis) {
     ScriptedShard shard = startShard();
     CompletableFuture<Long> write = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
-    shard.runFor(20);
-    shard.pauseReplicaThread(FAR_NODE, 250);
+    shard.runFor(startMillis);
+    shard.pauseReplicaThread(FAR_NODE, pauseMillis);
     shard.writeKey(0, VALUE);
 
     shard.awaitSuccess(write);
@@ -288,13 +306,17 @@ class VersionOrderTest {
         .isEmpty();
   }
 
-  /** Bug 127. */
+  /** Bug 127. A delay that grows by as much can hide the stop. */
   @ParameterizedTest
-  @ValueSource(longs = {25, 45})
-  void shortStopKeepsTheOrderAcrossKeys(long stopMillis) {
+  @CsvSource({"25, false", "45, false", "25, true", "45, true"})
+  void shortStopKeepsTheOrderAcrossKeys(long stopMillis, boolean hidesStop) {
     Scenario scenario = createScenario();
+    scenario.setRoundTripsMillis(6, 70, 64);
     scenario.ackHold = AckHold.OFF;
     ScriptedShard shard = startShard(scenario);
+    long extraDelayNanos = hidesStop ? stopMillis * MILLISECOND : 0;
+    shard.changeLinksTo(FAR_NODE, link -> link.extraDelayNanos = extraDelayNanos);
+    shard.runFor(35);
     shard.suspendNode(FAR_NODE, stopMillis, true);
     shard.runFor(stopMillis - 25);
     CompletableFuture<Long> first = shard.startWrite(0, 0, VALUE, new RequestOptions());
@@ -339,13 +361,15 @@ class VersionOrderTest {
     scenario.setRoundTripsMillis(20, 120, 300, 300, 100, 300, 20, 300, 300, 300);
     ScriptedShard shard = startShard(scenario);
     shard.killNode(3, 60_000);
+    RequestOptions options = new RequestOptions();
+    options.timeoutNanos += 300 * MILLISECOND; // The round trip before the stamp.
 
     List<CompletableFuture<Long>> writes = new ArrayList<>();
     for (int index = 0; index < 200; index++) {
       if (index == 100) {
         shard.killNode(4, 1);
       }
-      writes.add(shard.startWrite(index % 2, 0, VALUE, new RequestOptions()));
+      writes.add(shard.startWrite(index % 2, 0, VALUE, options));
       shard.runFor(5);
     }
 
@@ -381,13 +405,15 @@ class VersionOrderTest {
     return writes;
   }
 
-  /** Writes through node 0, and takes 10 ms. */
-  static void runWriteUntilUnknown(ScriptedShard shard) {
+  /**
+   * Writes through node 0, and takes 10 ms. A coordinator that logged at once would say UNKNOWN.
+   */
+  static void runWriteUntilTimeout(ScriptedShard shard) {
     RequestOptions options = new RequestOptions();
     options.timeoutNanos = 9 * MILLISECOND;
     CompletableFuture<Long> write = shard.startWrite(0, 0, VALUE, options);
     shard.runFor(10);
-    assertThat(write.exceptionNow()).hasMessageStartingWith("UNKNOWN");
+    assertThat(write).isCompletedExceptionally();
   }
 
   static void assertWinsIfAcknowledged(ScriptedShard shard, CompletableFuture<Long> write) {
@@ -456,7 +482,6 @@ class VersionOrderTest {
     return write.join();
   }
 
-  /** The peers' echoes look as they do after a stop, so only their streams verify the stamp. */
   @Test
   void writeOverLinksThatJustBecameSlowIsAcknowledged() {
     ScriptedShard shard = startShard();

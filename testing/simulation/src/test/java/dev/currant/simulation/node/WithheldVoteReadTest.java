@@ -34,8 +34,8 @@ class WithheldVoteReadTest {
     source = new ScriptedShard(scenario);
     committedVersion = source.writeKey(KEY, VALUE);
 
+    var _ = source.startPendingWrite(0, KEY, VALUE, new RequestOptions());
     source.changeLinksFrom(0, link -> link.cutCount++);
-    var _ = source.startWrite(0, KEY, VALUE, new RequestOptions());
     source.runUntil(() -> isClosedAt(1) && isClosedAt(2));
     Shard destination = source.getCluster().getShard(1);
     for (Node voter : destination.getVoters()) {
