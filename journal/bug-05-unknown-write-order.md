@@ -1,5 +1,8 @@
 # A write that got `UNKNOWN` replaced its session's next write
 
+**Fixed** by [write order without clocks](write-order.md). The regression tests are `ClockQuorumTest.unconfirmedWriteNeverReplacesALaterOne`, and every seed: the simulation no longer delays the `UNKNOWN` of a crash by 4 ms.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
+
 Known from the simulation ([abandoned writes](abandoned-writes.md), case 4), and shown on real processes by a model tester. With slow links out of c, a write
 timed out at c0, and its session then wrote at a0 without `BEFORE` and `AFTER`. The first write won in 8 of 8 trials.
 

@@ -1,5 +1,8 @@
 # At W = N, a resumed node's write lost to an earlier `UNKNOWN` one
 
+**Fixed** by [write order without clocks](write-order.md). The regression tests are `VersionOrderTest.writeOfTwoResumedVotersDoesNotLoseToAnEarlierOne` and `ClockQuorumTest.unconfirmedWriteNeverReplacesALaterOne`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
+
 Found by the model tester of the clock fixes. With two regions, b0 was suspended with its clocks, and a write at a0 got `UNKNOWN`. The next write, at b0, got `OK` and lost to it, in 4 of 4 trials.
 
 ## Cause

@@ -1,5 +1,8 @@
 # A resumed node acknowledged low versions of other keys
 
+**Fixed** by [write order without clocks](write-order.md). The regression tests are `VersionOrderTest.shortStopKeepsTheOrderAcrossKeys` and `ClockQuorumTest.writeAfterAHiddenStopIsAboveAnAcknowledgedOne`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
+
 Found by the model tester of the clock fixes. After a suspend of 1.3 s, writes of keys that nobody had written meanwhile got versions 1.2 s below earlier acknowledged ones. Nothing was lost.
 
 ## Cause and fix

@@ -1,4 +1,7 @@
-# Bug 138: a fast slew makes contended writes get `UNKNOWN` (fixed in part)
+# Bug 138: a fast slew makes contended writes get `UNKNOWN`
+
+**Fixed** by [write order without clocks](write-order.md). The regression tests are `ContendedWriteTest.slewFailsNoUnheldWrite` and `fasterLinksFailNoUnheldWrite`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
 
 **Found by** the model tester of the clock fixes. It came with the fix of [bug 10](bug-10-stopped-clock-without-clock-option.md), which lost writes.
 

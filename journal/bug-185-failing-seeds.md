@@ -1,4 +1,7 @@
-# Bug 185: simulation seeds that fail (open)
+# Bug 185: simulation seeds that fail
+
+**Fixed** by [write order without clocks](write-order.md), which removed the unconfirmed stamps and the wait after a clock step. None of the six remaining scenarios failed in 100 run seeds each,
+and `RecordedScenarioTest.scenarioKeepsEveryPromise` now has them. The rest of this file is the earlier record.
 
 **Found by** `./currant simulate`: 60,000 seeds from 8000000 at e6ff3534 and 1ca50436, about 15,000 from 9000000 at e6417e89, and 40,000 from 9100000 at e902d1ec.
 

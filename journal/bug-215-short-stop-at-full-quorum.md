@@ -1,5 +1,8 @@
 # Bug 215: at W = N, a write lost to an earlier `UNKNOWN` one although no clock stepped
 
+**Fixed** by [write order without clocks](write-order.md). The regression test is `SuccessiveSuspendsTest.suspendsAtFullQuorumLoseNoWriteToAnUnknownOne`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
+
 **Found by** simulation seed 8033065. Not run on real processes.
 
 **How it showed.** At 3 of 3, a voter's clock stopped for 32 ms behind a cut. A write at another voter got `UNKNOWN` after 6 ms. The session's next write, at the resumed voter, got `OK` with a version 18 ms lower.

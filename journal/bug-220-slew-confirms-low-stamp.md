@@ -1,5 +1,8 @@
 # Bug 220: a slew after a suspend confirmed a low stamp
 
+**Fixed** by [write order without clocks](write-order.md). The regression tests are `VersionOrderTest.slewAfterAStopDoesNotConfirmALowStamp` and `SilentVoterTest.writeAfterAStopThatADelayHidesDoesNotLoseToAnUnknownOne`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
+
 **Found by** the model tester of the clock fixes.
 
 **How it showed.** A voter was suspended with its clocks for 55 to 120 ms, stamped a write, and then slewed forward by the lost time. The write got `OK`, and lost to an earlier acknowledged one, in 11 of 14 trials. Now 12 of 12 get `UNKNOWN`.

@@ -1,5 +1,8 @@
 # Bug 224: link jitter made contended writes get `UNKNOWN`
 
+**Fixed** by [write order without clocks](write-order.md). The regression test is `ContendedWriteTest.slowerLinkJustAfterAVotersFailureFailsNoWrite`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
+
 **Found by** the model tester of recorded histories.
 
 **How it showed.** With `jitter_ms` of 40 to 80 on all links, and one key written in all regions, up to 10% of the writes got `UNKNOWN`, in 4 of 6 phases.

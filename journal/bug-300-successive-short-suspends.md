@@ -1,4 +1,7 @@
-# Bug 300: two short suspends in turn lose a write (fixed in part)
+# Bug 300: two short suspends in turn lose a write
+
+**Fixed** by [write order without clocks](write-order.md). The regression test is `SuccessiveSuspendsTest.suspendsLoseNoAcknowledgedWrite`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
 
 **Found by** a scripted simulation of the cause of seed 9129084. Not run on real processes.
 

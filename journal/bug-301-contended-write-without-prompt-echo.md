@@ -1,4 +1,7 @@
-# Bug 301: a contended write without a timely echo gets `UNKNOWN` (open)
+# Bug 301: a contended write without a timely echo gets `UNKNOWN`
+
+**Fixed** by [write order without clocks](write-order.md). The regression tests are `ContendedWriteTest.shortCutFailsNoWrite` and `timeoutAtAPeerFailsNoWriteOverASlowerLinkAtFullQuorum`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
 
 **Found by** the model tester of the clock fixes, with cuts of 50 to 120 ms, and by seed 9102879 at 5 of 5, whose scenario misses the availability limit with 18 of 32 run seeds.
 

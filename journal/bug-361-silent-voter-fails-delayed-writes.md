@@ -1,4 +1,7 @@
-# Bug 361: beside a silent voter, a sudden delay gives `UNKNOWN` to uncontended writes (open)
+# Bug 361: beside a silent voter, a sudden delay gives `UNKNOWN` to uncontended writes
+
+**Fixed** by [write order without clocks](write-order.md). The regression tests are `SilentVoterTest.slowerLinkInAPartialPartitionFailsNoWrite` and `pauseOfAPeerBesideADeadVoterFailsNoWrite`.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
 
 **Found by** a scripted simulation of the cost of [bug 220's second fix](bug-220-slew-confirms-low-stamp.md), which brought it. That bug lost writes.
 

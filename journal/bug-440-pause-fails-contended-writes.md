@@ -1,4 +1,7 @@
-# Bug 440: a pause of about 100 ms gives `UNKNOWN` to contended writes (open)
+# Bug 440: a pause of about 100 ms gives `UNKNOWN` to contended writes
+
+**Fixed** by [write order without clocks](write-order.md). The regression tests are `ContendedWriteTest.delayedPacketsFailNoWrite` and `pausesFailNoWriteOfAFlashSale`, which pauses each set of voters, or their links, for 100 ms under 5,000 writes/s of one key.
+The rest of this file describes the earlier design, whose proofs and expected failures are gone.
 
 **Found by** `promise-check/run --scenario read-replicas --seed 1` at b651feeb, on 12 cores of a busy machine. It came with the fix of [bug 10](bug-10-stopped-clock-without-clock-option.md), which lost writes.
 
