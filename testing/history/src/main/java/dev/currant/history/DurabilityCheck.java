@@ -19,23 +19,18 @@ final class DurabilityCheck {
   private final BitSet verifiedKeys = new BitSet();
   private final AbandonedWriteCheck abandonedWrites = new AbandonedWriteCheck();
 
-  /**
-   * The writes in flight, or all writes if the version order does not rule out other duplicates.
-   */
+  /** The writes in flight. The version order rules out other duplicates. */
   private final Set<KeyVersion> comparedVersions = new HashSet<>();
 
   /** For each UNKNOWN write, by id: its key's acknowledged version when the write was sent. */
   private final Map<Integer, Long> unknownWriteFloors = new HashMap<>();
 
-  private final boolean checksVersionOrder;
-
   private final int catalogKeyCount;
   private final IntPredicate keysToVerify;
 
-  DurabilityCheck(boolean checksVersionOrder, @Nullable HistoryPart part) {
+  DurabilityCheck(@Nullable HistoryPart part) {
     this.catalogKeyCount = part == null ? 0 : part.catalogKeyCount();
     this.keysToVerify = part == null ? _ -> true : part.verifiedKeys();
-    this.checksVersionOrder = checksVersionOrder;
   }
 
   /**
@@ -74,9 +69,7 @@ final class DurabilityCheck {
 
   void addAcknowledgement(WriteRecord write) {
     abandonedWrites.addReceipt(write);
-    if (checksVersionOrder) {
-      comparedVersions.remove(new KeyVersion(write.keyIndex(), write.version()));
-    }
+    comparedVersions.remove(new KeyVersion(write.keyIndex(), write.version()));
     verifiedKeys.clear(write.keyIndex());
     if (write.version() > getAcknowledgedVersion(write.keyIndex())) {
       acknowledgedVersions.setValue(write.keyIndex(), write.version());
@@ -134,7 +127,7 @@ final class DurabilityCheck {
     verdict.countCheck();
     boolean mustLose =
         Versions.isBackfill(operation.version()) && !Versions.isBackfill(floorVersion);
-    if (checksVersionOrder && !mustLose && operation.version() <= floorVersion) {
+    if (!mustLose && operation.version() <= floorVersion) {
       verdict.addViolation(
           "a write sent after the acknowledgement of version " + floorVersion + " is not higher",
           operation);

@@ -55,33 +55,23 @@ public final class HistoryChecker {
    * Creates a checker for a history inside or outside the timing assumption.
    *
    * @param assumesTiming false if clocks were skewed and links asymmetric at once. The checks that
-   *     rest on clocks are then left out: version order, the stale bound, and certain reads other
-   *     than by quorum.
+   *     rest on clocks are then left out: the stale bound, and certain reads other than by quorum.
    */
   public HistoryChecker(IntPredicate saleKeys, boolean assumesTiming) {
-    this(saleKeys, assumesTiming, assumesTiming);
-  }
-
-  /** As above, for a history whose version order may hold although its reads can be stale. */
-  public HistoryChecker(IntPredicate saleKeys, boolean assumesTiming, boolean checksVersionOrder) {
-    this(saleKeys, assumesTiming, checksVersionOrder, null);
+    this(saleKeys, assumesTiming, null);
   }
 
   /** Creates a checker for one part of a history, whose report goes to {@link MergedHistory}. */
   public HistoryChecker(IntPredicate saleKeys, HistoryPart part) {
-    this(saleKeys, true, true, part);
+    this(saleKeys, true, part);
   }
 
-  private HistoryChecker(
-      IntPredicate saleKeys,
-      boolean assumesTiming,
-      boolean checksVersionOrder,
-      @Nullable HistoryPart part) {
+  private HistoryChecker(IntPredicate saleKeys, boolean assumesTiming, @Nullable HistoryPart part) {
     this.saleKeys = saleKeys;
     this.assumesTiming = assumesTiming;
     this.part = part;
-    durability = new DurabilityCheck(checksVersionOrder, part);
-    writtenValues = new WrittenValuesCheck(durability, part != null, checksVersionOrder);
+    durability = new DurabilityCheck(part);
+    writtenValues = new WrittenValuesCheck(durability, part != null);
     plainReads = new PlainReadResolver(writtenValues);
   }
 

@@ -31,18 +31,11 @@ final class PurgedKeyCheck {
   /** The send times of the acknowledged values that followed an UNKNOWN delete of their key. */
   private final Map<KeyVersion, Long> sentNanosByValue = new HashMap<>();
 
-  private final boolean checksVersionOrder;
-
-  PurgedKeyCheck(boolean checksVersionOrder) {
-    this.checksVersionOrder = checksVersionOrder;
-  }
-
   /** Call this in the order of sending. */
   void addSentWrite(WriteRecord write) {
     if (write.isDelete() && write.outcome() == WriteRecord.Outcome.UNKNOWN) {
       unknownDeletesByKey.computeIfAbsent(write.keyIndex(), _ -> new ArrayList<>()).add(write);
-    } else if (checksVersionOrder
-        && write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED
+    } else if (write.outcome() == WriteRecord.Outcome.ACKNOWLEDGED
         && !Versions.isBackfill(write.version())
         && unknownDeletesByKey.containsKey(write.keyIndex())) {
       sentNanosByValue.put(new KeyVersion(write.keyIndex(), write.version()), write.sentNanos());

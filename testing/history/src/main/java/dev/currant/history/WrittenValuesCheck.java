@@ -34,9 +34,8 @@ final class WrittenValuesCheck {
 
   private final boolean acceptsEarlierValues;
 
-  WrittenValuesCheck(
-      DurabilityCheck durability, boolean acceptsEarlierValues, boolean checksVersionOrder) {
-    this.purgedKeys = new PurgedKeyCheck(checksVersionOrder);
+  WrittenValuesCheck(DurabilityCheck durability, boolean acceptsEarlierValues) {
+    this.purgedKeys = new PurgedKeyCheck();
     this.acceptsEarlierValues = acceptsEarlierValues;
     this.durability = durability;
   }

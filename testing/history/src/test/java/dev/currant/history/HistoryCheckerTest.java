@@ -310,7 +310,7 @@ class HistoryCheckerTest {
     untimedChecker.addOperations(history);
     assertThat(untimedChecker.finishCheck(1).verdicts())
         .extracting(Verdict::violationCount)
-        .containsExactly(1L, 0L, 0L, 0L, 0L, 1L);
+        .containsExactly(2L, 0L, 0L, 0L, 0L, 1L);
   }
 
   @Test

@@ -181,8 +181,7 @@ public final class Simulation {
   }
 
   private void checkHistory() {
-    HistoryChecker checker =
-        new HistoryChecker(_ -> false, scenario.isWithinTimingAssumption(), true);
+    HistoryChecker checker = new HistoryChecker(_ -> false, scenario.isWithinTimingAssumption());
     checker.addOperations(clients.getHistory());
     HistoryReport report = checker.finishCheck(0);
     worstBudgetShare = scenario.isWithinTimingAssumption() ? report.findWorstBudgetShare() : 0;
