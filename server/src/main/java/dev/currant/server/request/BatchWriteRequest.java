@@ -14,6 +14,7 @@ import dev.currant.server.resp.RespWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tagged {@code CMSET} or {@code CMDEL} with {@code BULK} whose keys this node stores. The local
@@ -41,7 +42,7 @@ public final class BatchWriteRequest extends KeyRequest {
       int keyOffset = arguments.getOffset(index);
       int keyLength = arguments.getLength(index);
       int slot = Slots.computeSlot(buffer, keyOffset, keyLength);
-      if (!dispatcher.ownsSlot(slot)) {
+      if (!dispatcher.shard.ownsSlot(slot)) {
         return false;
       }
       int valueOffset = hasValues ? arguments.getOffset(index + 1) : 0;
@@ -108,6 +109,8 @@ public final class BatchWriteRequest extends KeyRequest {
     /** One for each row if they are attempted singly, else empty. */
     private final List<Operation> rowOperations = new ArrayList<>();
 
+    private @Nullable LocalReplicaView coordinator;
+
     Batch(RowBatch rows) {
       this.rows = rows;
     }
@@ -115,13 +118,13 @@ public final class BatchWriteRequest extends KeyRequest {
     void submitRows() {
       long nowNanos = dispatcher.getClock().getMonotonicNanos();
       operation.deadlineNanos = settings.computeDeadlineNanos(nowNanos);
-      LocalReplicaView replica = dispatcher.getServingView();
+      LocalReplicaView replica = dispatcher.shard.getServingView();
       if (replica == null) {
         attemptRowsSingly();
-      } else if (!dispatcher.rejectLateOperation(operation, nowNanos)) {
-        operation.coordinator = replica;
+      } else if (!dispatcher.writes.rejectLateWrite(operation, nowNanos)) {
+        coordinator = replica;
         RequestOptions options =
-            dispatcher.copyOptions(settings, operation.deadlineNanos - nowNanos);
+            dispatcher.shard.copyOptions(settings, operation.deadlineNanos - nowNanos);
         replica.instance().replica().submitBatch(rows, options, this);
       }
     }
@@ -135,8 +138,7 @@ public final class BatchWriteRequest extends KeyRequest {
     public void onSuccess(Long batchVersion) {
       dispatcher.executeTask(
           () -> {
-            dispatcher.mergeSessionClock(
-                settings.token, Objects.requireNonNull(operation.coordinator));
+            dispatcher.shard.mergeSessionClock(settings.token, Objects.requireNonNull(coordinator));
             operation.completeOperation(Outcome.createWrite(batchVersion));
           });
     }
@@ -146,12 +148,12 @@ public final class BatchWriteRequest extends KeyRequest {
       dispatcher.executeTask(
           () -> {
             if (code == ErrorCode.UNAVAILABLE) {
-              dispatcher.beginPipeline();
+              dispatcher.shard.beginPipeline();
               attemptRowsSingly();
             } else {
               for (int index = 0; index < rows.getRowCount(); index++) {
-                dispatcher.recordWriteFailure(
-                    code, Objects.requireNonNull(operation.coordinator), rows.getSlot(index));
+                dispatcher.writes.recordWriteFailure(
+                    code, Objects.requireNonNull(coordinator), rows.getSlot(index));
               }
               operation.completeOperation(Outcome.createFailure(code, message));
             }
@@ -166,8 +168,9 @@ public final class BatchWriteRequest extends KeyRequest {
             new Operation(
                 BatchWriteRequest.this, row.getKey(), row.getSlot(), true, row.getValue());
         write.deadlineNanos = operation.deadlineNanos;
+        write.hasDeadline = true;
         rowOperations.add(write);
-        dispatcher.attemptOperation(write, dispatcher.getClock().getMonotonicNanos());
+        dispatcher.startOperation(write);
       }
       operation.completeOperation(Outcome.createWrite(Versions.NEVER_WRITTEN));
     }

@@ -7,6 +7,7 @@ import dev.currant.protocol.ChangeCursor.Range;
 import dev.currant.protocol.ChangePosition;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.ErrorReason;
 import dev.currant.server.config.SlotMap;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.resp.Reply;
@@ -76,7 +77,7 @@ public final class ChangesRequest extends ShardPageRequest {
     return isFormerOwner
         ? replica.slots().getEpoch(slot) > cursor.getCurrentRange().epoch()
             && replica.slots().hasLoggedFinalRows(slot)
-        : dispatcher.ownsSlot(slot) && super.canReadLocally(replica);
+        : dispatcher.shard.ownsSlot(slot) && super.canReadLocally(replica);
   }
 
   @Override
@@ -97,7 +98,7 @@ public final class ChangesRequest extends ShardPageRequest {
                   page -> completeLogPage(page, range.epoch())));
       return;
     }
-    SlotMap map = dispatcher.getSlotMap();
+    SlotMap map = dispatcher.shard.getSlotMap();
     int endSlot = slot + 1;
     while (endSlot < range.endSlot() && map.hasSameHistory(slot, endSlot)) {
       endSlot++;
@@ -144,16 +145,16 @@ public final class ChangesRequest extends ShardPageRequest {
     addCommand(dispatcher.getRemoteCalls(), forwards ? rowLimit : 1);
     dispatcher.getRemoteCalls().addArgument("LOGONLY");
     sendCommand(
-        dispatcher.getShardIndex(slot),
+        dispatcher.shard.getShardIndex(slot),
         forwards ? this::completeForwardedPage : _ -> handleExpiry(),
-        (code, detail) -> handleLogError(moved, span, code, detail));
+        (code, error) -> handleLogError(moved, span, code, error));
   }
 
-  private void handleLogError(MovedChanges moved, SlotSpan span, ErrorCode code, String detail) {
-    if (code == ErrorCode.UNAVAILABLE || detail.equals(ErrorDetails.CURSOR_EXPIRED)) {
+  private void handleLogError(MovedChanges moved, SlotSpan span, ErrorCode code, Reply error) {
+    if (code == ErrorCode.UNAVAILABLE || error.getReason() == ErrorReason.CURSOR_EXPIRED) {
       scanMovedRows(moved, span);
     } else {
-      completeError(code, detail);
+      completeError(code, error.getText());
     }
   }
 
@@ -174,13 +175,13 @@ public final class ChangesRequest extends ShardPageRequest {
                       this::completeMovedPage,
                       () -> readFormerLog(moved, span, formerShard, logged.rows().size() / 2)));
         },
-        (code, detail) -> handleLogError(moved, span, code, detail));
+        (code, error) -> handleLogError(moved, span, code, error));
   }
 
   /** Leaves time for another replica to answer if the local disk is stalled. */
   private void awaitFlush(LocalReplicaView replica, Consumer<Long> onFlushed) {
     long timeoutNanos = deadlineNanos - dispatcher.getClock().getMonotonicNanos();
-    if (!dispatcher.isOnlyVoter()) {
+    if (!dispatcher.shard.isOnlyVoter()) {
       timeoutNanos =
           Math.min(timeoutNanos / 2, mayForward() ? MAX_FLUSH_WAIT_NANOS : Long.MAX_VALUE);
     }
@@ -224,7 +225,7 @@ public final class ChangesRequest extends ShardPageRequest {
 
   private void handleExpiry() {
     isExpiredLocally = true;
-    if (dispatcher.isOnlyVoter()) {
+    if (dispatcher.shard.isOnlyVoter()) {
       completeError(ErrorCode.ERR, ErrorDetails.CURSOR_EXPIRED);
     } else {
       handleFailure(ErrorCode.UNAVAILABLE, ErrorDetails.CURSOR_BEFORE_LOG);
@@ -238,22 +239,22 @@ public final class ChangesRequest extends ShardPageRequest {
 
   private void addCommand(RemoteCalls calls, int count) {
     calls.addArgument("CHANGES");
-    calls.addArgument(cursor.formatCursor(dispatcher.getClusterId()));
+    calls.addArgument(cursor.formatCursor(dispatcher.shard.getClusterId()));
     calls.addArgument("COUNT");
     calls.addArgument(Integer.toString(count));
   }
 
   @Override
-  void completeForwardedError(ErrorCode code, String detail) {
-    if (detail.equals(ErrorDetails.CURSOR_EXPIRED)
-        && dispatcher.ownsSlot(slot)
-        && !dispatcher.defersToVoter(settings)
+  void completeForwardedError(ErrorCode code, Reply error) {
+    if (error.getReason() == ErrorReason.CURSOR_EXPIRED
+        && dispatcher.shard.ownsSlot(slot)
+        && !dispatcher.reads.defersToVoter(settings)
         && !isExpiredLocally) {
       completeError(
           ErrorCode.UNAVAILABLE,
           "only this node's log may reach back to the cursor, and it cannot be read now");
     } else {
-      completeError(code, detail);
+      completeError(code, error.getText());
     }
   }
 
@@ -263,7 +264,7 @@ public final class ChangesRequest extends ShardPageRequest {
   }
 
   private ChangeCursor parseCursor(Reply reply) {
-    return dispatcher.parseChangeCursor(reply.getElement(0).getText());
+    return dispatcher.shard.parseChangeCursor(reply.getElement(0).getText());
   }
 
   private static List<Entry> parseRows(Reply reply) {
@@ -281,7 +282,7 @@ public final class ChangesRequest extends ShardPageRequest {
     completeWith(
         writer -> {
           writer.writeArrayHeader(4);
-          writer.writeBulk(next.formatCursor(dispatcher.getClusterId()));
+          writer.writeBulk(next.formatCursor(dispatcher.shard.getClusterId()));
           writer.writeInteger(next.isPassComplete() ? 1 : 0);
           writer.writeArrayHeader(rows.size());
           for (Entry row : rows) {

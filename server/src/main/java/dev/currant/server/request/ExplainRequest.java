@@ -31,12 +31,12 @@ public final class ExplainRequest extends BarrierReply
   @Override
   protected void startRequest() {
     int slot = Slots.computeSlot(key);
-    dispatcher.beginPipeline();
-    LocalReplicaView replica = dispatcher.getServingView();
+    dispatcher.shard.beginPipeline();
+    LocalReplicaView replica = dispatcher.shard.getServingView();
     if (replica == null || !replica.slots().canRead(slot)) {
-      completeError(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));
+      completeError(ErrorCode.UNAVAILABLE, dispatcher.shard.describeRefusal(slot));
     } else {
-      replica.reader().explainRead(key, slot, dispatcher.prepareOptions(settings), this);
+      replica.reader().explainRead(key, slot, dispatcher.shard.prepareOptions(settings), this);
     }
   }
 

@@ -27,8 +27,8 @@ public final class GenerationRequest extends BarrierReply {
 
   @Override
   protected void startRequest() {
-    dispatcher.beginPipeline();
-    LocalReplicaView replica = dispatcher.getServingView();
+    dispatcher.shard.beginPipeline();
+    LocalReplicaView replica = dispatcher.shard.getServingView();
     if (replica == null) {
       completeError(ErrorCode.UNAVAILABLE, "this node is not serving from its own copy");
       return;
@@ -36,7 +36,7 @@ public final class GenerationRequest extends BarrierReply {
     replica
         .reader()
         .awaitCurrentShard(
-            dispatcher.copyOptions(settings, settings.options.timeoutNanos),
+            dispatcher.shard.copyOptions(settings, settings.options.timeoutNanos),
             new RequestCallback<>() {
               @Override
               public void onSuccess(Long sessionClock) {

@@ -43,8 +43,8 @@ public final class KeyCountRequest extends BarrierReply {
 
   @Override
   protected void startRequest() {
-    dispatcher.beginPipeline();
-    LocalReplicaView replica = dispatcher.getServingView();
+    dispatcher.shard.beginPipeline();
+    LocalReplicaView replica = dispatcher.shard.getServingView();
     if (replica == null) {
       completeError(ErrorCode.UNAVAILABLE, "this node is not serving from its own copy");
       return;
@@ -52,13 +52,13 @@ public final class KeyCountRequest extends BarrierReply {
     replica
         .reader()
         .awaitCurrentShard(
-            dispatcher.copyOptions(settings, settings.options.timeoutNanos),
+            dispatcher.shard.copyOptions(settings, settings.options.timeoutNanos),
             new RequestCallback<>() {
               @Override
               public void onSuccess(Long sessionClock) {
                 keyCount = 0;
                 countedSlots = listOwnedSlots();
-                if (dispatcher.hasMissedMove(replica)) {
+                if (dispatcher.shard.hasMissedMove(replica)) {
                   completeError(ErrorCode.UNAVAILABLE, "this node is fetching the slot map");
                 } else if (countedSlots.stream().allMatch(replica.slots()::canRead)) {
                   countKeysFrom(replica, 0);
@@ -93,7 +93,7 @@ public final class KeyCountRequest extends BarrierReply {
   /** A read replica's count also waits because the voter's {@link HandbackFence} is open. */
   private void completeOnceSettled(LocalReplicaView replica) {
     Runnable completion = () -> completeWith(writer -> writer.writeInteger(keyCount));
-    if (settings.options.tokenless || dispatcher.defersToVoter(settings)) {
+    if (settings.options.tokenless || dispatcher.reads.defersToVoter(settings)) {
       replica
           .reader()
           .awaitSettledRows(
@@ -105,7 +105,7 @@ public final class KeyCountRequest extends BarrierReply {
 
   private BitSet listOwnedSlots() {
     BitSet slots = new BitSet();
-    IntStream.range(0, Slots.SLOT_COUNT).filter(dispatcher::ownsSlot).forEach(slots::set);
+    IntStream.range(0, Slots.SLOT_COUNT).filter(dispatcher.shard::ownsSlot).forEach(slots::set);
     return slots;
   }
 

@@ -2,72 +2,143 @@ package dev.currant.server.request;
 
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders one connection's unfinished operations on one key. They finish in command order.
+ * Orders one connection's unfinished operations on one key. It alone decides when an operation may
+ * start, and whether a refused write may have another attempt. Owned by one I/O thread.
  *
  * <ul>
  *   <li>A read waits for earlier writes, and a write for earlier reads.
  *   <li>Consecutive reads run together; each takes the newest version among it and its
  *       predecessors. So a read of the value waits for one of only its length, and one without a
  *       token for one whose row may be unsettled.
- *   <li>Consecutive writes run together if the local replica coordinates all of them, since it
- *       stamps them in order. Otherwise they run one at a time, and of a waiting run of writes that
- *       report no version, only the last is executed.
+ *   <li>Consecutive writes run together if they take the same route, and that keeps their order. Of
+ *       a waiting run of writes that report no version, only the last is executed.
+ *   <li>A refused write waits for the outcomes of those that run. It then starts again, unless a
+ *       later one may have got a version.
  * </ul>
  */
 final class KeyLane {
-  private final Dispatcher dispatcher;
+  /** Runs the operations that a lane admits. */
+  interface Runner {
+    /** Makes the reads that start from now on follow every operation that has ended. */
+    void beginPipeline();
+
+    void startRead(Operation read);
+
+    WriteRoute selectRoute(Operation write);
+
+    /** The attempt ends with an outcome, or with {@link KeyLane#requeueWrite}. */
+    void attemptWrite(Operation write, WriteRoute route);
+  }
+
+  private static final Comparator<Operation> COMMAND_ORDER =
+      Comparator.comparingLong(operation -> operation.sequence);
+
+  private final Runner runner;
   private final Runnable emptyListener;
-  private final ArrayDeque<Operation> running = new ArrayDeque<>(1);
-  private final ArrayDeque<Operation> waiting = new ArrayDeque<>(1);
+  private final PriorityQueue<Operation> waiting = new PriorityQueue<>(1, COMMAND_ORDER);
+  private final ArrayDeque<Operation> runningReads = new ArrayDeque<>(0);
   private @Nullable Outcome newestRead;
+  private int runningWriteCount;
+
+  /** The route on which a further write may join the running ones, or null. */
+  private @Nullable WriteRoute openRoute;
+
+  private long lastSequence;
+
+  /** The sequence of the last write that was acknowledged or got {@code UNKNOWN}. */
+  private long lastVersionedSequence;
+
   private boolean advancing;
 
-  KeyLane(Dispatcher dispatcher, Runnable emptyListener) {
-    this.dispatcher = dispatcher;
+  KeyLane(Runner runner, Runnable emptyListener) {
+    this.runner = runner;
     this.emptyListener = emptyListener;
   }
 
   void addOperation(Operation operation) {
     operation.lane = this;
+    operation.sequence = ++lastSequence;
     waiting.add(operation);
     advanceLane();
   }
 
+  /** Lets no further write start while others run, since one of those was refused. */
+  void closeRoute() {
+    openRoute = null;
+  }
+
+  /** Takes back a running write whose attempt did nothing. */
+  void requeueWrite(Operation write) {
+    closeRoute();
+    endAttempt(write);
+    waiting.add(write);
+    advanceLane();
+  }
+
+  /** Takes an operation that has got its outcome. A write that still waits can only have failed. */
+  void observeOutcome(Operation operation) {
+    if (operation.write) {
+      ErrorCode errorCode = operation.getOutcome().errorCode;
+      if (errorCode == null || errorCode == ErrorCode.UNKNOWN) {
+        lastVersionedSequence = Math.max(lastVersionedSequence, operation.sequence);
+      }
+      if (operation.running) {
+        endAttempt(operation);
+      }
+      finishWrite(operation);
+    }
+    advanceLane();
+  }
+
+  private void endAttempt(Operation write) {
+    write.running = false;
+    if (--runningWriteCount == 0 && !waiting.isEmpty()) {
+      runner.beginPipeline();
+    }
+  }
+
+  private static void finishWrite(Operation write) {
+    Outcome outcome = write.getOutcome();
+    for (Operation each = write; each != null; each = each.replacedWrite) {
+      each.outcome = outcome;
+      each.request.finishOperation();
+    }
+  }
+
   /** Finishes and starts all operations that can. A nested call leaves that to the outer one. */
-  void advanceLane() {
+  private void advanceLane() {
     if (advancing) {
       return;
     }
     advancing = true;
     boolean progressed = true;
     while (progressed) {
-      progressed = finishFirstOperation() || startNextOperation();
+      progressed = finishFirstRead() || startNextOperation();
     }
     advancing = false;
-    if (running.isEmpty()) {
+    if (runningReads.isEmpty() && runningWriteCount == 0) {
       emptyListener.run();
     }
   }
 
-  private boolean finishFirstOperation() {
-    Operation first = running.peek();
-    if (first == null) {
+  private boolean finishFirstRead() {
+    Operation first = runningReads.peek();
+    if (first == null || first.outcome == null) {
       return false;
     }
-    Outcome outcome = first.replacement == null ? first.outcome : first.replacement.outcome;
-    if (outcome == null) {
-      return false;
+    runningReads.remove();
+    if (!first.outcome.isFailure()) {
+      first.outcome = raiseToNewestRead(first, first.outcome);
     }
-    running.remove();
-    first.outcome =
-        first.write || outcome.isFailure() ? outcome : raiseToNewestRead(first, outcome);
     first.request.finishOperation();
-    if (running.isEmpty() && !waiting.isEmpty()) {
-      // The next operation must start after this one has ended.
-      dispatcher.beginPipeline();
+    if (runningReads.isEmpty() && !waiting.isEmpty()) {
+      runner.beginPipeline();
       newestRead = null;
     }
     return true;
@@ -87,39 +158,36 @@ final class KeyLane {
 
   private boolean startNextOperation() {
     Operation next = waiting.peek();
-    Operation previous = running.peekLast();
-    if (next == null || (previous != null && !canOverlap(previous, next))) {
+    if (next == null) {
+      return false;
+    } else if (next.outcome != null) {
+      waiting.remove();
+      return true;
+    }
+    return next.write ? tryStartWrite(next) : tryStartRead(next);
+  }
+
+  private boolean tryStartRead(Operation read) {
+    Operation previous = runningReads.peekLast();
+    if (runningWriteCount > 0 || (previous != null && !canOverlap(previous, read))) {
       return false;
     }
-    next = removeWaitingRun();
-    running.add(next);
-    if (previous != null && next.write) {
-      previous.overlapping = true;
-      next.overlapping = true;
-    } else if (previous != null && isTokenless(next) && !isTokenless(previous)) {
-      dispatcher.beginPipeline();
+    runningReads.add(waiting.remove());
+    if (previous != null && isTokenless(read) && !isTokenless(previous)) {
+      runner.beginPipeline();
     }
-    if (next.precondition != null && next.precondition.getOutcome().isFailure()) {
-      String detail = "cannot read the key: " + next.precondition.getOutcome().errorDetail;
-      next.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
-    } else {
-      dispatcher.startOperation(next);
-    }
+    runner.startRead(read);
     return true;
   }
 
-  private boolean canOverlap(Operation previous, Operation next) {
-    if (!next.write) {
-      return !previous.write
-          && (previous.request.needsValues() || !next.request.needsValues())
-          && !(isTokenless(next) && awaitsReadWithToken());
-    }
-    return dispatcher.isCoordinating(previous);
+  private boolean canOverlap(Operation previousRead, Operation read) {
+    return (previousRead.request.needsValues() || !read.request.needsValues())
+        && !(isTokenless(read) && awaitsReadWithToken());
   }
 
   /** Only its outcome is awaited: it finishes behind earlier reads, whose holds would add up. */
   private boolean awaitsReadWithToken() {
-    return running.reversed().stream()
+    return runningReads.reversed().stream()
         .takeWhile(read -> !isTokenless(read))
         .anyMatch(read -> read.outcome == null);
   }
@@ -128,25 +196,56 @@ final class KeyLane {
     return operation.request.settings.options.includesSettledRows();
   }
 
-  /** Removes the next operation to execute; the writes that it replaces move to running. */
-  private Operation removeWaitingRun() {
-    Operation last = waiting.remove();
-    if (!isReplaceable(last) || !isReplaceable(waiting.peek())) {
-      return last;
+  private boolean tryStartWrite(Operation write) {
+    if (!runningReads.isEmpty()) {
+      return false;
     }
-    ArrayDeque<Operation> replaced = new ArrayDeque<>();
-    while (isReplaceable(waiting.peek())) {
-      replaced.add(last);
-      last = waiting.remove();
+    Outcome failure = findFailure(write);
+    if (failure != null) {
+      waiting.remove().completeOperation(failure);
+      return true;
     }
-    for (Operation operation : replaced) {
-      operation.replacement = last;
+    WriteRoute route = runner.selectRoute(write);
+    if (runningWriteCount > 0 && !route.equals(openRoute)) {
+      return false;
     }
-    running.addAll(replaced);
-    return last;
+    Operation executed = removeWaitingRun();
+    executed.running = true;
+    executed.startedEarly = runningWriteCount++ > 0;
+    openRoute = route.keepsOrder() ? route : null;
+    runner.attemptWrite(executed, route);
+    return true;
   }
 
-  private static boolean isReplaceable(@Nullable Operation operation) {
-    return operation != null && operation.request.isPlainSet();
+  /** Returns the outcome of a write that must not start, or null. */
+  private @Nullable Outcome findFailure(Operation write) {
+    if (write.sequence < lastVersionedSequence) {
+      return Outcome.createFailure(
+          ErrorCode.UNAVAILABLE,
+          Objects.requireNonNullElse(
+              write.refusal, "the replica refused the write, and took a later one of its key"));
+    } else if (write.precondition != null && write.precondition.getOutcome().isFailure()) {
+      return Outcome.createFailure(
+          ErrorCode.UNAVAILABLE,
+          "cannot read the key: " + write.precondition.getOutcome().errorDetail);
+    }
+    return null;
+  }
+
+  /** Removes the next write to execute, and those that it replaces. */
+  private Operation removeWaitingRun() {
+    Operation last = waiting.remove();
+    while (last.request.isPlainSet()
+        && !waiting.isEmpty()
+        && waiting.element().request.isPlainSet()) {
+      Operation next = waiting.remove();
+      Operation oldest = next;
+      while (oldest.replacedWrite != null) {
+        oldest = oldest.replacedWrite;
+      }
+      oldest.replacedWrite = last;
+      last = next;
+    }
+    return last;
   }
 }

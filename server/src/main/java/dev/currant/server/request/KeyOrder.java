@@ -1,22 +1,18 @@
 package dev.currant.server.request;
 
 import dev.currant.server.io.AbandonmentDetector;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 
-/**
- * The keys on which one connection has unfinished untagged operations. Operations on different keys
- * are independent and overlap. Owned by the connection's I/O thread.
- */
+/** The unfinished requests of one connection. Owned by the connection's I/O thread. */
 public final class KeyOrder {
-  /** A map never shrinks, so one that held more lanes is replaced once it is empty. */
-  private static final int MAX_RETAINED_CAPACITY = 128;
-
   final AbandonmentDetector abandonmentDetector;
+  final KeyLanes untaggedLanes;
+
+  /** The sender of tagged {@code LOCAL} writes relies on their order too, unless they are bulk. */
+  final KeyLanes localWriteLanes;
+
   private final Dispatcher dispatcher;
-  private int peakLaneCount;
-  private Map<ByteBuffer, KeyLane> lanes = new HashMap<>();
   private boolean hasForeignSlot;
 
   /** The connection's unfinished requests that have a {@code WRITEID}. */
@@ -25,11 +21,13 @@ public final class KeyOrder {
   public KeyOrder(Dispatcher dispatcher, AbandonmentDetector abandonmentDetector) {
     this.abandonmentDetector = abandonmentDetector;
     this.dispatcher = dispatcher;
+    this.untaggedLanes = new KeyLanes(dispatcher);
+    this.localWriteLanes = new KeyLanes(dispatcher);
   }
 
   /** Returns true if a read of the key must follow an unfinished operation. */
   public boolean containsKey(byte[] buffer, int offset, int length) {
-    return !lanes.isEmpty() && lanes.containsKey(ByteBuffer.wrap(buffer, offset, length));
+    return untaggedLanes.containsKey(buffer, offset, length);
   }
 
   /** Returns whether the connection has ever named a key of another shard. */
@@ -38,7 +36,7 @@ public final class KeyOrder {
   }
 
   public void observeSlot(int slot) {
-    hasForeignSlot = hasForeignSlot || !dispatcher.ownsSlot(slot);
+    hasForeignSlot = hasForeignSlot || !dispatcher.shard.ownsSlot(slot);
   }
 
   /** Keeps that write from getting a version, unless it has one. */
@@ -46,23 +44,6 @@ public final class KeyOrder {
     KeyRequest request = requestsByWriteId.get(writeId);
     if (request != null) {
       request.cancelled = true;
-    }
-  }
-
-  void addOperation(Operation operation) {
-    observeSlot(operation.slot);
-    lanes
-        .computeIfAbsent(
-            ByteBuffer.wrap(operation.key), key -> new KeyLane(dispatcher, () -> removeLane(key)))
-        .addOperation(operation);
-  }
-
-  private void removeLane(ByteBuffer key) {
-    peakLaneCount = Math.max(peakLaneCount, lanes.size());
-    lanes.remove(key);
-    if (lanes.isEmpty() && peakLaneCount > MAX_RETAINED_CAPACITY) {
-      lanes = new HashMap<>();
-      peakLaneCount = 0;
     }
   }
 }

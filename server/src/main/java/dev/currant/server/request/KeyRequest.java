@@ -22,7 +22,7 @@ abstract class KeyRequest extends PendingReply {
   final List<Operation> operations = new ArrayList<>(1);
 
   private final Dispatcher dispatcher;
-  private final @Nullable KeyOrder connectionOrder;
+  private final KeyOrder connectionOrder;
   private final Map<Long, KeyRequest> requestsByWriteId;
   private int unfinishedCount;
   volatile boolean cancelled;
@@ -33,7 +33,7 @@ abstract class KeyRequest extends PendingReply {
     this.settings = settings.copySettings();
     this.abandonmentDetector = order.abandonmentDetector;
     this.inputSequence = abandonmentDetector.getInputSequence();
-    this.connectionOrder = settings.tagged ? null : order;
+    this.connectionOrder = order;
     this.requestsByWriteId = order.requestsByWriteId;
   }
 
@@ -149,7 +149,7 @@ abstract class KeyRequest extends PendingReply {
 
   @Override
   protected final void startDeferredRequest() {
-    dispatcher.beginPipeline();
+    dispatcher.shard.beginPipeline();
     startRequest();
   }
 
@@ -159,23 +159,34 @@ abstract class KeyRequest extends PendingReply {
   }
 
   void startOperations() {
-    KeyOrder order =
-        connectionOrder == null && needsOrder()
-            ? new KeyOrder(dispatcher, abandonmentDetector)
-            : connectionOrder;
+    KeyLanes lanes = selectLanes();
     if (operations.size() > 1) {
       dispatcher.getRemoteCalls().beginPages(this);
     }
     try {
       for (Operation operation : operations) {
-        if (order == null) {
+        if (!settings.tagged) {
+          connectionOrder.observeSlot(operation.slot);
+        }
+        if (lanes == null) {
           dispatcher.startOperation(operation);
         } else {
-          order.addOperation(operation);
+          lanes.addOperation(operation);
+          dispatcher.writes.limitWaitInLane(operation);
         }
       }
     } finally {
       dispatcher.getRemoteCalls().sendPages();
     }
+  }
+
+  /** Returns null if no order applies to the operations. */
+  private @Nullable KeyLanes selectLanes() {
+    if (!settings.tagged) {
+      return connectionOrder.untaggedLanes;
+    } else if (settings.local && !settings.options.bulk && !isRead()) {
+      return connectionOrder.localWriteLanes;
+    }
+    return needsOrder() ? new KeyLanes(dispatcher) : null;
   }
 }

@@ -1,9 +1,12 @@
 package dev.currant.server.request;
 
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One read, write or delete of one key, as part of a request. Owned by the I/O thread. */
 final class Operation {
+  static final String EXPIRED_IN_QUEUE = "the deadline passed in a queue";
+
   private static final int OVERHEAD_BYTES = 384;
 
   final KeyRequest request;
@@ -25,20 +28,29 @@ final class Operation {
 
   long deadlineNanos;
 
-  /** Orders the operations of one I/O thread by their start. */
+  /** Whether the next attempt of a write keeps {@link #deadlineNanos}. */
+  boolean hasDeadline;
+
+  /** Orders the operations of its lane. */
   long sequence;
 
   /** How often the write was refused with {@code BUSY} and kept for another attempt. */
   int busyCount;
 
-  /** The replica that is coordinating this write, or null. */
-  @Nullable LocalReplicaView coordinator;
+  /** Whether the lane has started an attempt of this write that has not ended. */
+  boolean running;
 
-  /** Whether this write runs together with another of its key, so that a retry could reorder. */
-  boolean overlapping;
+  /** Whether that attempt started before the earlier writes of the key had ended. */
+  boolean startedEarly;
 
-  /** A later write of the key that runs instead of this one. */
-  @Nullable Operation replacement;
+  /** Why the local replica has refused this write, which must therefore go to another one. */
+  @Nullable String refusal;
+
+  /** Rejects this write unless its next attempt starts first. */
+  @Nullable Future<?> waitTimer;
+
+  /** The previous write of the key, if this one runs instead of it. */
+  @Nullable Operation replacedWrite;
 
   /** Whether the local gate made this read wait for another replica. */
   boolean refused;
@@ -69,9 +81,18 @@ final class Operation {
     return outcome;
   }
 
-  /** Returns whether the sender relies on the order of this write and others of its key. */
-  boolean isOrdered() {
-    return request.settings.local || overlapping;
+  void startDeadline(long nowNanos) {
+    if (!hasDeadline) {
+      hasDeadline = true;
+      deadlineNanos = request.settings.computeDeadlineNanos(nowNanos);
+    }
+  }
+
+  void cancelWaitTimer() {
+    if (waitTimer != null) {
+      waitTimer.cancel(false);
+      waitTimer = null;
+    }
   }
 
   int getSizeBytes() {
@@ -82,11 +103,12 @@ final class Operation {
     if (request.deferOutcome(this, result)) {
       return;
     }
+    cancelWaitTimer();
     outcome = request.admitOutcome(result, preallocatedBytes);
     if (lane == null) {
       request.finishOperation();
     } else {
-      lane.advanceLane();
+      lane.observeOutcome(this);
     }
   }
 }

@@ -86,7 +86,7 @@ public final class ReadRequest extends KeyRequest {
       omittedValueBytes += outcome.valueLength;
       if (operation.forwarded) {
         forwardedValueBytes += outcome.valueLength;
-        forwardedShardIndex = dispatcher.getShardIndex(operation.slot);
+        forwardedShardIndex = dispatcher.shard.getShardIndex(operation.slot);
       }
       readsWithoutValues.add(operation);
     }

@@ -118,12 +118,12 @@ final class RemoteCalls {
         reply -> callback.accept(parseOutcome(operation, reply)));
   }
 
-  /** The sender of a {@code LOCAL} write, like a key's lane, relies on the connection's order. */
+  /** The sender of a {@code LOCAL} write relies on the connection's order. */
   private static Kind selectKind(Operation operation) {
     if (!operation.write) {
       return Kind.READ;
     }
-    return operation.isOrdered() ? Kind.ORDERED_WRITE : Kind.WRITE;
+    return operation.request.settings.local ? Kind.ORDERED_WRITE : Kind.WRITE;
   }
 
   /** Its reply sends the next page, with a new default deadline if the shard has answered. */

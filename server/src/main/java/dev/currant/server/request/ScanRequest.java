@@ -168,12 +168,12 @@ public final class ScanRequest extends ShardPageRequest {
    * new owner. Without the control rows of a serving replica, that may be any moved slot.
    */
   private static boolean isInShardScan(int slot, Dispatcher dispatcher) {
-    if (dispatcher.ownsSlot(slot)) {
+    if (dispatcher.shard.ownsSlot(slot)) {
       return true;
     }
-    LocalReplicaView replica = dispatcher.getServingView();
+    LocalReplicaView replica = dispatcher.shard.getServingView();
     if (replica == null) {
-      return dispatcher.getSlotMap().getEpoch(slot) > 0;
+      return dispatcher.shard.getSlotMap().getEpoch(slot) > 0;
     }
     return replica.slots().canRead(slot)
         || replica.slots().canWrite(slot)

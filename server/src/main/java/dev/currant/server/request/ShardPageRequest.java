@@ -48,8 +48,8 @@ abstract class ShardPageRequest extends BarrierReply {
   protected void startRequest() {
     long nowNanos = dispatcher.getClock().getMonotonicNanos();
     deadlineNanos = settings.computeDeadlineNanos(nowNanos);
-    dispatcher.beginPipeline();
-    LocalReplicaView replica = dispatcher.getServingView();
+    dispatcher.shard.beginPipeline();
+    LocalReplicaView replica = dispatcher.shard.getServingView();
     if (replica == null || !canReadLocally(replica)) {
       refuseSlot();
       return;
@@ -62,7 +62,7 @@ abstract class ShardPageRequest extends BarrierReply {
               @Override
               public void onSuccess(Long sessionClock) {
                 // Not before the gate: a scan of one shard takes its slots from this copy.
-                if (dispatcher.defersToVoter(settings) && (settings.local || mayForward())) {
+                if (dispatcher.reads.defersToVoter(settings) && (settings.local || mayForward())) {
                   refuseSlot();
                 } else {
                   readLocalPage(replica);
@@ -81,7 +81,7 @@ abstract class ShardPageRequest extends BarrierReply {
   }
 
   RequestOptions createGateOptions(long remainingNanos) {
-    return dispatcher.copyOptions(settings, remainingNanos);
+    return dispatcher.shard.copyOptions(settings, remainingNanos);
   }
 
   /** Runs {@code task} on a worker thread, and makes the session cover the rows that it read. */
@@ -90,7 +90,7 @@ abstract class ShardPageRequest extends BarrierReply {
         deadlineNanos - dispatcher.getClock().getMonotonicNanos(),
         task,
         result -> {
-          dispatcher.mergeSessionClock(settings.token, replica);
+          dispatcher.shard.mergeSessionClock(settings.token, replica);
           onSuccess.accept(result);
         },
         this::handleFailure);
@@ -116,7 +116,7 @@ abstract class ShardPageRequest extends BarrierReply {
   }
 
   final void refuseSlot() {
-    handleFailure(ErrorCode.UNAVAILABLE, dispatcher.describeRefusal(slot));
+    handleFailure(ErrorCode.UNAVAILABLE, dispatcher.shard.describeRefusal(slot));
   }
 
   final void handleFailure(ErrorCode code, String detail) {
@@ -129,16 +129,18 @@ abstract class ShardPageRequest extends BarrierReply {
       dispatcher.getRemoteCalls().addArgument("QUORUM");
     }
     sendCommand(
-        dispatcher.getShardIndex(slot), this::completeForwardedPage, this::completeForwardedError);
+        dispatcher.shard.getShardIndex(slot),
+        this::completeForwardedPage,
+        this::completeForwardedError);
   }
 
   boolean mayForward() {
-    return !settings.local || dispatcher.hasMovedAway(slot, settings);
+    return !settings.local || dispatcher.shard.hasMovedAway(slot, settings);
   }
 
   /** Sends the added arguments. {@code onSuccess} may throw {@link IllegalArgumentException}. */
   final void sendCommand(
-      int shardIndex, Consumer<Reply> onSuccess, BiConsumer<ErrorCode, String> onError) {
+      int shardIndex, Consumer<Reply> onSuccess, BiConsumer<ErrorCode, Reply> onError) {
     dispatcher
         .getRemoteCalls()
         .sendCommand(
@@ -149,15 +151,15 @@ abstract class ShardPageRequest extends BarrierReply {
             reply -> receiveReply(reply, onSuccess, onError));
   }
 
-  void completeForwardedError(ErrorCode code, String detail) {
-    completeError(code, detail);
+  void completeForwardedError(ErrorCode code, Reply error) {
+    completeError(code, error.getText());
   }
 
   private void receiveReply(
-      Reply reply, Consumer<Reply> onSuccess, BiConsumer<ErrorCode, String> onError) {
+      Reply reply, Consumer<Reply> onSuccess, BiConsumer<ErrorCode, Reply> onError) {
     ErrorCode errorCode = reply.getErrorCode();
     if (errorCode != null) {
-      onError.accept(errorCode, reply.getText());
+      onError.accept(errorCode, reply);
       return;
     }
     try {

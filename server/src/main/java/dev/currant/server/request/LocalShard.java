@@ -1,0 +1,195 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.RequestOptions;
+import dev.currant.protocol.ChangeCursor;
+import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.WriteFence;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.SlotMap;
+import dev.currant.server.forward.Forwarder;
+import dev.currant.server.replica.ReplicaInstance;
+import dev.currant.server.replica.ReplicaProvider;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One I/O thread's view of the node's replica and slot map, and of what they mean for a session.
+ * Owned by that thread.
+ */
+public final class LocalShard {
+  private final ReplicaProvider supervisor;
+  private final Executor ioExecutor;
+  private final Forwarder forwarder;
+
+  /** The fence of this node's own shard, whose writes may also be forwarded. */
+  final WriteFence writeFence;
+
+  private final HandbackFence handbackFence;
+  private final int shardIndex;
+  private final int memberId;
+  private final boolean isReadReplica;
+  private final boolean isOnlyVoter;
+  private final boolean hasReplacedNode;
+
+  /** Any other region. */
+  private final int fenceRegionIndex;
+
+  private final String clusterId;
+  private final String nodeId;
+  private @Nullable LocalReplicaView view;
+  private boolean serving;
+
+  LocalShard(
+      NodeConfig config,
+      ReplicaProvider supervisor,
+      Executor ioExecutor,
+      Forwarder forwarder,
+      HandbackFence handbackFence) {
+    this.supervisor = supervisor;
+    this.ioExecutor = ioExecutor;
+    this.forwarder = forwarder;
+    this.writeFence = forwarder.getWriteFence(config.getNode().shard());
+    this.handbackFence = handbackFence;
+    this.shardIndex = config.getNode().shard();
+    this.memberId = config.getReplicaConfig().replicaIndex();
+    this.isReadReplica = config.getNode().isReadReplica();
+    this.isOnlyVoter = !isReadReplica && config.getReplicaConfig().replicaCount() == 1;
+    this.hasReplacedNode = config.getNode().joinedVersion() > 0 && !isReadReplica;
+    this.fenceRegionIndex = (memberId + 1) % config.getReplicaConfig().replicaCount();
+    this.clusterId = config.getTopology().clusterId();
+    this.nodeId = config.getNode().id();
+  }
+
+  /**
+   * Finds the current replica and reads its gate. Every task that starts reads must call this
+   * first, because the storage of an earlier task's replica may have been closed.
+   */
+  public void beginPipeline() {
+    ReplicaInstance instance = supervisor.getInstance();
+    if (instance == null) {
+      view = null;
+    } else if (view == null || !view.instance().replica().equals(instance.replica())) {
+      view =
+          new LocalReplicaView(
+              instance,
+              instance.replica().createReader(ioExecutor),
+              instance.storage().prefetcherFactory().get(),
+              instance.replica().getSlotAccess());
+    }
+    serving = view != null && view.instance().isServing();
+    if (view != null && serving) {
+      view.reader().beginPipeline();
+    }
+  }
+
+  /** Returns the local replica if it was serving at {@link #beginPipeline}. */
+  public @Nullable LocalReplicaView getServingView() {
+    return serving ? view : null;
+  }
+
+  /** Returns how many of the serving replica's estimates have failed the audit, or 0. */
+  public long getStaleEstimateCount() {
+    LocalReplicaView servingView = getServingView();
+    return servingView == null ? 0 : servingView.reader().getStaleEstimateCount();
+  }
+
+  /**
+   * Returns whether requests for {@code slot} belong to this shard. Its replica may still refuse.
+   */
+  public boolean ownsSlot(int slot) {
+    return getShardIndex(slot) == shardIndex;
+  }
+
+  SlotMap getSlotMap() {
+    return forwarder.getRouting().selectMap(view == null ? null : view.slots());
+  }
+
+  int getShardIndex(int slot) {
+    return getSlotMap().getOwner(slot);
+  }
+
+  boolean hasMissedMove(LocalReplicaView replica) {
+    return forwarder.getRouting().hasMissedMove(replica.slots());
+  }
+
+  boolean isInHandoff(int slot) {
+    LocalReplicaView replica = getServingView();
+    return replica != null && !isReadReplica && replica.slots().isInHandoff(slot);
+  }
+
+  /** Returns whether another shard has the slot by a move that the sender does not know. */
+  boolean hasMovedAway(int slot, RequestSettings settings) {
+    return !ownsSlot(slot) && getSlotMap().getEpoch(slot) > settings.senderEpoch;
+  }
+
+  /** Makes {@code token} cover all that was read from or written through {@code replica}. */
+  public void mergeSessionClock(SessionToken token, LocalReplicaView replica) {
+    token.mergeLocalClock(memberId, replica.instance().replica().getSessionClock());
+    token.mergeClock(fenceRegionIndex, replica.slots().getFenceClock());
+    if (hasReplacedNode) {
+      // A replaced node that still runs takes this region's entry for its own. Its streams ended
+      // before this clock, so it fails the session's reads; every member is already past it.
+      token.mergeClock(fenceRegionIndex, replica.instance().replica().getVotingStartClock());
+    }
+  }
+
+  /** Sets the session clock of {@code settings} from its token, and returns its options. */
+  public RequestOptions prepareOptions(RequestSettings settings) {
+    // A read replica has no entry of its own, but need not wait for its own earlier replies.
+    // With one region, its replies raise only the voter's entry.
+    settings.options.sessionClock =
+        isReadReplica || (isOnlyVoter && handbackFence.isEnabled())
+            ? settings.token.getHighestRemoteClock()
+            : settings.token.getHighestForeignClock(memberId);
+    return settings.options;
+  }
+
+  /** Returns the options for work that has {@code remainingNanos} left. */
+  RequestOptions copyOptions(RequestSettings settings, long remainingNanos) {
+    RequestOptions options = prepareOptions(settings).copyOptions();
+    options.timeoutNanos = remainingNanos;
+    options.afterClock = Math.max(options.afterClock, writeFence.getAfterClock());
+    return options;
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code text} is no cursor of this cluster. */
+  public ChangeCursor parseChangeCursor(String text) {
+    return ChangeCursor.parseCursor(text, clusterId, this::getShardIndex);
+  }
+
+  /** Says why this node cannot serve {@code slot} itself. */
+  String describeRefusal(int slot) {
+    if (!ownsSlot(slot)) {
+      return "node %s does not store slot %d; in this region, node %s does"
+          .formatted(nodeId, slot, forwarder.getRouting().getRegionVoterId(getShardIndex(slot)));
+    }
+    LocalReplicaView replica = getServingView();
+    if (isReadReplica && replica != null && replica.slots().canRead(slot)) {
+      return "node %s is a read replica, and answers only tagged or READONLY reads"
+          .formatted(nodeId);
+    }
+    return serving
+        ? "node %s has no copy of slot %d yet".formatted(nodeId, slot)
+        : "node %s is not serving: %s".formatted(nodeId, supervisor.describeOutage());
+  }
+
+  boolean isOnlyVoter() {
+    return isOnlyVoter;
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+
+  int getIndex() {
+    return shardIndex;
+  }
+
+  String getNodeId() {
+    return nodeId;
+  }
+
+  boolean isReadReplica() {
+    return isReadReplica;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Clock;
+import dev.currant.core.spi.Row;
+import dev.currant.core.spi.RowStore;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.LeaseGrant;
+import dev.currant.server.config.NodeConfig;
+import dev.currant.server.config.Setting;
+import dev.currant.server.io.IoThread;
+import dev.currant.server.resp.Confidence;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts reads at the local replica, or forwards them if it does not store the key, is not serving,
+ * or refuses them. Owned by one I/O thread.
+ */
+public final class ReadRouter {
+  private final Clock clock;
+  private final Executor ioExecutor;
+  private final LocalShard shard;
+  private final RemoteCalls remoteCalls;
+  private final HandbackFence handbackFence;
+  private final boolean isReadReplica;
+  private final boolean holdsTokenlessReads;
+
+  ReadRouter(
+      NodeConfig config,
+      IoThread thread,
+      LocalShard shard,
+      RemoteCalls remoteCalls,
+      HandbackFence handbackFence) {
+    this.clock = thread.getResources().clock;
+    this.ioExecutor = thread.getEventLoop();
+    this.shard = shard;
+    this.remoteCalls = remoteCalls;
+    this.handbackFence = handbackFence;
+    this.isReadReplica = shard.isReadReplica();
+    this.holdsTokenlessReads = config.getSettings().getBoolean(Setting.HOLD_TOKENLESS_READS);
+  }
+
+  /** Decides whether a read is monotonic, and whether the local copy then needs a quorum for it. */
+  public void prepareRead(RequestSettings settings, boolean readOnly) {
+    settings.monotonic =
+        (settings.monotonic || !(settings.tagged || readOnly)) && settings.confidenceBillionths > 0;
+    boolean hasNoToken =
+        (settings.options.tokenless || !settings.explicitToken)
+            && settings.confidenceBillionths > 0;
+    // A forwarding node adds QUORUM when it takes a read away from its region's voter.
+    boolean isTakeover = settings.monotonic && settings.tagged && settings.options.quorum;
+    // The voter may not notice a takeover. So that returns only settled rows, and the voter waits
+    // for their pending entries, even without hold_tokenless_reads.
+    settings.holdsInTakeover = hasNoToken && settings.monotonic;
+    settings.options.tokenless = hasNoToken && (holdsTokenlessReads || isTakeover);
+    settings.options.awaitsSettledEntries =
+        settings.holdsInTakeover && !isReadReplica && handbackFence.isEnabled();
+    if (isTakeover
+        || (settings.monotonic
+            && !isReadReplica
+            && handbackFence.requiresQuorum(settings.arrivalNanos))) {
+      settings.options.quorum = true;
+      settings.options.awaitsOwnWrites = true;
+    }
+  }
+
+  /** Returns whether a read goes to the region's voter although this node has a copy. */
+  public boolean defersToVoter(RequestSettings settings) {
+    boolean isTakeover = settings.local && settings.tagged && settings.options.quorum;
+    return isReadReplica && settings.monotonic && !isTakeover;
+  }
+
+  void startRead(Operation read) {
+    RequestSettings settings = read.request.settings;
+    long nowNanos = clock.getMonotonicNanos();
+    read.deadlineNanos = settings.computeDeadlineNanos(nowNanos);
+    if (rejectLateRead(read, nowNanos)) {
+      return;
+    }
+    LocalReplicaView replica = shard.getServingView();
+    if (replica == null || !replica.slots().canRead(read.slot) || defersToVoter(settings)) {
+      forwardRead(read, null);
+    } else {
+      RequestOptions options = shard.copyOptions(settings, read.deadlineNanos - nowNanos);
+      replica.reader().readAsync(read.key, read.slot, options, new LocalRead(read, replica));
+    }
+  }
+
+  private static boolean rejectLateRead(Operation read, long nowNanos) {
+    boolean isLate = read.deadlineNanos - nowNanos <= 0;
+    if (isLate) {
+      read.completeOperation(Outcome.createFailure(ErrorCode.DEADLINE, Operation.EXPIRED_IN_QUEUE));
+    }
+    return isLate;
+  }
+
+  private void forwardRead(Operation read, @Nullable String refusal) {
+    RequestSettings settings = read.request.settings;
+    if (settings.local && !shard.hasMovedAway(read.slot, settings)) {
+      String detail = refusal == null ? shard.describeRefusal(read.slot) : refusal;
+      read.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
+    } else if (settings.local && settings.usesLeases) {
+      read.completeOperation(
+          Outcome.createFailure(ErrorCode.UNAVAILABLE, LeaseGrant.FORWARDING_REQUIRED));
+    } else {
+      remoteCalls.forwardOperation(
+          shard.getShardIndex(read.slot), read, outcome -> receiveOutcome(read, outcome));
+    }
+  }
+
+  private void receiveOutcome(Operation read, Outcome outcome) {
+    if (outcome.isValueOmitted()) {
+      read.valueFetcher =
+          () -> {
+            shard.beginPipeline();
+            startRead(read);
+          };
+    }
+    read.completeOperation(outcome);
+  }
+
+  /** Runs on the I/O thread. */
+  private final class LocalRead implements RequestCallback<ReadResult> {
+    private final Operation operation;
+    private final LocalReplicaView replica;
+
+    LocalRead(Operation operation, LocalReplicaView replica) {
+      this.operation = operation;
+      this.replica = replica;
+    }
+
+    @Override
+    public void onSuccess(ReadResult result) {
+      shard.mergeSessionClock(operation.request.settings.token, replica);
+      operation.refused = result.refused;
+      int confidence = Confidence.roundDown(result.confidence);
+      Outcome outcome = Outcome.createRead(result.row, confidence, result.path);
+      if (outcome.isValueOmitted()) {
+        operation.valueFetcher = () -> fetchValue(outcome);
+      }
+      operation.completeOperation(outcome);
+    }
+
+    private void fetchValue(Outcome gated) {
+      RowStore store = replica.instance().storage().rowStore();
+      Row row = new Row();
+      row.clientId = operation.request.settings.options.clientId;
+      if (store.readCachedRow(operation.key, 0, operation.key.length, row)) {
+        completeFetch(gated, row);
+      } else {
+        store.loadRow(
+            operation.key, row, loaded -> ioExecutor.execute(() -> completeFetch(gated, loaded)));
+      }
+    }
+
+    /** A newer version is stale in no more cases, so the read keeps its confidence and path. */
+    private void completeFetch(Outcome gated, @Nullable Row row) {
+      if (row == null || row.version < gated.version || !replica.slots().canRead(operation.slot)) {
+        onFailure(
+            ErrorCode.UNAVAILABLE, "node " + shard.getNodeId() + " cannot read the value now");
+      } else {
+        shard.mergeSessionClock(operation.request.settings.token, replica);
+        Outcome fetched =
+            operation.request.admitOutcome(
+                Outcome.createRead(row, gated.confidenceBillionths, gated.path),
+                operation.preallocatedBytes);
+        operation.preallocatedBytes = Math.max(operation.preallocatedBytes, fetched.valueLength);
+        if (operation.request.settings.options.tokenless && fetched.version > gated.version) {
+          long nowNanos = clock.getMonotonicNanos();
+          replica
+              .reader()
+              .awaitSettledRows(
+                  operation.slot,
+                  operation.slot + 1,
+                  operation.request.settings.computeDeadlineNanos(nowNanos) - nowNanos,
+                  () -> operation.completeOperation(fetched),
+                  this::onFailure);
+        } else {
+          operation.completeOperation(fetched);
+        }
+      }
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      if (code != ErrorCode.UNAVAILABLE) {
+        operation.completeOperation(Outcome.createFailure(code, message));
+      } else if (!rejectLateRead(operation, clock.getMonotonicNanos())) {
+        forwardRead(operation, message);
+      }
+    }
+  }
+}

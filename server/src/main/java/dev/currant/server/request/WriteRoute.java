@@ -1,0 +1,21 @@
+package dev.currant.server.request;
+
+/** Where the next attempt of a write goes. */
+sealed interface WriteRoute {
+  /** Returns whether writes that take this route one after the other are stamped in that order. */
+  boolean keepsOrder();
+
+  /** To the local replica, which queues bulk writes apart from the others. */
+  record Local(LocalReplicaView replica, boolean keepsOrder) implements WriteRoute {}
+
+  /** To another node. Only the link to the region's voter keeps the order. */
+  record Forwarded(int shardIndex, boolean keepsOrder) implements WriteRoute {}
+
+  /** Nowhere, until the handoff of the slot has ended. */
+  record Deferred() implements WriteRoute {
+    @Override
+    public boolean keepsOrder() {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package dev.currant.server.request;
+
+import dev.currant.core.api.RequestCallback;
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.spi.Clock;
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.Versions;
+import dev.currant.server.forward.Forwarder;
+import dev.currant.server.io.IoThread;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Takes each attempt of a write to the local replica or to another node. The write's {@link
+ * KeyLane}, if it has one, decides when. Owned by one I/O thread.
+ */
+final class WriteRouter {
+  private static final long FIRST_RETRY_DELAY_NANOS = 10_000_000;
+  private static final int MAX_RETRY_DOUBLINGS = 4;
+
+  /** The client must get {@code UNAVAILABLE} before it has to report {@code UNKNOWN}. */
+  private static final long EARLY_REJECTION_NANOS = 15_000_000;
+
+  private final IoThread thread;
+  private final Clock clock;
+  private final LocalShard shard;
+  private final Forwarder forwarder;
+  private final RemoteCalls remoteCalls;
+  private final HandoffQueue handoffQueue;
+
+  WriteRouter(IoThread thread, LocalShard shard, Forwarder forwarder, RemoteCalls remoteCalls) {
+    this.thread = thread;
+    this.clock = thread.getResources().clock;
+    this.shard = shard;
+    this.forwarder = forwarder;
+    this.remoteCalls = remoteCalls;
+    this.handoffQueue =
+        new HandoffQueue(
+            shard::beginPipeline, shard::isInHandoff, this::retryWrite, thread.getEventLoop());
+  }
+
+  /** Starts a write that is in no lane. */
+  void startWrite(Operation write) {
+    attemptWrite(write, selectRoute(write));
+  }
+
+  WriteRoute selectRoute(Operation write) {
+    if (shard.isInHandoff(write.slot)) {
+      return new WriteRoute.Deferred();
+    }
+    RequestSettings settings = write.request.settings;
+    LocalReplicaView replica = shard.getServingView();
+    int ownerIndex = shard.getShardIndex(write.slot);
+    return replica != null
+            && ownerIndex == shard.getIndex()
+            && write.refusal == null
+            && !prefersPeer(settings, replica)
+        ? new WriteRoute.Local(replica, !settings.options.bulk)
+        : new WriteRoute.Forwarded(ownerIndex, settings.local && !settings.options.bulk);
+  }
+
+  /**
+   * A read replica coordinates no write. After a pause, the votes for a local write wait behind all
+   * that the replica has missed.
+   */
+  private boolean prefersPeer(RequestSettings settings, LocalReplicaView replica) {
+    return !settings.local
+        && (shard.isReadReplica()
+            || (!settings.options.bulk && replica.instance().replica().isResuming()));
+  }
+
+  void attemptWrite(Operation write, WriteRoute route) {
+    long nowNanos = clock.getMonotonicNanos();
+    write.startDeadline(nowNanos);
+    write.cancelWaitTimer();
+    if (rejectLateWrite(write, nowNanos)) {
+      return;
+    }
+    switch (route) {
+      case WriteRoute.Local local -> submitWrite(write, local.replica(), nowNanos);
+      case WriteRoute.Forwarded forwarded -> forwardWrite(write, forwarded.shardIndex());
+      case WriteRoute.Deferred _ -> {
+        write.refusal = null;
+        handoffQueue.addWrite(write);
+        limitWait(write);
+      }
+    }
+  }
+
+  /** Rejects a write that waits in its lane or for a handoff, unless it is attempted in time. */
+  void limitWait(Operation write) {
+    long nowNanos = clock.getMonotonicNanos();
+    write.startDeadline(nowNanos);
+    Runnable rejection =
+        () ->
+            rejectWrite(
+                write,
+                handoffQueue.removeWrite(write)
+                    ? "the slot's handoff outlasted the deadline"
+                    : "the deadline passed behind earlier writes of the key");
+    write.waitTimer =
+        thread
+            .getEventLoop()
+            .schedule(
+                rejection,
+                write.deadlineNanos - nowNanos - EARLY_REJECTION_NANOS,
+                TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns true if the write's sender may have given up on it; the write has then failed. */
+  boolean rejectLateWrite(Operation write, long nowNanos) {
+    if (thread.getStallDetector().countStalls(nowNanos) != write.request.settings.stallCount) {
+      rejectWrite(
+          write,
+          "node " + shard.getNodeId() + " was paused, and the write may have waited meanwhile");
+    } else if (write.request.isAbandoned(nowNanos)) {
+      rejectWrite(write, ErrorDetails.ABANDONED_WRITE);
+    } else if (write.deadlineNanos - nowNanos <= 0) {
+      rejectWrite(write, Operation.EXPIRED_IN_QUEUE);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private static void rejectWrite(Operation write, String detail) {
+    write.completeOperation(Outcome.createFailure(ErrorCode.UNAVAILABLE, detail));
+  }
+
+  private void submitWrite(Operation write, LocalReplicaView replica, long nowNanos) {
+    inheritWriteFence(shard.getIndex(), write.slot);
+    RequestOptions options =
+        shard.copyOptions(write.request.settings, write.deadlineNanos - nowNanos);
+    replica
+        .instance()
+        .replica()
+        .submitWrite(write.key, write.value, options, new LocalWrite(write, replica));
+  }
+
+  private void forwardWrite(Operation write, int shardIndex) {
+    RequestSettings settings = write.request.settings;
+    if (settings.local && !shard.hasMovedAway(write.slot, settings)) {
+      rejectWrite(write, write.refusal == null ? shard.describeRefusal(write.slot) : write.refusal);
+      return;
+    }
+    inheritWriteFence(shardIndex, write.slot);
+    remoteCalls.forwardOperation(
+        shardIndex,
+        write,
+        outcome -> {
+          if (outcome.errorCode == ErrorCode.UNKNOWN) {
+            forwarder.recordAbandonedSlot(shardIndex, write.slot);
+          }
+          finishAttempt(write, outcome);
+        });
+  }
+
+  /** Orders the writes of a moved slot after those that were abandoned at its previous owner. */
+  private void inheritWriteFence(int shardIndex, int slot) {
+    if (shard.getSlotMap().getEpoch(slot) > 0) {
+      forwarder.inheritWriteFence(shardIndex, slot);
+    }
+  }
+
+  /** Orders this node's later writes after a failed one that may still appear. Thread-safe. */
+  void recordWriteFailure(ErrorCode code, LocalReplicaView coordinator, int slot) {
+    if (code == ErrorCode.UNKNOWN) {
+      long lastClock = coordinator.instance().replica().getSessionClock();
+      shard.writeFence.recordAbandonedWrite((lastClock | Versions.REPLICA_INDEX_MASK) + 1);
+      forwarder.recordAbandonedSlot(shard.getIndex(), slot);
+    }
+  }
+
+  /**
+   * An untagged write that got {@code BUSY} did nothing, and waits for another attempt in the first
+   * half of its time. That slows its connection down, since pipelines rarely handle errors.
+   */
+  private void finishAttempt(Operation write, Outcome outcome) {
+    RequestSettings settings = write.request.settings;
+    if (outcome.errorCode != ErrorCode.BUSY
+        || settings.tagged
+        || write.deadlineNanos - clock.getMonotonicNanos() < settings.options.timeoutNanos / 2) {
+      write.completeOperation(outcome);
+      return;
+    }
+    write.refusal = null;
+    Objects.requireNonNull(write.lane).closeRoute();
+    long delayNanos = FIRST_RETRY_DELAY_NANOS << Math.min(write.busyCount++, MAX_RETRY_DOUBLINGS);
+    Runnable retry =
+        () -> {
+          shard.beginPipeline();
+          retryWrite(write);
+        };
+    var _ = thread.getEventLoop().schedule(retry, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void retryWrite(Operation write) {
+    write.cancelWaitTimer();
+    if (write.lane == null) {
+      startWrite(write);
+      return;
+    }
+    if (write.startedEarly && !write.request.settings.tagged) {
+      // The default deadline starts once the earlier commands on the key are done.
+      write.hasDeadline = false;
+    }
+    write.lane.requeueWrite(write);
+    limitWaitInLane(write);
+  }
+
+  /** Only a tagged {@code LOCAL} write can wait for another command, and reply before it. */
+  void limitWaitInLane(Operation write) {
+    RequestSettings settings = write.request.settings;
+    if (settings.tagged && settings.local && !write.running && write.outcome == null) {
+      limitWait(write);
+    }
+  }
+
+  /** Runs on any thread. */
+  private final class LocalWrite implements RequestCallback<Long> {
+    private final Operation write;
+    private final LocalReplicaView replica;
+
+    LocalWrite(Operation write, LocalReplicaView replica) {
+      this.write = write;
+      this.replica = replica;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return write.request.wasAbandoned();
+    }
+
+    @Override
+    public void onSuccess(Long version) {
+      thread
+          .getEventLoop()
+          .execute(
+              () -> {
+                shard.mergeSessionClock(write.request.settings.token, replica);
+                write.completeOperation(Outcome.createWrite(version));
+              });
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      recordWriteFailure(code, replica, write.slot);
+      thread
+          .getEventLoop()
+          .execute(
+              () -> {
+                boolean mustStayLocal =
+                    write.request.settings.local
+                        && shard.ownsSlot(write.slot)
+                        && !shard.isInHandoff(write.slot);
+                if (code == ErrorCode.UNAVAILABLE && !mustStayLocal) {
+                  write.refusal = message;
+                  retryWrite(write);
+                } else {
+                  finishAttempt(write, Outcome.createFailure(code, message));
+                }
+              });
+    }
+  }
+}
