@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.internal.platform.Platform;
 import dev.currant.client.internal.system.SystemPlatform;
-import dev.currant.client.internal.timer.TaskLoop;
+import dev.currant.client.internal.topology.TaskLoop;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.TopologyFetcher;
 import java.net.InetAddress;

@@ -86,6 +86,11 @@ public final class WriteFence {
     return hasSample ? convertToShardClock(expiryNanos - excessAgeNanos) : NO_BEFORE_CLOCK;
   }
 
+  /** Returns whether an attempt that is sent now gets a {@code BEFORE} for its whole lifetime. */
+  public boolean hasRecentSample(long nowNanos) {
+    return hasSample && nowNanos - sampleNanos <= MAX_SAMPLE_AGE_NANOS;
+  }
+
   private long convertToShardClock(long timeNanos) {
     long elapsedNanos = timeNanos - sampleNanos;
     return sampleClock + elapsedNanos - elapsedNanos / DRIFT_DIVISOR;

@@ -16,9 +16,9 @@ import dev.currant.client.internal.call.ClientSession;
 import dev.currant.client.internal.config.ClientSettings;
 import dev.currant.client.internal.platform.Platform;
 import dev.currant.client.internal.routing.ClientContext;
-import dev.currant.client.internal.routing.RouterTable;
+import dev.currant.client.internal.routing.DispatcherTable;
 import dev.currant.client.internal.system.Blocking;
-import dev.currant.client.internal.timer.TaskLoop;
+import dev.currant.client.internal.topology.TaskLoop;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.TopologyFetcher;
 import dev.currant.client.internal.topology.TopologyRefresher;
@@ -33,7 +33,7 @@ import java.util.function.Consumer;
 /** The implementation of {@link CurrantClient}: starts and stops its threads. */
 public final class MultiplexingClient implements CurrantClient {
   private final ClientContext context;
-  private final RouterTable routerTable;
+  private final DispatcherTable dispatcherTable;
   private final TaskLoop topologyLoop;
   private final ClientSession defaultSession;
   private volatile boolean closed;
@@ -41,8 +41,8 @@ public final class MultiplexingClient implements CurrantClient {
   private MultiplexingClient(ClientContext context, TaskLoop topologyLoop) throws IOException {
     this.context = context;
     this.topologyLoop = topologyLoop;
-    routerTable = new RouterTable(context, topologyLoop);
-    defaultSession = new ClientSession(context, routerTable);
+    dispatcherTable = new DispatcherTable(context, topologyLoop);
+    defaultSession = new ClientSession(context, dispatcherTable);
   }
 
   /**
@@ -86,9 +86,9 @@ public final class MultiplexingClient implements CurrantClient {
   }
 
   private void finishConnect(CompletableFuture<MultiplexingClient> result) {
-    routerTable.runAfterFirstAttempts(
+    dispatcherTable.runAfterFirstAttempts(
         () -> {
-          context.refresher.startRefreshes(routerTable);
+          context.refresher.startRefreshes(dispatcherTable);
           result.complete(this);
         });
   }
@@ -119,7 +119,7 @@ public final class MultiplexingClient implements CurrantClient {
 
   @Override
   public Session createSession() {
-    return new ClientSession(context, routerTable);
+    return new ClientSession(context, dispatcherTable);
   }
 
   @Override
@@ -163,11 +163,11 @@ public final class MultiplexingClient implements CurrantClient {
   @Override
   public NavigableMap<Integer, Long> fetchVersionBounds(RequestOptions options) {
     while (true) {
-      int generation = routerTable.getRoutes().generation;
+      int generation = dispatcherTable.getRoutes().generation;
       NavigableMap<Integer, Long> bounds =
-          new ClientSession(context, routerTable).fetchVersionBounds(options);
+          new ClientSession(context, dispatcherTable).fetchVersionBounds(options);
       // A new slot map has other ranges, and merges the session's tokens of all shards.
-      if (routerTable.getRoutes().generation == generation) {
+      if (dispatcherTable.getRoutes().generation == generation) {
         return bounds;
       }
     }
@@ -175,7 +175,7 @@ public final class MultiplexingClient implements CurrantClient {
 
   @Override
   public List<String> fetchShardGenerations(RequestOptions options) {
-    return new ClientSession(context, routerTable).fetchShardGenerations(options);
+    return new ClientSession(context, dispatcherTable).fetchShardGenerations(options);
   }
 
   @Override
@@ -205,12 +205,12 @@ public final class MultiplexingClient implements CurrantClient {
   public void close() {
     closed = true;
     topologyLoop.requestStop();
-    routerTable.requestStop();
+    dispatcherTable.requestStop();
     if (Blocking.isClientThread()) {
       return;
     }
     try {
-      routerTable.joinThreads();
+      dispatcherTable.joinThreads();
       topologyLoop.thread.awaitStop();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();

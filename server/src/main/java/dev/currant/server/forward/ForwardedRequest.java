@@ -1,16 +1,17 @@
 package dev.currant.server.forward;
 
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.WriteFence;
+import dev.currant.protocol.routing.RoutedRequest;
 import dev.currant.server.resp.Reply;
 import java.util.List;
-import java.util.concurrent.Future;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One command for another node. The shard's router owns it once it is submitted. */
-public final class ForwardedRequest {
+public final class ForwardedRequest extends RoutedRequest<ForwardedRequest> {
   /** How a command may be repeated, and where its reply shows a refusal. */
   public enum Kind {
     READ,
@@ -27,7 +28,7 @@ public final class ForwardedRequest {
   final boolean write;
   final boolean ordered;
   private final boolean page;
-  final long deadlineNanos;
+  final long monotonicDeadlineNanos;
   final Consumer<Reply> callback;
 
   /** Whether a read goes to the region's voter, or else to any node by quorum. */
@@ -41,28 +42,18 @@ public final class ForwardedRequest {
 
   boolean cancellationSent;
 
-  /** Whether an ordered write is followed by another of its key, and so cannot be sent again. */
-  boolean hasSuccessor;
-
   long id;
-
-  /** Bit sets of links: those that it was sent on, and those that may still reply. */
-  int triedLinks;
-
-  int awaitedLinks;
 
   /** The voters that refused a {@code CHANGES} because their log starts after its cursor. */
   int expiredCursorCount;
 
   long sentNanos;
 
-  /** For a write: until when its last attempt may be stamped, in local time and the shard's. */
-  long expiryNanos;
-
-  long beforeClock = WriteFence.NO_BEFORE_CLOCK;
-
-  @Nullable Future<?> deadlineTimer;
+  @Nullable ObjLongConsumer<ForwardedRequest> timerHandler;
   String lastRefusal = "";
+
+  /** The error that an abandoned write reports at its expiry. */
+  @Nullable Reply unknownOutcome;
 
   /**
    * Creates a request to which the router adds {@code TAG}, {@code LOCAL}, {@code DEADLINE} and
@@ -82,11 +73,26 @@ public final class ForwardedRequest {
     this.ordered = kind == Kind.ORDERED_WRITE;
     this.write = ordered || kind == Kind.WRITE;
     this.page = kind == Kind.PAGE;
-    this.deadlineNanos = deadlineNanos;
+    this.monotonicDeadlineNanos = deadlineNanos;
     this.callback = callback;
   }
 
-  boolean isAbandoned() {
+  @Override
+  public boolean isRead() {
+    return !write;
+  }
+
+  @Override
+  public boolean allowsReadReplica() {
+    return !write;
+  }
+
+  @Override
+  public void handleTimer(long nowNanos) {
+    Objects.requireNonNull(timerHandler).accept(this, nowNanos);
+  }
+
+  boolean isCancelled() {
     return abandonmentCheck != null && abandonmentCheck.getAsBoolean();
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,11 @@ public final class Forwarder {
   public static final long TAKEOVER_SILENCE_NANOS = 200_000_000;
 
   /** A removed shard keeps its router, without targets. */
-  private final List<ShardRouter> routers = new CopyOnWriteArrayList<>();
+  private final List<ShardForwarder> routers = new CopyOnWriteArrayList<>();
 
   private final AtomicLongArray afterClocksBySlot = new AtomicLongArray(Slots.SLOT_COUNT);
-  private final Clock clock;
+  private final long epochOffsetNanos;
+  private final LongSupplier clock;
   private final Connector connector;
   private final List<EventLoop> eventLoops;
   private final @Nullable PeerTls tls;
@@ -42,7 +44,8 @@ public final class Forwarder {
       Connector connector,
       List<EventLoop> eventLoops,
       @Nullable PeerTls tls) {
-    this.clock = clock;
+    this.epochOffsetNanos = clock.getWallNanos() - clock.getMonotonicNanos();
+    this.clock = () -> clock.getMonotonicNanos() + epochOffsetNanos;
     this.connector = connector;
     this.eventLoops = eventLoops;
     this.tls = tls;
@@ -65,7 +68,7 @@ public final class Forwarder {
   /** Returns whether a request has found no replica of its shard since the last call. */
   public boolean takeUnreachableFlag() {
     boolean wasUnreachable = false;
-    for (ShardRouter router : routers) {
+    for (ShardForwarder router : routers) {
       wasUnreachable |= router.unreachable.getAndSet(false);
     }
     return wasUnreachable;
@@ -80,8 +83,10 @@ public final class Forwarder {
       Map<Integer, Topology.Node> targets = selectTargets(config, shardIndex);
       EventLoop eventLoop = eventLoops.get(shardIndex % eventLoops.size());
       routers.add(
-          new ShardRouter(
-              clock, connector, eventLoop, clusterId, shardIndex, region, targets, tls));
+          new ShardForwarder(
+              new Link.Context(clock, connector, eventLoop, clusterId, region, tls),
+              shardIndex,
+              targets));
     }
   }
 
@@ -123,6 +128,7 @@ public final class Forwarder {
 
   /** Requests that one thread submits for a shard are routed in order. */
   public void forwardRequest(int shardIndex, ForwardedRequest request) {
+    request.deadlineNanos = request.monotonicDeadlineNanos + epochOffsetNanos;
     routers.get(shardIndex).submitRequest(request);
   }
 

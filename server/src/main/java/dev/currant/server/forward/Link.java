@@ -1,8 +1,11 @@
 package dev.currant.server.forward;
 
-import dev.currant.core.spi.Clock;
 import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.WriteFence;
+import dev.currant.protocol.routing.FailureDetector;
+import dev.currant.protocol.routing.FailureDetector.NodeState;
+import dev.currant.protocol.routing.Target;
+import dev.currant.protocol.routing.Times;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.Topology;
 import dev.currant.server.io.Connector;
@@ -20,10 +23,46 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The connection to one other node's client port, opened on demand. Owned by its event loop. */
-final class Link {
+/**
+ * The connection to one other node's client port, opened on demand. A connection attempt counts as
+ * a probe. Owned by its event loop.
+ */
+final class Link implements Target {
+  /** What the links of one shard share. Without {@code tls}, they are plaintext. */
+  record Context(
+      LongSupplier clock,
+      Connector connector,
+      EventLoop eventLoop,
+      String clusterId,
+      String localRegion,
+      @Nullable PeerTls tls) {
+    /**
+     * Returns monotonic time, anchored once to Unix-epoch nanoseconds as the CLOCK option requires.
+     */
+    long getNanos() {
+      return clock.getAsLong();
+    }
+  }
+
+  enum Health {
+    READY,
+
+    /** The target serves, but hears no quorum, is resuming or is about to stop. */
+    DEGRADED,
+
+    /** The target was not serving, or is unknown, and a probe is not yet overdue. */
+    PROBING,
+
+    /** A probe is overdue and nothing else has arrived. */
+    SUSPECTED,
+
+    /** The target refused the connection or is not serving. */
+    DOWN
+  }
+
   /** Receives a link's events. */
   interface Listener {
     void receiveReply(Link link, long requestId, Reply reply);
@@ -31,8 +70,8 @@ final class Link {
     /** No request that was sent on {@code link} will get a reply. */
     void observeDisconnect(Link link);
 
-    /** {@code hasShardClock} says that the reply was passed to the write fence. */
-    void observeProbeReply(boolean hasShardClock);
+    /** {@code reply} is null if the target does not serve. */
+    void observeProbeReply(Link link, @Nullable HealthReply reply, long sentNanos, long nowNanos);
   }
 
   private static final long PROBE_ID = 0;
@@ -41,6 +80,13 @@ final class Link {
   private static final int ADDED_ARGUMENT_COUNT = 7;
   private static final int FENCE_ARGUMENT_COUNT = 4;
 
+  /** Longer than the Java client's, which reads its socket once more before it suspects a node. */
+  private static final long PROBE_TIMEOUT_NANOS = 5_000_000;
+
+  private static final long BUSY_PROBE_INTERVAL_NANOS = 2_000_000;
+  private static final long IDLE_PROBE_INTERVAL_NANOS = 100_000_000;
+  private static final long RECONNECT_SILENCE_NANOS = 3_000_000_000L;
+
   final Topology.Node target;
   final String nodeId;
   final boolean sameRegion;
@@ -48,48 +94,115 @@ final class Link {
   /** This link's bit in a request's link sets. */
   final int bit;
 
-  final LinkMonitor monitor = new LinkMonitor();
-  LinkMonitor.Health health = LinkMonitor.Health.DOWN;
+  Health health = Health.DOWN;
   @Nullable NodeHealth nodeHealth;
   int awaitedReplyCount;
 
-  private final Clock clock;
-  private final Connector connector;
+  private final Context linkContext;
+  private final FailureDetector detector = new FailureDetector(PROBE_TIMEOUT_NANOS);
   private final EventLoop eventLoop;
   private final Address address;
   private final @Nullable PeerTls tls;
-  private final String clusterId;
+
   private final WriteFence writeFence;
   private final Listener listener;
   private final RespWriter writer = new RespWriter();
-  private final long epochOffsetNanos;
+
   private @Nullable Channel channel;
   private boolean closed;
+  private long probeSentNanos;
+
+  /** When a probe was last answered or a connection last ended, or 0 before that. */
+  private long reportNanos;
 
   Link(
-      Clock clock,
-      Connector connector,
-      EventLoop eventLoop,
+      Context linkContext,
       Topology.Node target,
-      String localRegion,
       int bit,
-      @Nullable PeerTls tls,
-      String clusterId,
       WriteFence writeFence,
       Listener listener) {
-    this.clock = clock;
-    this.connector = connector;
-    this.epochOffsetNanos = clock.getWallNanos() - clock.getMonotonicNanos();
-    this.eventLoop = eventLoop;
+    this.linkContext = linkContext;
+    this.eventLoop = linkContext.eventLoop();
     this.nodeId = target.id();
     this.target = target;
-    this.address = target.getAddress(localRegion);
-    this.sameRegion = target.region().equals(localRegion);
-    this.tls = tls;
+    this.address = target.getAddress(linkContext.localRegion());
+    this.sameRegion = target.region().equals(linkContext.localRegion());
+    this.tls = linkContext.tls();
     this.bit = bit;
-    this.clusterId = clusterId;
     this.writeFence = writeFence;
     this.listener = listener;
+    detector.setIdleProbeIntervalNanos(IDLE_PROBE_INTERVAL_NANOS);
+  }
+
+  @Override
+  public int getAttemptBit() {
+    return bit;
+  }
+
+  @Override
+  public boolean isLocal() {
+    return sameRegion;
+  }
+
+  @Override
+  public boolean isVoter() {
+    return !target.isReadReplica();
+  }
+
+  @Override
+  public boolean isHealthy() {
+    return health == Health.READY || health == Health.DEGRADED;
+  }
+
+  @Override
+  public boolean isReady() {
+    return health == Health.READY;
+  }
+
+  @Override
+  public long getRoundTripNanos() {
+    return detector.hasProbeReply() ? detector.getShortestRoundTripNanos() : 0;
+  }
+
+  @Override
+  public long getSuspectedNanos() {
+    return detector.getSuspectedNanos();
+  }
+
+  boolean hasUnansweredProbe() {
+    return detector.getProbeSilenceStartNanos() != Times.NEVER;
+  }
+
+  /** Updates {@link #health} and {@link #nodeHealth}, and returns whether either has changed. */
+  boolean updateHealth(long nowNanos) {
+    if (nowNanos >= detector.getSuspicionDueNanos()) {
+      detector.recordSuspicion(nowNanos);
+    }
+    Health previousHealth = health;
+    NodeHealth previousNodeHealth = nodeHealth;
+    if (detector.isHealthy()) {
+      health = detector.isDegraded() ? Health.DEGRADED : Health.READY;
+    } else if (detector.isServing() || nowNanos >= detector.getProbeOverdueNanos()) {
+      health = Health.SUSPECTED;
+    } else {
+      health = hasUnansweredProbe() ? Health.PROBING : Health.DOWN;
+    }
+    nodeHealth = findNodeHealth(nowNanos);
+    return health != previousHealth || nodeHealth != previousNodeHealth;
+  }
+
+  /** Unlike {@link #health}, ignores a brief silence. Returns null without a recent result. */
+  @Nullable NodeHealth findNodeHealth(long nowNanos) {
+    if (nowNanos - detector.getProbeSilenceStartNanos() > Forwarder.TAKEOVER_SILENCE_NANOS) {
+      return NodeHealth.DOWN;
+    }
+    if (reportNanos == 0 || probeSentNanos - reportNanos >= 2 * IDLE_PROBE_INTERVAL_NANOS) {
+      return null;
+    }
+    if (!detector.isServing()) {
+      return NodeHealth.DOWN;
+    }
+    return detector.isDegraded() ? NodeHealth.DEGRADED : NodeHealth.HEALTHY;
   }
 
   boolean isRegionVoter() {
@@ -110,10 +223,14 @@ final class Link {
 
   /** Connects, probes or disconnects if that is due. */
   void maintainConnection(long nowNanos) {
-    if (channel != null && monitor.isReconnectDue(nowNanos)) {
+    if (awaitedReplyCount > 0) {
+      detector.requestProbe(probeSentNanos + BUSY_PROBE_INTERVAL_NANOS);
+    }
+    if (channel != null
+        && nowNanos - detector.getProbeSilenceStartNanos() > RECONNECT_SILENCE_NANOS) {
       var _ = channel.close();
-    } else if (monitor.isProbeDue(nowNanos, awaitedReplyCount > 0)) {
-      monitor.observeProbeStart(nowNanos);
+    } else if (nowNanos >= detector.getProbeDueNanos()) {
+      recordProbeSent(nowNanos);
       if (channel == null) {
         resolveAddress();
       } else {
@@ -126,7 +243,7 @@ final class Link {
     request.sentNanos = nowNanos;
     long remainingNanos = request.deadlineNanos - nowNanos;
     // The target's own error says more than a local timeout, so leave it time to arrive.
-    long timeoutNanos = remainingNanos - monitor.getKnownRoundTripNanos();
+    long timeoutNanos = remainingNanos - getRoundTripNanos();
     int addedCount = ADDED_ARGUMENT_COUNT + (request.write ? FENCE_ARGUMENT_COUNT : 0);
     boolean needsQuorum = request.monotonic && !isRegionVoter();
     addedCount += (request.monotonic ? 1 : 0) + (needsQuorum ? 1 : 0);
@@ -147,15 +264,9 @@ final class Link {
     writer.writeBulk("DEADLINE");
     writer.writeBulkNumber(Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
     writer.writeBulk("CLOCK");
-    writer.writeBulkNumber(nowNanos + epochOffsetNanos);
+    writer.writeBulkNumber(nowNanos);
     if (request.write) {
-      // A second attempt could follow a later write.
-      request.expiryNanos =
-          request.ordered
-              ? request.deadlineNanos
-              : WriteFence.computeExpiryNanos(
-                  nowNanos, remainingNanos, monitor.getKnownRoundTripNanos());
-      request.beforeClock = writeFence.computeBeforeClock(nowNanos, request.expiryNanos);
+
       writer.writeBulk("AFTER");
       writer.writeBulkNumber(writeFence.getAfterClock());
       writer.writeBulk("BEFORE");
@@ -169,10 +280,15 @@ final class Link {
     writer.writeBulkNumber(write.id);
   }
 
+  private void recordProbeSent(long nowNanos) {
+    probeSentNanos = nowNanos;
+    detector.recordProbeSent(nowNanos);
+  }
+
   private void sendProbe() {
     beginCommand(4, PROBE_ID);
     writer.writeBulk("HEALTH");
-    writer.writeBulk(clusterId);
+    writer.writeBulk(linkContext.clusterId());
   }
 
   private void beginCommand(int argumentCount, long id) {
@@ -196,14 +312,16 @@ final class Link {
 
   private void resolveAddress() {
 
-    connector.resolveAddress(
-        address.host(),
-        address.port(),
-        resolved -> {
-          if (!eventLoop.isShuttingDown()) {
-            eventLoop.execute(() -> openChannel(resolved));
-          }
-        });
+    linkContext
+        .connector()
+        .resolveAddress(
+            address.host(),
+            address.port(),
+            resolved -> {
+              if (!eventLoop.isShuttingDown()) {
+                eventLoop.execute(() -> openChannel(resolved));
+              }
+            });
   }
 
   private void openChannel(InetSocketAddress resolved) {
@@ -212,7 +330,7 @@ final class Link {
     }
     Channel opened;
     try {
-      opened = connector.createChannel();
+      opened = linkContext.connector().createChannel();
     } catch (RuntimeException exception) {
       handleClose();
       return;
@@ -235,7 +353,8 @@ final class Link {
   private void handleClose() {
     channel = null;
     writer.clearBytes();
-    monitor.observeDisconnect(clock.getMonotonicNanos());
+    reportNanos = linkContext.getNanos();
+    detector.recordDisconnect(reportNanos);
     listener.observeDisconnect(this);
   }
 
@@ -255,41 +374,33 @@ final class Link {
     }
 
     private void observeConnect() {
-      monitor.observeConnect(clock.getMonotonicNanos());
+      recordProbeSent(linkContext.getNanos());
       sendProbe();
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      long nowNanos = clock.getMonotonicNanos();
-      monitor.observeInput(nowNanos);
+      long nowNanos = linkContext.getNanos();
+      detector.recordReceive(nowNanos, /* hasUnansweredReads= */ false);
       long id = Long.parseLong(((Reply) message).getElement(0).getText());
       Reply reply = ((Reply) message).getElement(1);
       if (id != PROBE_ID) {
         listener.receiveReply(Link.this, id, reply);
       } else {
-        monitor.observeProbeReply(nowNanos, readProbeReply(reply, nowNanos));
-        listener.observeProbeReply(hasShardClock(reply));
+        readProbeReply(reply, nowNanos);
       }
     }
 
-    private boolean hasShardClock(Reply probeReply) {
-      return probeReply.getErrorCode() == null && !target.isReadReplica();
-    }
-
-    private LinkMonitor.Health readProbeReply(Reply reply, long nowNanos) {
-      if (reply.getErrorCode() != null) {
-        return LinkMonitor.Health.DOWN;
+    private void readProbeReply(Reply reply, long nowNanos) {
+      HealthReply report =
+          reply.getErrorCode() == null ? HealthReply.parseText(reply.getText()) : null;
+      NodeState state = NodeState.LOADING;
+      if (report != null) {
+        state = report.degraded() ? NodeState.DEGRADED : NodeState.READY;
       }
-      HealthReply report = HealthReply.parseText(reply.getText());
-      if (hasShardClock(reply)) {
-        writeFence.recordHealthReply(
-            monitor.getProbeStartNanos(),
-            nowNanos,
-            report.shardClock().orElseThrow(),
-            report.degraded());
-      }
-      return report.degraded() ? LinkMonitor.Health.DEGRADED : LinkMonitor.Health.HEALTHY;
+      reportNanos = nowNanos;
+      detector.recordProbeReply(nowNanos, state);
+      listener.observeProbeReply(Link.this, report, probeSentNanos, nowNanos);
     }
 
     @Override

@@ -1,12 +1,12 @@
 package dev.currant.server.forward;
 
-import dev.currant.core.spi.Clock;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * One survey of a shard's links. It uses those to other regions only if no node in this region is
@@ -16,7 +16,7 @@ final class ShardProbe {
   /** A first connection to a far region is silent for several round trips. */
   private static final long TIMEOUT_NANOS = 1_500_000_000;
 
-  private final Clock clock;
+  private final LongSupplier clock;
   private final EventLoop eventLoop;
   private final List<Link> links;
   private final boolean mayLeaveRegion;
@@ -25,22 +25,22 @@ final class ShardProbe {
   /** By node id. */
   final CompletableFuture<Map<String, NodeHealth>> result = new CompletableFuture<>();
 
-  ShardProbe(Clock clock, EventLoop eventLoop, List<Link> links, boolean mayLeaveRegion) {
+  ShardProbe(LongSupplier clock, EventLoop eventLoop, List<Link> links, boolean mayLeaveRegion) {
     this.clock = clock;
-    this.startNanos = clock.getMonotonicNanos();
+    this.startNanos = clock.getAsLong();
     this.eventLoop = eventLoop;
     this.links = links;
     this.mayLeaveRegion = mayLeaveRegion;
   }
 
   void pollLinks() {
-    long nowNanos = clock.getMonotonicNanos();
+    long nowNanos = clock.getAsLong();
     Map<String, NodeHealth> healthById = new HashMap<>();
     boolean isComplete = probeLinks(true, nowNanos, healthById);
     if (isComplete && mayLeaveRegion && !healthById.containsValue(NodeHealth.HEALTHY)) {
       isComplete =
           (probeLinks(false, nowNanos, healthById)
-                  && links.stream().noneMatch(link -> link.monitor.isProbeOutstanding()))
+                  && links.stream().noneMatch(Link::hasUnansweredProbe))
               || healthById.containsValue(NodeHealth.HEALTHY);
     }
     if (isComplete || nowNanos - startNanos > TIMEOUT_NANOS) {
@@ -57,7 +57,7 @@ final class ShardProbe {
     for (Link link : links) {
       if (link.sameRegion == sameRegion) {
         link.maintainConnection(nowNanos);
-        NodeHealth health = link.monitor.findNodeHealth(nowNanos);
+        NodeHealth health = link.findNodeHealth(nowNanos);
         if (health == null) {
           isComplete = false;
         } else {

@@ -166,21 +166,37 @@ final class ForwarderTest {
 
   @Test
   void expiredOrderedWriteIsNotSentAgainAfterALaterOneOfItsKey() throws Exception {
-    long offsetNanos = near.clockOffsetNanos + TimeUnit.MINUTES.toNanos(1);
-    // On the router's thread, no probe reply or refusal is handled between the two writes.
     List<CompletableFuture<Reply>> replies =
-        eventLoop
-            .submit(
-                () -> {
-                  near.clockOffsetNanos = offsetNanos;
-                  far.clockOffsetNanos = offsetNanos;
-                  return List.of(startOrderedWrite("CSET"), startOrderedWrite("CDEL"));
-                })
-            .get();
+        startWritesAfterClockStep(/* secondTimeoutMillis= */ 120_000);
 
-    replies.get(0).join();
+    assertThat(replies.get(0).join().getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(replies.get(1).join().getText()).isEqualTo("a1");
     assertThat(near.commandNames.lastIndexOf("CSET")).isLessThan(near.commandNames.indexOf("CDEL"));
+  }
+
+  @Test
+  void expiredOrderedWritesOfOneKeyAreSentAgainInOrder() throws Exception {
+    List<CompletableFuture<Reply>> replies = startWritesAfterClockStep(LONG_TIMEOUT_MILLIS);
+
+    assertThat(replies).extracting(reply -> reply.join().getText()).containsOnly("a1");
+    assertThat(near.commandNames).endsWith("CSET", "CDEL", "CSET", "CDEL");
+  }
+
+  /** Advances the shard's clock by a minute, and starts an ordered CSET and CDEL of one key. */
+  private List<CompletableFuture<Reply>> startWritesAfterClockStep(long secondTimeoutMillis)
+      throws Exception {
+    long offsetNanos = near.clockOffsetNanos + TimeUnit.MINUTES.toNanos(1);
+    // On the router's thread, no probe reply or refusal is handled between the two writes.
+    return eventLoop
+        .submit(
+            () -> {
+              near.clockOffsetNanos = offsetNanos;
+              far.clockOffsetNanos = offsetNanos;
+              return List.of(
+                  startOrderedWrite("CSET"),
+                  startCommand("CDEL", Kind.ORDERED_WRITE, secondTimeoutMillis));
+            })
+        .get();
   }
 
   @Test

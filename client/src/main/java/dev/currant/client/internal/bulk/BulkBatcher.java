@@ -31,7 +31,7 @@ public final class BulkBatcher {
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
   private final SlotRoutes routes;
-  private final Request.Owner router;
+  private final Request.Owner dispatcher;
   private final SessionTokens session;
   private final Consumer<BulkRequest> completionListener;
   private final AtomicInteger unhandledCompletionCount = new AtomicInteger();
@@ -48,7 +48,7 @@ public final class BulkBatcher {
       int shardIndex,
       Consumer<BulkRequest> completionListener) {
     this.routes = routes;
-    this.router = session.getRouter(shardIndex);
+    this.dispatcher = session.getDispatcher(shardIndex);
     this.session = session.tokens;
     this.completionListener = completionListener;
   }
@@ -90,7 +90,7 @@ public final class BulkBatcher {
     }
     waitingBytes -= sizeBytes;
     inFlightCount++;
-    return new BulkRequest(router, session, rows, sizeBytes);
+    return new BulkRequest(dispatcher, session, rows, sizeBytes);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Neither the future nor the action can fail.
@@ -98,12 +98,12 @@ public final class BulkBatcher {
     if (request != null) {
       request.getFuture().thenAccept(this::handleCompletion);
       request.routes = routes;
-      router.submitRequest(request);
+      dispatcher.submitRequest(request);
     }
   }
 
   private void handleCompletion(BulkRequest request) {
-    long latencyNanos = router.getShard().clock.getNanos() - request.getStartNanos();
+    long latencyNanos = dispatcher.getShard().clock.getNanos() - request.getStartNanos();
     synchronized (this) {
       inFlightCount--;
       backlogged = latencyNanos > BACKLOG_LATENCY_NANOS;
@@ -127,7 +127,7 @@ public final class BulkBatcher {
       if (waitingRows.isEmpty()) {
         return;
       }
-      unsent = new BulkRequest(router, session, List.copyOf(waitingRows), waitingBytes);
+      unsent = new BulkRequest(dispatcher, session, List.copyOf(waitingRows), waitingBytes);
       waitingRows.clear();
       waitingBytes = 0;
     }

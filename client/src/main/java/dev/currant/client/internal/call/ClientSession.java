@@ -17,8 +17,8 @@ import dev.currant.client.internal.request.SingleKeyRequest;
 import dev.currant.client.internal.request.WriteRequest;
 import dev.currant.client.internal.routing.CacheReader;
 import dev.currant.client.internal.routing.ClientContext;
-import dev.currant.client.internal.routing.RouterTable;
-import dev.currant.client.internal.routing.ShardRouter;
+import dev.currant.client.internal.routing.DispatcherTable;
+import dev.currant.client.internal.routing.ShardDispatcher;
 import dev.currant.client.internal.session.KeySequencer;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.system.Blocking;
@@ -47,12 +47,12 @@ public final class ClientSession implements Session {
   public final SessionTokens tokens;
 
   private final ClientContext context;
-  private final RouterTable routerTable;
+  private final DispatcherTable dispatcherTable;
 
-  public ClientSession(ClientContext context, RouterTable routerTable) {
+  public ClientSession(ClientContext context, DispatcherTable dispatcherTable) {
     this.context = context;
-    this.routerTable = routerTable;
-    this.tokens = new SessionTokens(context.topology, routerTable.getRoutes().generation);
+    this.dispatcherTable = dispatcherTable;
+    this.tokens = new SessionTokens(context.topology, dispatcherTable.getRoutes().generation);
   }
 
   @Override
@@ -61,12 +61,12 @@ public final class ClientSession implements Session {
       return CompletableFuture.failedFuture(createKeySizeError(key));
     }
     SlotRoutes routes = getRoutes();
-    ShardRouter router = getRouter(routes.findShardIndex(key));
-    CacheReader cache = router.getCacheReader(options);
+    ShardDispatcher dispatcher = getDispatcher(routes.findShardIndex(key));
+    CacheReader cache = dispatcher.getCacheReader(options);
     ReadResult hit = cache == null ? null : cache.findResult(key, tokens);
     return hit != null
         ? CompletableFuture.completedFuture(hit)
-        : submitRequest(routes, new ReadRequest(router, tokens, options, key, cache != null));
+        : submitRequest(routes, new ReadRequest(dispatcher, tokens, options, key, cache != null));
   }
 
   @Override
@@ -93,8 +93,8 @@ public final class ClientSession implements Session {
         batch.setOutcome(keyIndex, createKeySizeError(key));
         continue;
       }
-      ShardRouter router = getRouter(routes.findShardIndex(key));
-      CacheReader cache = router.getCacheReader(options);
+      ShardDispatcher dispatcher = getDispatcher(routes.findShardIndex(key));
+      CacheReader cache = dispatcher.getCacheReader(options);
       ReadResult hit = cache == null ? null : cache.findResult(key, tokens, nowNanos, wallMillis);
       if (hit != null) {
         batch.setOutcome(keyIndex, hit);
@@ -104,7 +104,7 @@ public final class ClientSession implements Session {
         cache.countMiss();
       }
       batch.copyKey(keyIndex, key);
-      pairs[pairCount++] = (long) router.getShard().shardIndex << 32 | keyIndex;
+      pairs[pairCount++] = (long) dispatcher.getShard().shardIndex << 32 | keyIndex;
     }
     batch.countFinishedItems(keys.length - pairCount);
     Arrays.sort(pairs, 0, pairCount);
@@ -117,10 +117,10 @@ public final class ClientSession implements Session {
       }
       int[] keyIndexes = new int[end - start];
       Arrays.setAll(keyIndexes, index -> (int) pairs[start + index]);
-      ShardRouter router = getRouter(shardIndex);
-      MultiGetRequest request = new MultiGetRequest(router, tokens, options, batch, keyIndexes);
+      ShardDispatcher dispatcher = getDispatcher(shardIndex);
+      MultiGetRequest request = new MultiGetRequest(dispatcher, tokens, options, batch, keyIndexes);
       request.routes = routes;
-      router.submitRequest(request);
+      dispatcher.submitRequest(request);
     }
     return batch.future;
   }
@@ -152,8 +152,8 @@ public final class ClientSession implements Session {
               ErrorCode.ERR, "invalid cursor " + cursor + " or rowLimit " + rowLimit));
     }
     SlotRoutes routes = getRoutes();
-    ShardRouter router = findRouter(routes, (int) (cursor >>> Integer.SIZE));
-    return submitRequest(routes, new ScanRequest(router, tokens, options, cursor, rowLimit));
+    ShardDispatcher dispatcher = findDispatcher(routes, (int) (cursor >>> Integer.SIZE));
+    return submitRequest(routes, new ScanRequest(dispatcher, tokens, options, cursor, rowLimit));
   }
 
   public CompletableFuture<ChangePage> readChangesAsync(
@@ -169,24 +169,25 @@ public final class ClientSession implements Session {
       return CompletableFuture.failedFuture(
           CurrantException.createForCode(ErrorCode.ERR, String.valueOf(exception.getMessage())));
     }
-    ShardRouter router = findRouter(routes, range.firstSlot());
-    return submitRequest(routes, new ChangesRequest(router, tokens, options, cursor, rowLimit));
+    ShardDispatcher dispatcher = findDispatcher(routes, range.firstSlot());
+    return submitRequest(routes, new ChangesRequest(dispatcher, tokens, options, cursor, rowLimit));
   }
 
   /** A scan waits until its replica is current, so its token covers the whole shard. */
   public NavigableMap<Integer, Long> fetchVersionBounds(RequestOptions options) {
     SlotRoutes routes = getRoutes();
     Map<Integer, CompletableFuture<ScanPage>> pagesByFirstSlot = new TreeMap<>();
-    Map<ShardRouter, CompletableFuture<ScanPage>> lastPagesByRouter = new HashMap<>();
+    Map<ShardDispatcher, CompletableFuture<ScanPage>> lastPagesByDispatcher = new HashMap<>();
     for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-      if (slot == 0 || !findRouter(routes, slot).equals(findRouter(routes, slot - 1))) {
+      if (slot == 0 || !findDispatcher(routes, slot).equals(findDispatcher(routes, slot - 1))) {
         // A node reserves a whole page of memory for each scan, and a shard can have many ranges.
-        CompletableFuture<ScanPage> previousPage = lastPagesByRouter.get(findRouter(routes, slot));
+        CompletableFuture<ScanPage> previousPage =
+            lastPagesByDispatcher.get(findDispatcher(routes, slot));
         if (previousPage != null) {
           Blocking.awaitResult(() -> previousPage);
         }
         CompletableFuture<ScanPage> page = scanAsync((long) slot << Integer.SIZE, 1, options);
-        lastPagesByRouter.put(findRouter(routes, slot), page);
+        lastPagesByDispatcher.put(findDispatcher(routes, slot), page);
         pagesByFirstSlot.put(slot, page);
       }
     }
@@ -195,7 +196,7 @@ public final class ClientSession implements Session {
         (slot, page) -> {
           Blocking.awaitResult(() -> page);
           SessionToken token = context.topology.createEmptyToken();
-          tokens.getShardToken(findRouter(routes, slot).getShard()).mergeInto(token);
+          tokens.getShardToken(findDispatcher(routes, slot).getShard()).mergeInto(token);
           bounds.put(slot, token.getHighestClock() | Versions.REPLICA_INDEX_MASK);
         });
     return bounds;
@@ -211,17 +212,17 @@ public final class ClientSession implements Session {
             .mapToObj(
                 shardIndex ->
                     submitRequest(
-                        routes, new GenerationRequest(getRouter(shardIndex), tokens, options)))
+                        routes, new GenerationRequest(getDispatcher(shardIndex), tokens, options)))
             .toList();
     return replies.stream().map(reply -> Blocking.awaitResult(() -> reply)).toList();
   }
 
-  public ShardRouter getRouter(int shardIndex) {
-    return routerTable.getRouter(shardIndex);
+  public ShardDispatcher getDispatcher(int shardIndex) {
+    return dispatcherTable.getDispatcher(shardIndex);
   }
 
-  private ShardRouter findRouter(SlotRoutes routes, int slot) {
-    return getRouter(routes.getShardIndex(slot));
+  private ShardDispatcher findDispatcher(SlotRoutes routes, int slot) {
+    return getDispatcher(routes.getShardIndex(slot));
   }
 
   /** Returns the error for a key or value past its limit, or null. */
@@ -256,13 +257,13 @@ public final class ClientSession implements Session {
       return submitRequest(
           routes,
           new WriteRequest(
-              findRouter(routes, slot), routes, slot, group, tokens, options, key, valueCopy));
+              findDispatcher(routes, slot), routes, slot, group, tokens, options, key, valueCopy));
     }
   }
 
   /** Returns the routes for a call of this session that starts now. */
   public SlotRoutes getRoutes() {
-    SlotRoutes routes = routerTable.getRoutes();
+    SlotRoutes routes = dispatcherTable.getRoutes();
     tokens.followRoutes(routes);
     return routes;
   }

@@ -1,6 +1,6 @@
 package dev.currant.client.internal.connection;
 
-import dev.currant.client.internal.platform.ClientClock;
+import dev.currant.protocol.routing.Times;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 public final class ConnectPacer {
   public static final int BURST_COUNT = 32;
-  public static final long FIRST_ATTEMPT_INTERVAL_NANOS = 2 * ClientClock.NANOS_PER_MILLI;
-  public static final long REPEATED_ATTEMPT_INTERVAL_NANOS = 10 * ClientClock.NANOS_PER_MILLI;
+  public static final long FIRST_ATTEMPT_INTERVAL_NANOS = 2 * Times.NANOS_PER_MILLI;
+  public static final long REPEATED_ATTEMPT_INTERVAL_NANOS = 10 * Times.NANOS_PER_MILLI;
 
   /** For each bucket, the time at which it will be full again. */
   private final AtomicLongArray refillNanos;

@@ -1,11 +1,10 @@
 package dev.currant.client.internal.connection;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.cache.LeaseChannel;
 import dev.currant.client.internal.config.ClientSettings;
-import dev.currant.client.internal.connection.FailureDetector.NodeState;
 import dev.currant.client.internal.loop.EventLoop;
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.platform.TcpSocket;
@@ -21,6 +20,9 @@ import dev.currant.protocol.HealthReply;
 import dev.currant.protocol.resp.ReplyBuffer;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
+import dev.currant.protocol.routing.FailureDetector;
+import dev.currant.protocol.routing.FailureDetector.NodeState;
+import dev.currant.protocol.routing.Times;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -48,11 +50,13 @@ public final class Connection {
   }
 
   /** The node at the other end. {@code attemptBit} stands for it in a request's masks. */
-  public record Target(InetSocketAddress address, int regionIndex, int attemptBit) {}
+  public record Endpoint(InetSocketAddress address, int regionIndex, int attemptBit) {}
 
-  public final Target target;
+  private static final long PROBE_TIMEOUT_NANOS = 3 * NANOS_PER_MILLI;
+
+  public final Endpoint endpoint;
   public final long openedNanos;
-  public final FailureDetector detector = new FailureDetector();
+  public final FailureDetector detector = new FailureDetector(PROBE_TIMEOUT_NANOS);
   public final InFlightTable inFlight;
   public final RequestSender sender;
   public final SendCoalescer coalescer;
@@ -70,21 +74,21 @@ public final class Connection {
   private long probeQueuedNanos;
 
   /** Since when every poll has left replies in the socket during a backlog, or {@code NEVER}. */
-  private long localLagStartNanos = ClientClock.NEVER;
+  private long localLagStartNanos = Times.NEVER;
 
   private long localBacklogEndNanos;
   private String probeError = "";
 
   /** Starts to connect without blocking. */
   public Connection(
-      Target target,
+      Endpoint endpoint,
       Listener listener,
       EventLoop loop,
       ClientSettings settings,
       TopologyRefresher refresher,
       @Nullable LeaseChannel leases)
       throws IOException {
-    this.target = target;
+    this.endpoint = endpoint;
     this.listener = listener;
     this.leases = leases;
     this.refresher = refresher;
@@ -92,9 +96,9 @@ public final class Connection {
     this.clock = loop.clock;
     this.openedNanos = clock.getNanos();
     this.inFlight = new InFlightTable(settings.maxInFlightRequests());
-    this.channel = new NodeChannel(settings, loop.thread, target.address(), listener);
+    this.channel = new NodeChannel(settings, loop.thread, endpoint.address(), listener);
     this.sender =
-        new RequestSender(channel.stream, inFlight, loop.encoder, target.attemptBit(), leases);
+        new RequestSender(channel.stream, inFlight, loop.encoder, endpoint.attemptBit(), leases);
     if (settings.password() != null) {
       sender.enqueueControlCommand(RespEncoder.encodeCommand("AUTH", settings.password()));
       awaitingAuthReply = true;
@@ -211,7 +215,7 @@ public final class Connection {
       // The backlog gets as long to drain as this thread took to build it up.
       localBacklogEndNanos = Math.max(localBacklogEndNanos, 2 * nowNanos - localLagStartNanos);
     } else {
-      localLagStartNanos = ClientClock.NEVER;
+      localLagStartNanos = Times.NEVER;
     }
     return hasInput;
   }
@@ -299,8 +303,8 @@ public final class Connection {
     }
     Request request = inFlight.removeRequest(tag);
     sender.window.confirmBytes(inFlight.getSendOffset(tag));
-    request.replyingBit = target.attemptBit();
-    request.replyingRegionIndex = target.regionIndex();
+    request.replyingBit = endpoint.attemptBit();
+    request.replyingRegionIndex = endpoint.regionIndex();
     // The token of a cancelled write orders the session's later writes at other nodes.
     if (error == null && !request.finished && !(request.isRead() && request.isCancelled())) {
       try {

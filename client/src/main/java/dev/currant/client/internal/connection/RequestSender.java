@@ -4,6 +4,7 @@ import dev.currant.client.internal.cache.LeaseChannel;
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.RequestEncoder;
+import dev.currant.protocol.routing.Times;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -28,10 +29,10 @@ public final class RequestSender {
   private static final int DEADLINE_TO_LOCAL_QUEUE_TIME_RATIO = 2;
 
   /** Overload is sustained once the backlog has lasted this long after a refusal. */
-  private static final long SUSTAINED_OVERLOAD_NANOS = 1000 * ClientClock.NANOS_PER_MILLI;
+  private static final long SUSTAINED_OVERLOAD_NANOS = 1000 * Times.NANOS_PER_MILLI;
 
   /** Refusals empty the queue for a moment, so only this much time without one ends overload. */
-  private static final long OVERLOAD_END_NANOS = 250 * ClientClock.NANOS_PER_MILLI;
+  private static final long OVERLOAD_END_NANOS = 250 * Times.NANOS_PER_MILLI;
 
   final SendWindow window = new SendWindow();
   private final WritableByteChannel channel;
@@ -45,12 +46,12 @@ public final class RequestSender {
   private int purgeSize = MIN_PURGE_SIZE;
 
   /** Since when no flush has emptied the queue, or {@code NEVER}. */
-  private long backlogStartNanos = ClientClock.NEVER;
+  private long backlogStartNanos = Times.NEVER;
 
   private long lastBacklogNanos;
 
   /** The first refusal of the current overload, or {@code NEVER}. */
-  private long firstRefusalNanos = ClientClock.NEVER;
+  private long firstRefusalNanos = Times.NEVER;
 
   /** For each request in the current chunk, its start offset and then its tag. */
   private int[] chunkEntries = new int[16];
@@ -91,22 +92,21 @@ public final class RequestSender {
   }
 
   boolean hasBacklog() {
-    return backlogStartNanos != ClientClock.NEVER;
+    return backlogStartNanos != Times.NEVER;
   }
 
   /** Takes back the attempts of which no byte was sent. */
   public void withdrawQueuedRequests() {
     queuedRequests.forEach(request -> request.attemptMask &= ~attemptBit);
     queuedRequests.clear();
-    backlogStartNanos = ClientClock.NEVER;
+    backlogStartNanos = Times.NEVER;
   }
 
   /** Notes whether a flush has left requests in the queue. */
   void updateBacklog(long nowNanos) {
-    backlogStartNanos =
-        hasQueuedRequests() ? Math.min(backlogStartNanos, nowNanos) : ClientClock.NEVER;
+    backlogStartNanos = hasQueuedRequests() ? Math.min(backlogStartNanos, nowNanos) : Times.NEVER;
     if (backlogStartNanos == nowNanos && nowNanos - lastBacklogNanos > OVERLOAD_END_NANOS) {
-      firstRefusalNanos = ClientClock.NEVER;
+      firstRefusalNanos = Times.NEVER;
     }
     lastBacklogNanos = hasQueuedRequests() ? nowNanos : lastBacklogNanos;
   }

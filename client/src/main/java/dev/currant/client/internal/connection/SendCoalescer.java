@@ -1,7 +1,7 @@
 package dev.currant.client.internal.connection;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.platform.ClientClock.NEVER;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NEVER;
 
 /**
  * Limits a busy connection to one send per interval of 2 to 4 round trips, and at most 2.1 to 4.2

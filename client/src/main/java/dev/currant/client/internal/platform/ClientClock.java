@@ -1,11 +1,9 @@
 package dev.currant.client.internal.platform;
 
+import dev.currant.protocol.routing.Times;
+
 /** The two clocks of the client's machine. Thread-safe. */
 public interface ClientClock {
-  long NANOS_PER_MILLI = 1_000_000;
-
-  /** A time later than any reading of the clock. */
-  long NEVER = Long.MAX_VALUE;
 
   /**
    * Returns monotonic time, anchored once to Unix-epoch nanoseconds as the CLOCK option requires.
@@ -16,6 +14,6 @@ public interface ClientClock {
 
   /** Converts a duration to milliseconds, rounded up. */
   static long convertToMillis(long durationNanos) {
-    return (durationNanos + NANOS_PER_MILLI - 1) / NANOS_PER_MILLI;
+    return (durationNanos + Times.NANOS_PER_MILLI - 1) / Times.NANOS_PER_MILLI;
   }
 }

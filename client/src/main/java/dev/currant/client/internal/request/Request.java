@@ -5,25 +5,24 @@ import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
 import dev.currant.client.internal.cache.LeaseRequest;
 import dev.currant.client.internal.cache.VersionTracker;
-import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.session.ShardToken;
-import dev.currant.client.internal.timer.TimerWheel;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.WriteFence;
 import dev.currant.protocol.resp.RespEncoder;
 import dev.currant.protocol.resp.RespReader;
+import dev.currant.protocol.routing.RoutedRequest;
+import dev.currant.protocol.routing.Times;
 import java.net.ProtocolException;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One call's work on one shard. The caller's thread creates it, and the shard's I/O thread owns it
- * from then on. The masks hold values of {@code Node.attemptBit}.
+ * from then on.
  */
-public abstract class Request extends TimerWheel.Timer {
+public abstract class Request extends RoutedRequest<Request> {
   /**
    * Sends and finishes the requests of one shard. Its I/O thread calls the methods that are not
    * thread-safe.
@@ -56,7 +55,6 @@ public abstract class Request extends TimerWheel.Timer {
   public final Owner owner;
   public final SessionTokens session;
   public final RequestOptions options;
-  public final long deadlineNanos;
 
   /** The size of the keys and the value. */
   public final int payloadBytes;
@@ -67,39 +65,17 @@ public abstract class Request extends TimerWheel.Timer {
   /** Whether later attempts omit {@code LOCAL}, and their rows are not cached. */
   public boolean allowsForwarding;
 
-  /** Links the submission queue first, and then the router's list of active requests. */
-  public @Nullable Request nextRequest;
-
-  public @Nullable Request previousRequest;
-
-  /** The replicas for which an attempt is queued or unanswered. */
-  public int attemptMask;
-
-  /** The replicas that were sent at least one byte of an unanswered attempt. */
-  public int sentMask;
-
-  /** The replicas that answered with an error. */
-  public int refusedMask;
-
   /** When the read may be hedged. */
-  public long hedgeNanos = ClientClock.NEVER;
+  public long hedgeNanos = Times.NEVER;
 
   /** Whether the budget has granted or denied this read a hedge. */
   public boolean hedgeDecided;
-
-  /** For a write: until when its last attempt may be stamped, in local time and the shard's. */
-  public long expiryNanos;
-
-  public long beforeClock = WriteFence.NO_BEFORE_CLOCK;
-
-  /** Whether this write has an unknown outcome, and only waits for {@code expiryNanos}. */
-  public boolean abandoned;
 
   /** By key, the version that a read must reach because it sends the aged token; else null. */
   public long @Nullable [] minimumVersions;
 
   /** When the read may go to a second copy in the client's region. */
-  public long localHedgeNanos = ClientClock.NEVER;
+  public long localHedgeNanos = Times.NEVER;
 
   /** The local copies whose attempts began at {@link #timingStartNanos} and are still timed. */
   public int timedMask;
@@ -129,7 +105,6 @@ public abstract class Request extends TimerWheel.Timer {
   public int replyingRegionIndex;
 
   public @Nullable CurrantException lastError;
-  public boolean finished;
 
   Request(Owner owner, SessionTokens session, RequestOptions options, int payloadBytes) {
     this.owner = owner;
@@ -141,7 +116,21 @@ public abstract class Request extends TimerWheel.Timer {
 
   public abstract CallFuture<?> getFuture();
 
-  public abstract boolean isRead();
+  /** Only a read that checks its keys' versions may go to a read replica. */
+  @Override
+  public final boolean allowsReadReplica() {
+    return minimumVersions != null;
+  }
+
+  @Override
+  public final boolean isBulk() {
+    return options.isBulk();
+  }
+
+  @Override
+  public final long getNextHedgeNanos() {
+    return Math.min(hedgeNanos, localHedgeNanos);
+  }
 
   /** Returns the number of arguments that {@link #encodeCommand} writes. */
   abstract int getArgumentCount();
@@ -177,12 +166,8 @@ public abstract class Request extends TimerWheel.Timer {
     return getFuture().isDone();
   }
 
-  public final boolean hasVersionBounds() {
-    return beforeClock != WriteFence.NO_BEFORE_CLOCK;
-  }
-
   public final long getTimeoutNanos() {
-    return options.getDeadlineMillis() * ClientClock.NANOS_PER_MILLI;
+    return options.getDeadlineMillis() * Times.NANOS_PER_MILLI;
   }
 
   public final long getStartNanos() {

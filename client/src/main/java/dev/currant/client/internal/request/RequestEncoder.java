@@ -2,6 +2,7 @@ package dev.currant.client.internal.request;
 
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.routing.Times;
 
 /** Encodes tagged requests with their options. One I/O thread's connections share an instance. */
 public final class RequestEncoder {
@@ -50,7 +51,7 @@ public final class RequestEncoder {
     long timeoutMillis = ClientClock.convertToMillis(request.deadlineNanos - sendNanos);
     if (!request.isRead()) {
       // Whole milliseconds keep the options of a chunk equal, which the node then parses once.
-      long timeoutNanos = (timeoutMillis - 1) * ClientClock.NANOS_PER_MILLI;
+      long timeoutNanos = (timeoutMillis - 1) * Times.NANOS_PER_MILLI;
       request.owner.setExpiry(request, timeoutNanos, sendNanos);
     }
     int optionCount =
@@ -79,18 +80,17 @@ public final class RequestEncoder {
   }
 
   private static int countWriteArguments(Request write) {
-    return (write.options.isBulk() ? 1 : 0) + (write.hasVersionBounds() ? 4 : 0);
+    return (write.options.isBulk() ? 1 : 0) + 4;
   }
 
   private void encodeWriteOptions(Request write) {
     if (write.options.isBulk()) {
       writer.writeRaw(BULK);
     }
-    if (write.hasVersionBounds()) {
-      writer.writeRaw(AFTER);
-      writer.writeBulkNumber(write.getShard().writeFence.getAfterClock());
-      writer.writeRaw(BEFORE);
-      writer.writeBulkNumber(write.beforeClock);
-    }
+
+    writer.writeRaw(AFTER);
+    writer.writeBulkNumber(write.getShard().writeFence.getAfterClock());
+    writer.writeRaw(BEFORE);
+    writer.writeBulkNumber(write.beforeClock);
   }
 }

@@ -21,9 +21,6 @@ public final class WriteRequest extends SingleKeyRequest<WriteResult> {
   public final int slot;
   public final KeySequencer.Group group;
 
-  /** Set by {@code WriteOrder}. */
-  public long sequence;
-
   private byte @Nullable [] value;
 
   /** {@code routes} and {@code group} have counted the write. It keeps {@code value}. */

@@ -1,15 +1,16 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.platform.ClientClock.NEVER;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NEVER;
 
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.topology.Topology.NodeAddress;
 import dev.currant.protocol.Limits;
+import dev.currant.protocol.routing.TargetSelector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's voter and read replicas in the client's region. All reads go to one copy at a time, so
@@ -38,24 +39,25 @@ final class LocalCopies {
   private final Node.Factory nodeFactory;
   private final Node voter;
   private final boolean hasNearCache;
-  private final List<Node> copies = new ArrayList<>();
+  private final TargetSelector<Node> selector;
   private final LocalHedgePolicy hedgePolicy = new LocalHedgePolicy();
-  private int preferredIndex;
+
   private long turnEndNanos;
   private long nextSampleNanos;
 
-  LocalCopies(ClientContext context, Node.Factory nodeFactory, Node voter) {
+  LocalCopies(ClientContext context, Node.Factory nodeFactory, TargetSelector<Node> selector) {
     this.context = context;
     this.nodeFactory = nodeFactory;
-    this.voter = voter;
+    this.selector = selector;
+    this.voter = Objects.requireNonNull(selector.getLocalVoter());
     this.hasNearCache = context.nearCache != null;
-    copies.add(voter);
   }
 
   /** Connects to the read replicas that are new in {@code addresses}, and leaves the others. */
   void updateReadReplicas(List<NodeAddress> addresses) {
-    List<Node> previousCopies = List.copyOf(copies);
-    copies.removeIf(node -> !node.equals(voter) && !addresses.contains(node.readReplicaAddress));
+    List<Node> previousCopies = selector.getTargets();
+    List<Node> copies = new ArrayList<>(previousCopies);
+    copies.removeIf(node -> !node.isVoter() && !addresses.contains(node.readReplicaAddress));
     for (NodeAddress address : addresses) {
       if (copies.stream().noneMatch(node -> address.equals(node.readReplicaAddress))) {
         int usedMask =
@@ -67,24 +69,16 @@ final class LocalCopies {
       }
     }
     if (!copies.equals(previousCopies)) {
-      preferredIndex = context.platform.getRandom().nextInt(copies.size());
+      selector.setTargets(copies);
+      selector.preferredIndex =
+          context.platform.getRandom().nextInt(selector.getLocalCopies().size());
       previousCopies.stream().filter(node -> !copies.contains(node)).forEach(Node::retireNode);
     }
   }
 
-  /** Returns the best ready copy that is not in {@code excludedMask}, or null. */
-  @Nullable Node selectCopy(int excludedMask) {
-    for (int offset = 0; offset < copies.size(); offset++) {
-      Node node = copies.get((preferredIndex + offset) % copies.size());
-      if (node.isReady() && (excludedMask & node.attemptBit) == 0) {
-        return node;
-      }
-    }
-    return null;
-  }
-
   /** Counts a suspected copy too, since most suspicions end within milliseconds. */
   boolean hasUsableCopy(int excludedMask) {
+    List<Node> copies = selector.getLocalCopies();
     return copies.stream()
         .filter(node -> (excludedMask & node.attemptBit) == 0)
         .anyMatch(
@@ -93,23 +87,25 @@ final class LocalCopies {
 
   /** Prepares a read for its first attempt. Later calls do nothing. */
   void startRead(Request read, long nowNanos) {
-    if (copies.size() == 1 || read.localHedgeNanos != NEVER || read.attemptMask != 0) {
+    if (selector.getLocalCopies().size() == 1
+        || read.localHedgeNanos != NEVER
+        || read.attemptMask != 0) {
       return;
     }
     read.timingStartNanos = nowNanos;
     read.localHedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
     updatePreference(nowNanos);
     hedgePolicy.recordRead(nowNanos);
-    Node selected = selectCopy(0);
+    Node selected = selector.selectLocalCopy(0);
     if (selected == null) {
       return;
     }
     read.timedMask = selected.attemptBit;
     if (nowNanos >= nextSampleNanos) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
-      for (Node node = selectCopy(read.timedMask);
+      for (Node node = selector.selectLocalCopy(read.timedMask);
           node != null;
-          node = selectCopy(read.timedMask)) {
+          node = selector.selectLocalCopy(read.timedMask)) {
         read.timedMask |= node.attemptBit;
         node.enqueueRequest(read);
       }
@@ -124,10 +120,12 @@ final class LocalCopies {
     boolean isFirstTry = read.timedMask != 0;
     if (isFirstTry) {
       hedgePolicy.recordLateRead();
-      copies.forEach(node -> recordReply(read, node, /* succeeded= */ false, nowNanos));
+      selector
+          .getLocalCopies()
+          .forEach(node -> recordReply(read, node, /* succeeded= */ false, nowNanos));
     }
     long ageNanos = nowNanos - read.timingStartNanos;
-    Node other = selectCopy(read.attemptMask | read.refusedMask);
+    Node other = selector.selectLocalCopy(read.attemptMask | read.refusedMask);
     boolean isOtherTimely =
         other != null && other.readLatency.getMeanNanos() < LocalHedgePolicy.MAX_DELAY_NANOS;
     read.localHedgeNanos = nowNanos + Math.max(ageNanos, NANOS_PER_MILLI);
@@ -150,25 +148,22 @@ final class LocalCopies {
     }
   }
 
-  /** Closes the connections, and leaves their requests to the caller. */
-  void closeConnections() {
-    copies.forEach(Node::closeConnection);
-  }
-
   private void updatePreference(long nowNanos) {
+    List<Node> copies = selector.getLocalCopies();
     long toleranceNanos = hasNearCache ? CACHED_LATENCY_TOLERANCE_NANOS : LATENCY_TOLERANCE_NANOS;
     boolean turnEnded = !hasNearCache && nowNanos >= turnEndNanos;
     long requiredNanos =
-        copies.get(preferredIndex).readLatency.getMeanNanos()
+        copies.get(selector.preferredIndex).readLatency.getMeanNanos()
             + (turnEnded ? toleranceNanos / 2 : -toleranceNanos);
     for (int offset = 1; offset <= copies.size(); offset++) {
-      int index = (preferredIndex + offset) % copies.size();
+      int index = (selector.preferredIndex + offset) % copies.size();
       Node node = copies.get(index);
       if (!node.isReady()) {
         // After its return, the copy must first answer some duplicates in time.
         node.readLatency.recordSample(ReadLatency.LATE_NANOS, nowNanos);
-      } else if (index != preferredIndex && node.readLatency.getMeanNanos() < requiredNanos) {
-        preferredIndex = index;
+      } else if (index != selector.preferredIndex
+          && node.readLatency.getMeanNanos() < requiredNanos) {
+        selector.preferredIndex = index;
         turnEndNanos = nowNanos + TURN_NANOS;
         return;
       }

@@ -1,6 +1,6 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 
 /**
  * When, and how often, a read may go to a second copy in the client's region. Packets are the cost,

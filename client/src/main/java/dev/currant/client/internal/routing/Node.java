@@ -1,31 +1,32 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.platform.ClientClock.NEVER;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NEVER;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.internal.cache.LeaseChannel;
 import dev.currant.client.internal.cache.NearCache;
 import dev.currant.client.internal.connection.Connection;
-import dev.currant.client.internal.connection.FailureDetector;
 import dev.currant.client.internal.loop.EventLoop;
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.session.ShardState;
-import dev.currant.client.internal.timer.TimerWheel;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.Topology.NodeAddress;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.routing.FailureDetector;
+import dev.currant.protocol.routing.Target;
+import dev.currant.protocol.routing.TimerWheel;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One replica as the client sees it: keeps a connection open, runs its failure detector, and tells
- * the router when its health changes. Owned by the shard's I/O thread.
+ * the dispatcher when its health changes. Owned by the shard's I/O thread.
  */
-final class Node extends TimerWheel.Timer implements Connection.Listener, EventLoop.Sender {
-  /** The router of the node's shard. */
+final class Node extends TimerWheel.Timer implements Target, Connection.Listener, EventLoop.Sender {
+  /** The dispatcher of the node's shard. */
   interface Owner {
     ShardState getShard();
 
@@ -40,6 +41,8 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
 
     /** Applies a change of a node's health to the active requests. */
     void rerouteRequests();
+
+    void handleHealthReply(Node node, HealthReply reply, long queuedNanos, long nowNanos);
 
     void updateBacklog(Node node, long delayNanos);
 
@@ -72,7 +75,8 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
 
   final ReadLatency readLatency;
 
-  private final Owner router;
+  private final boolean local;
+  private final Owner owner;
   private final EventLoop loop;
   private final ClientContext context;
   private @Nullable Connection connection;
@@ -87,18 +91,19 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
   private boolean attemptReserved;
 
   Node(
-      Owner router,
+      Owner owner,
       ClientContext context,
       EventLoop loop,
       int regionIndex,
       int attemptBit,
       @Nullable NodeAddress readReplicaAddress) {
     this.readReplicaAddress = readReplicaAddress;
-    this.router = router;
+    this.owner = owner;
     this.loop = loop;
     this.context = context;
     this.regionIndex = regionIndex;
     this.attemptBit = attemptBit;
+    this.local = context.topology.regions.get(regionIndex).equals(context.topology.localRegion);
     this.readLatency = new ReadLatency(context.nearCache != null);
   }
 
@@ -109,21 +114,33 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
   /** Another region's node could name an owner whose copy in this region is not readable yet. */
   @Override
   public void reportTopologyVersion(long version) {
-    if (isInClientRegion()) {
+    if (isLocal()) {
       context.refresher.reportVersion(version, getAddress().socketAddress());
     }
   }
 
-  public boolean isInClientRegion() {
-    return context.topology.regions.get(regionIndex).equals(context.topology.localRegion);
+  @Override
+  public int getAttemptBit() {
+    return attemptBit;
   }
 
-  boolean isHealthy() {
+  @Override
+  public boolean isLocal() {
+    return local;
+  }
+
+  @Override
+  public boolean isVoter() {
+    return readReplicaAddress == null;
+  }
+
+  @Override
+  public boolean isHealthy() {
     return healthy;
   }
 
-  /** Returns whether the node is healthy and not degraded. */
-  boolean isReady() {
+  @Override
+  public boolean isReady() {
     return healthy && !degraded;
   }
 
@@ -139,30 +156,25 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
     return connection == null ? 0 : connection.detector.delay.getStandingNanos();
   }
 
-  long getRoundTripNanos() {
+  @Override
+  public long getRoundTripNanos() {
     return connection == null ? 0 : connection.detector.getRoundTripNanos();
   }
 
-  /** Returns when the current suspicion began, or {@code NEVER}. */
-  long getSuspectedNanos() {
+  @Override
+  public long getSuspectedNanos() {
     return connection == null ? NEVER : connection.detector.getSuspectedNanos();
   }
 
   @Override
   public void handleHealthReply(HealthReply reply, long queuedNanos, long nowNanos) {
-    if (reply.shardClock().isPresent() && readReplicaAddress == null) {
-      router
-          .getShard()
-          .writeFence
-          .recordHealthReply(
-              queuedNanos, nowNanos, reply.shardClock().getAsLong(), reply.degraded());
-    }
+    owner.handleHealthReply(this, reply, queuedNanos, nowNanos);
     reply.topologyVersion().ifPresent(this::reportTopologyVersion);
   }
 
   @Override
   public void handleReply(Request request, @Nullable CurrantException error, long nowNanos) {
-    router.handleReply(request, this, error, nowNanos);
+    owner.handleReply(request, this, error, nowNanos);
   }
 
   String getNodeId() {
@@ -193,7 +205,7 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
 
   @Override
   public void reportBacklog(long delayNanos) {
-    router.updateBacklog(this, delayNanos);
+    owner.updateBacklog(this, delayNanos);
   }
 
   @Override
@@ -233,7 +245,7 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
       runOperation(current -> checkConnection(current, nowNanos));
       return;
     }
-    if (router.getShard().shardIndex >= context.refresher.getTopology().shards.size()) {
+    if (owner.getShard().shardIndex >= context.refresher.getTopology().shards.size()) {
       loop.timers.scheduleTimer(this, nowNanos + MAX_BACKOFF_NANOS);
       return;
     }
@@ -251,12 +263,12 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
       NearCache cache = context.nearCache;
       connection =
           new Connection(
-              new Connection.Target(getAddress().socketAddress(), regionIndex, attemptBit),
+              new Connection.Endpoint(getAddress().socketAddress(), regionIndex, attemptBit),
               this,
               loop,
               context.settings,
               context.refresher,
-              cache != null && isInClientRegion() ? new LeaseChannel(cache) : null);
+              cache != null && isLocal() ? new LeaseChannel(cache) : null);
       connection.detector.setIdleProbeIntervalNanos(computeIdleProbeIntervalNanos());
       updateState(connection);
     } catch (IOException exception) {
@@ -278,7 +290,7 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
     healthy = false;
   }
 
-  /** Closes the connection for good, and returns its requests to the router. */
+  /** Closes the connection for good, and returns its requests to the dispatcher. */
   void retireNode() {
     loop.timers.cancelTimer(this);
     context.refresher.withdrawRequest(this);
@@ -287,9 +299,9 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
 
   /** Other regions' nodes are rarely used, so their probes need not grow with their number. */
   private long computeIdleProbeIntervalNanos() {
-    Topology topology = router.getTopology();
+    Topology topology = owner.getTopology();
 
-    long spreadNanos = isInClientRegion() ? 0 : topology.shards.size() * REMOTE_PROBE_SPACING_NANOS;
+    long spreadNanos = isLocal() ? 0 : topology.shards.size() * REMOTE_PROBE_SPACING_NANOS;
     return Math.max(
         FailureDetector.IDLE_PROBE_INTERVAL_NANOS, Math.min(MAX_SILENCE_NANOS, spreadNanos));
   }
@@ -324,7 +336,7 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
     }
     if ((!healthy || degraded) && detector.hasProbeReply()) {
       context.refresher.requestRefresh(this);
-      if (!current.target.address().equals(getAddress().socketAddress())) {
+      if (!current.endpoint.address().equals(getAddress().socketAddress())) {
         throw new IOException("the node's address changed");
       }
     }
@@ -360,7 +372,7 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
       } else {
         context.refresher.withdrawRequest(this);
       }
-      router.rerouteRequests();
+      owner.rerouteRequests();
     }
     if (!countedAsOpen && detector.hasProbeReply()) {
       countedAsOpen = true;
@@ -387,24 +399,24 @@ final class Node extends TimerWheel.Timer implements Connection.Listener, EventL
     disconnectReason = reason;
     if (failed != null) {
       for (Request request : failed.inFlight.listRequests()) {
-        router.handleLostAttempt(request, this, disconnectReason);
+        owner.handleLostAttempt(request, this, disconnectReason);
       }
     }
     if (wasHealthy) {
-      router.rerouteRequests();
+      owner.rerouteRequests();
     }
   }
 
   private void endFirstAttempt() {
     if (!firstAttemptEnded) {
       firstAttemptEnded = true;
-      router.countFirstAttempt();
+      owner.countFirstAttempt();
     }
   }
 
   private NodeAddress getAddress() {
     return readReplicaAddress != null
         ? readReplicaAddress
-        : router.getTopology().shards.get(router.getShard().shardIndex).get(regionIndex);
+        : owner.getTopology().shards.get(owner.getShard().shardIndex).get(regionIndex);
   }
 }

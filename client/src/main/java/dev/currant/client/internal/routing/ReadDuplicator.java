@@ -1,11 +1,11 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 
 import dev.currant.client.internal.connection.SendCoalescer;
 import dev.currant.client.internal.request.Request;
-import dev.currant.client.internal.timer.TimerWheel;
 import dev.currant.protocol.Limits;
+import dev.currant.protocol.routing.TimerWheel;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

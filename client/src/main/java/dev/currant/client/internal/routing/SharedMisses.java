@@ -3,9 +3,9 @@ package dev.currant.client.internal.routing;
 import dev.currant.client.CurrantException;
 import dev.currant.client.ReadResult;
 import dev.currant.client.internal.loop.EventLoop;
-import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.Request;
+import dev.currant.protocol.routing.Times;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ final class SharedMisses {
   }
 
   /** Bounds what a slow request adds to the reads that wait for it. */
-  private static final long MAX_WAIT_NANOS = 2 * ClientClock.NANOS_PER_MILLI;
+  private static final long MAX_WAIT_NANOS = 2 * Times.NANOS_PER_MILLI;
 
   private record Group(long waitEndNanos, List<ReadRequest> waitingReads) {}
 

@@ -1,11 +1,10 @@
 package dev.currant.client.internal.topology;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 
 import dev.currant.client.internal.platform.Platform;
-import dev.currant.client.internal.timer.TaskLoop;
-import dev.currant.client.internal.timer.TimerWheel;
 import dev.currant.protocol.resp.RespEncoder;
+import dev.currant.protocol.routing.TimerWheel;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;

@@ -2,7 +2,7 @@ package dev.currant.client.internal.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.client.internal.platform.ClientClock;
+import dev.currant.protocol.routing.Times;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +19,7 @@ class SendCoalescerTest {
     assertThat(coalescer.holdRequests(SEND_NANOS + expectedHoldNanos - 1)).isTrue();
     assertThat(coalescer.getHoldEndNanos()).isEqualTo(SEND_NANOS + expectedHoldNanos);
     assertThat(coalescer.holdRequests(SEND_NANOS + expectedHoldNanos)).isFalse();
-    assertThat(coalescer.getHoldEndNanos()).isEqualTo(ClientClock.NEVER);
+    assertThat(coalescer.getHoldEndNanos()).isEqualTo(Times.NEVER);
   }
 
   @Test

@@ -2,7 +2,7 @@ package dev.currant.client.internal.routing;
 
 import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.waitUntil;
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

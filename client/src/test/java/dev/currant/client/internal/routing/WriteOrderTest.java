@@ -82,4 +82,24 @@ class WriteOrderTest {
       }
     }
   }
+
+  @Test
+  void writeWaitsUntilItCanCarryBefore() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      cluster.getNode(0).probeReply = "-BUSY the node is overloaded\r\n";
+      CurrantClient client = cluster.connectClient();
+      CompletableFuture<WriteResult> expiring =
+          client.setAsync(
+              "expiring", "value", RequestOptions.DEFAULT.withDeadline(Duration.ofMillis(50)));
+      CompletableFuture<WriteResult> waiting = client.setAsync("waiting", "value", LONG_DEADLINE);
+
+      assertThat(awaitErrorCode(expiring)).isEqualTo(ErrorCode.UNAVAILABLE);
+      cluster.getNode(0).probeReply = "+READY\r\n";
+
+      Command command = cluster.getNode(0).takeCommand();
+      assertThat(command.arguments).contains("waiting", "BEFORE");
+      command.replyCommitted(1);
+      assertThat(waiting.get().version()).isEqualTo(1);
+    }
+  }
 }

@@ -1,8 +1,9 @@
-package dev.currant.client.internal.timer;
+package dev.currant.client.internal.topology;
 
 import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.platform.IoThread;
 import dev.currant.client.internal.platform.Platform;
+import dev.currant.protocol.routing.TimerWheel;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

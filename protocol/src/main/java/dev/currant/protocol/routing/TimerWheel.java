@@ -1,6 +1,5 @@
-package dev.currant.client.internal.timer;
+package dev.currant.protocol.routing;
 
-import dev.currant.client.internal.platform.ClientClock;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ public final class TimerWheel {
     private @Nullable Timer previousTimer;
     private @Nullable Timer nextTimer;
     private int bucketIndex = UNSCHEDULED;
-    private long dueNanos = ClientClock.NEVER;
+    private long dueNanos = Times.NEVER;
 
     public abstract void handleTimer(long nowNanos);
   }
@@ -67,7 +66,7 @@ public final class TimerWheel {
     timer.previousTimer = null;
     timer.nextTimer = null;
     timer.bucketIndex = UNSCHEDULED;
-    timer.dueNanos = ClientClock.NEVER;
+    timer.dueNanos = Times.NEVER;
   }
 
   /** Returns when {@link #expireTimers} next has work, at most one revolution ahead. */

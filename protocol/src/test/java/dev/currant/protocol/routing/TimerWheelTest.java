@@ -1,4 +1,4 @@
-package dev.currant.client.internal.timer;
+package dev.currant.protocol.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,18 +1,23 @@
-package dev.currant.client.internal.routing;
+package dev.currant.protocol.routing;
 
-import dev.currant.client.internal.request.Request;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An intrusive list of requests in the order of their start. Owned by one I/O thread. */
-final class RequestList {
-  private @Nullable Request oldestRequest;
-  private @Nullable Request newestRequest;
+final class RequestList<R extends RoutedRequest<R>> {
+  private @Nullable R oldestRequest;
+  private @Nullable R newestRequest;
 
-  @Nullable Request getOldestRequest() {
-    return oldestRequest;
+  List<R> copyRequests() {
+    List<R> requests = new ArrayList<>();
+    for (R request = oldestRequest; request != null; request = request.nextRequest) {
+      requests.add(request);
+    }
+    return requests;
   }
 
-  void addRequest(Request request) {
+  void addRequest(R request) {
     request.nextRequest = null;
     request.previousRequest = newestRequest;
     if (newestRequest != null) {
@@ -23,7 +28,7 @@ final class RequestList {
     newestRequest = request;
   }
 
-  void removeRequest(Request request) {
+  void removeRequest(R request) {
     if (request.previousRequest != null) {
       request.previousRequest.nextRequest = request.nextRequest;
     } else {

@@ -1,6 +1,6 @@
-package dev.currant.client.internal.connection;
+package dev.currant.protocol.routing;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
 
 /**
  * Tracks by how much one connection's probes exceed its shortest round trip, because of queues in

@@ -1,18 +1,17 @@
-package dev.currant.client.internal.connection;
+package dev.currant.protocol.routing;
 
-import static dev.currant.client.internal.platform.ClientClock.NEVER;
+import static dev.currant.protocol.routing.Times.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.currant.client.internal.platform.ClientClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class FailureDetectorTest {
-  private static final long MILLI = ClientClock.NANOS_PER_MILLI;
+  private static final long MILLI = Times.NANOS_PER_MILLI;
 
   private static FailureDetector createServingDetector() {
-    FailureDetector detector = new FailureDetector();
+    FailureDetector detector = new FailureDetector(/* probeTimeoutNanos= */ 3 * MILLI);
     for (int count = 0; count < 3; count++) {
       answerProbe(detector, 0, 0);
     }
@@ -28,7 +27,7 @@ class FailureDetectorTest {
 
   @Test
   void lastingQueueDoesNotRaiseTheShortestRoundTrip() {
-    FailureDetector congested = new FailureDetector();
+    FailureDetector congested = new FailureDetector(/* probeTimeoutNanos= */ 3 * MILLI);
     for (long index = 0; index < 100; index++) {
       long sentNanos = index * 1_000_000_000;
       congested.recordProbeSent(sentNanos);

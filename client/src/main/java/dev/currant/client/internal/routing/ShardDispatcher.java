@@ -1,7 +1,7 @@
 package dev.currant.client.internal.routing;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.platform.ClientClock.NEVER;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NEVER;
 
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
@@ -11,12 +11,16 @@ import dev.currant.client.internal.loop.EventLoop;
 import dev.currant.client.internal.request.ReadRequest;
 import dev.currant.client.internal.request.Request;
 import dev.currant.client.internal.request.WriteRequest;
+import dev.currant.client.internal.session.SessionTokens;
 import dev.currant.client.internal.session.ShardState;
 import dev.currant.client.internal.topology.SlotRoutes;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorReason;
-import dev.currant.protocol.WriteFence;
+import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.KeyHash;
+import dev.currant.protocol.routing.ShardRouter;
+import dev.currant.protocol.routing.TargetSelector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -25,21 +29,20 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the replicas for one shard's requests, and decides on failover, hedging and retries.
- * Owned by the shard's I/O thread. See journal/client-failover.md.
- *
- * <p>An active read always has an attempt at the best healthy replica that has not refused it;
- * earlier attempts keep racing. An active write has at most one attempt.
+ * Carries one shard's requests from their start to their result. A {@link ShardRouter} chooses
+ * their nodes; this class adds the near cache, hedging and retries. Owned by the shard's I/O
+ * thread. See journal/client-failover.md.
  */
-public final class ShardRouter
-    implements Request.Owner, Node.Owner, EventLoop.Shard, SharedMisses.Listener {
+public final class ShardDispatcher
+    implements Request.Owner,
+        Node.Owner,
+        EventLoop.Shard,
+        SharedMisses.Listener,
+        ShardRouter.Sender<Request, Node> {
   /** Added to the round trip that a quorum read takes, so that such a read is not hedged. */
   private static final long HEDGE_MARGIN_NANOS = 10 * NANOS_PER_MILLI;
 
   private static final double MAX_HEDGE_TOKEN_COUNT = 20;
-
-  /** How long writes wait for a suspected local node. Unlike reads, they cannot race. */
-  private static final long WRITE_GRACE_NANOS = 20 * NANOS_PER_MILLI;
 
   /**
    * Copies in one region see a version within a few heartbeats; a fresh token costs a link delay.
@@ -57,6 +60,8 @@ public final class ShardRouter
 
   private record Backlog(long delayNanos, CurrantException error) {}
 
+  private record LaneKey(SessionTokens session, long keyHash) {}
+
   /** Completes once each node's first connection attempt has succeeded or failed. */
   final CompletableFuture<@Nullable Void> firstAttempts = new CompletableFuture<>();
 
@@ -68,12 +73,12 @@ public final class ShardRouter
   private final @Nullable SharedMisses sharedMisses;
   private final Node[] nodes;
   private final Node localNode;
-  private final WriteOrder writeOrder;
+  private final ShardRouter<Request, Node> router;
   private final LocalCopies localCopies;
-  private final NodeSelector selector;
+  private final TargetSelector<Node> selector;
   private Topology appliedTopology;
   private final ReadDuplicator duplicator;
-  private final RequestList activeRequests = new RequestList();
+
   private int missingFirstAttemptCount;
   private double hedgeTokenCount;
   private long lastLocalAttemptNanos;
@@ -82,7 +87,7 @@ public final class ShardRouter
   private volatile @Nullable Backlog backlog;
 
   /** May run on any thread. */
-  ShardRouter(int shardIndex, ClientContext context, EventLoop loop, Topology topology) {
+  ShardDispatcher(int shardIndex, ClientContext context, EventLoop loop, Topology topology) {
     this.appliedTopology = topology;
     this.missingFirstAttemptCount =
         topology.regions.size() + topology.readReplicas.get(shardIndex).size();
@@ -104,9 +109,10 @@ public final class ShardRouter
     this.nodes = new Node[topology.regions.size()];
     Arrays.setAll(nodes, index -> new Node(this, context, loop, index, 1 << index, null));
     this.localNode = nodes[topology.regions.indexOf(topology.localRegion)];
-    this.localCopies = new LocalCopies(context, this::startNode, localNode);
-    this.selector = new NodeSelector(nodes, localNode, localCopies);
-    this.writeOrder = new WriteOrder(shard, this::routeRequest);
+    this.router = new ShardRouter<>(this, loop.timers, shard.writeFence);
+    this.selector = router.selector;
+    selector.setTargets(List.of(nodes));
+    this.localCopies = new LocalCopies(context, this::startNode, selector);
     this.duplicator = new ReadDuplicator(context, loop.timers, this::startNode);
   }
 
@@ -172,7 +178,8 @@ public final class ShardRouter
 
   @Override
   public void updateBacklog(Node node, long delayNanos) {
-    if ((delayNanos > 0 || backlog != null) && node.equals(selector.selectReadNode(0))) {
+    if ((delayNanos > 0 || backlog != null)
+        && node.equals(selector.selectTarget(/* allowsReadReplica= */ true, 0))) {
       backlog = delayNanos == 0 ? null : new Backlog(delayNanos, node.createBacklogError());
     }
   }
@@ -183,14 +190,16 @@ public final class ShardRouter
     if (!topology.equals(appliedTopology)) {
       applyTopology(topology);
     }
-    activeRequests.addRequest(request);
+    router.addRequest(
+        request,
+        request instanceof WriteRequest write
+            ? new LaneKey(write.session, KeyHash.hashKey(write.key))
+            : null);
     if (request.isRead()) {
       hedgeTokenCount =
           Math.min(MAX_HEDGE_TOKEN_COUNT, hedgeTokenCount + context.settings.hedgeBudgetRatio());
     }
-    if (request instanceof WriteRequest write) {
-      writeOrder.addWrite(write);
-    }
+
     VersionTracker currentTracker = shard.tracker;
     if (currentTracker != null) {
       request.captureMinimumVersions(currentTracker);
@@ -198,7 +207,7 @@ public final class ShardRouter
     // Another region grants no lease in time, so its answer could not be shared.
     boolean shared =
         sharedMisses != null
-            && localCopies.selectCopy(0) != null
+            && selector.selectLocalCopy(0) != null
             && request instanceof ReadRequest read
             && read.isCacheMiss
             && sharedMisses.tryShareRequest(read, nowNanos);
@@ -211,22 +220,18 @@ public final class ShardRouter
   public void setExpiry(Request write, long timeoutNanos, long nowNanos) {
     Node node = nodes[Integer.numberOfTrailingZeros(write.attemptMask)];
     // A write that expired in a handoff could not be repeated past a later one of its key.
-    write.expiryNanos =
-        node.isMoving()
-            ? nowNanos + timeoutNanos
-            : WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, node.getRoundTripNanos());
-    write.beforeClock = shard.writeFence.computeBeforeClock(nowNanos, write.expiryNanos);
+    router.setExpiry(write, node, timeoutNanos, /* isLastAttempt= */ node.isMoving(), nowNanos);
   }
 
   @Override
   public void rerouteRequests() {
     backlog = null;
-    long nowNanos = context.clock.getNanos();
-    for (Request request = activeRequests.getOldestRequest();
-        request != null;
-        request = request.nextRequest) {
-      routeRequest(request, nowNanos);
-    }
+    router.rerouteRequests(context.clock.getNanos());
+  }
+
+  @Override
+  public void handleHealthReply(Node node, HealthReply reply, long queuedNanos, long nowNanos) {
+    router.recordHealthReply(node, reply, queuedNanos, nowNanos);
   }
 
   @Override
@@ -234,7 +239,7 @@ public final class ShardRouter
       Request request, Node node, @Nullable CurrantException error, long nowNanos) {
     localCopies.recordReply(
         request, node, error == null || error.equals(Request.OLDER_VERSION_ERROR), nowNanos);
-    if (!endAttempt(request, node)) {
+    if (!request.endAttempt(node)) {
       return;
     }
     if (error == null) {
@@ -258,9 +263,7 @@ public final class ShardRouter
     if (error.getCode() == ErrorCode.UNAVAILABLE
         || (error.getCode() == ErrorCode.BUSY && hasOtherCopy)) {
       routeRequest(request, nowNanos);
-      if (request instanceof WriteRequest write) {
-        writeOrder.resumeWrites(write);
-      }
+      router.resumeWrites(request, nowNanos);
     } else if (request.attemptMask == 0
         && !(request.isRead() && error.getCode() == ErrorCode.BUSY && hedgeRead(request))) {
       settleRequest(request, error, nowNanos);
@@ -272,9 +275,8 @@ public final class ShardRouter
    */
   private void repeatOutdatedRead(Request request, Node node, long nowNanos) {
     request.behindMask |= node.attemptBit;
-    Node other = localCopies.selectCopy(request.behindMask | request.refusedMask);
-    if (!node.isInClientRegion()
-        || nowNanos - request.getStartNanos() > MAX_VERSION_POLLING_NANOS) {
+    Node other = selector.selectLocalCopy(request.behindMask | request.refusedMask);
+    if (!node.isLocal() || nowNanos - request.getStartNanos() > MAX_VERSION_POLLING_NANOS) {
       request.sendsCurrentToken = true;
       routeRequest(request, nowNanos);
       return;
@@ -287,7 +289,7 @@ public final class ShardRouter
 
   @Override
   public void handleLostAttempt(Request request, Node node, String reason) {
-    if (!endAttempt(request, node)) {
+    if (!request.endAttempt(node)) {
       return;
     }
     long nowNanos = context.clock.getNanos();
@@ -314,10 +316,17 @@ public final class ShardRouter
       settleRequest(request, request.lastError, nowNanos);
       return;
     }
-    if (nowNanos >= request.deadlineNanos
-        || request.isCancelled()
-        || (request instanceof WriteRequest write && writeOrder.isSuperseded(write))) {
+    if (nowNanos >= request.deadlineNanos || request.isCancelled()) {
       settleRequest(request, createTimeoutError(request), nowNanos);
+      return;
+    }
+    if (router.isSuperseded(request)) {
+      String detail =
+          "the write was refused, and a later one of its key was accepted"
+              + (request.lastError == null
+                  ? ""
+                  : "; last reply: " + request.lastError.getMessage());
+      finishRequest(request, CurrantException.createForCode(ErrorCode.UNAVAILABLE, detail));
       return;
     }
     if (nowNanos >= request.localHedgeNanos) {
@@ -336,64 +345,59 @@ public final class ShardRouter
 
   @Override
   public void closeShard() {
-    for (Node node : nodes) {
-      node.closeConnection();
-    }
+    selector.getTargets().forEach(Node::closeConnection);
     duplicator.closeConnections();
-    localCopies.closeConnections();
-    for (Request request = activeRequests.getOldestRequest();
-        request != null;
-        request = activeRequests.getOldestRequest()) {
+    for (Request request : router.listRequests()) {
+      // A shared miss may have ended with an earlier request.
+      if (request.finished) {
+        continue;
+      }
       CurrantException error =
           request.abandoned ? request.lastError : EventLoop.createClosedError(request);
-      request.abandoned |= request.sentMask != 0 && request.hasVersionBounds();
+      if (!request.isRead() && request.sentMask != 0) {
+        router.abandonWrite(request, context.clock.getNanos());
+      }
       finishRequest(request, error);
     }
   }
 
-  /** Starts an attempt if the request needs one and a replica can take it, and sets its timer. */
   @Override
   public void routeRequest(Request request, long nowNanos) {
-    if (request.abandoned) {
-      return;
-    }
+    router.routeRequest(request, nowNanos);
+  }
+
+  @Override
+  public int prepareRequest(Request request, long nowNanos) {
     if (request.checksVersions()) {
       localCopies.startRead(request, nowNanos);
     }
-    long retryNanos = NEVER;
-    if (request.isRead() || request.attemptMask == 0) {
-      Node node = selector.selectNode(request, request.refusedMask);
-      if (!request.isRead() && nowNanos - WRITE_GRACE_NANOS < getLocalSuspectedNanos()) {
-        retryNanos = localNode.getSuspectedNanos() + WRITE_GRACE_NANOS;
-      } else if (node == null && request.refusedMask != 0) {
-        long delayNanos =
-            context.platform.getRandom().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
-        retryNanos = nowNanos + delayNanos;
-      } else if (node != null) {
-        long startNanos =
-            request instanceof WriteRequest write
-                ? writeOrder.reserveAttempt(write, node, nowNanos)
-                : nowNanos;
-        if (startNanos > nowNanos) {
-          retryNanos = startNanos;
-        } else {
-          ensureAttempt(request, node, nowNanos);
-          if (request instanceof WriteRequest write) {
-            writeOrder.resumeWrites(write);
-          }
-        }
-      }
-    }
-    loop.timers.advanceTimer(
-        request,
-        Math.min(
-            request.deadlineNanos,
-            Math.min(retryNanos, Math.min(request.hedgeNanos, request.localHedgeNanos))));
+    return 0;
+  }
+
+  /**
+   * Polls for a bulk row of the key and for the slot's former owners, which other threads may own.
+   */
+  @Override
+  public long findStartNanos(Request request, Node node, long nowNanos) {
+    boolean blocked =
+        request instanceof WriteRequest write
+            && !(write.group.ready.isDone()
+                && Objects.requireNonNull(write.routes).tryOrderAfterFormerOwners(write.slot));
+    return blocked ? nowNanos + NANOS_PER_MILLI : nowNanos;
+  }
+
+  @Override
+  public long handleMissingTarget(Request request, long nowNanos) {
+    return request.refusedMask == 0
+        ? NEVER
+        : nowNanos
+            + context.platform.getRandom().nextLong(RETRY_DELAY_NANOS / 2, RETRY_DELAY_NANOS);
   }
 
   /** Ensures that {@code node} has an attempt, and that a read has a hedge time if it can. */
-  private void ensureAttempt(Request request, Node node, long nowNanos) {
-    boolean remote = !node.isInClientRegion();
+  @Override
+  public void ensureAttempt(Request request, Node node, long nowNanos) {
+    boolean remote = !node.isLocal();
     if ((request.attemptMask & node.attemptBit) == 0) {
       node.enqueueRequest(request);
       request.hedgeNanos = NEVER;
@@ -407,7 +411,10 @@ public final class ShardRouter
       }
     }
     if (request.isRead() && !request.hedgeDecided && request.hedgeNanos == NEVER) {
-      Node alternative = selector.selectNode(node.attemptBit | (remote ? 0 : localNode.attemptBit));
+      Node alternative =
+          selector.selectTarget(
+              /* allowsReadReplica= */ false,
+              node.attemptBit | (remote ? 0 : localNode.attemptBit));
       if (alternative != null) {
         long roundTripNanos =
             alternative.getRoundTripNanos() + (remote ? node.getRoundTripNanos() : 0);
@@ -418,7 +425,9 @@ public final class ShardRouter
 
   /** Starts an attempt at another replica if the budget allows, and returns whether it did. */
   private boolean hedgeRead(Request request) {
-    Node node = selector.selectNode(request, request.attemptMask | request.refusedMask);
+    Node node =
+        selector.selectTarget(
+            request.allowsReadReplica(), request.attemptMask | request.refusedMask);
     request.hedgeDecided |= node != null;
     if (node == null || hedgeTokenCount < 1) {
       return false;
@@ -429,21 +438,8 @@ public final class ShardRouter
     return true;
   }
 
-  /** Returns when the suspicion of the local node began, or 0 if it is not suspected. */
-  private long getLocalSuspectedNanos() {
-    long suspectedNanos = localNode.getSuspectedNanos();
-    return suspectedNanos == NEVER ? 0 : suspectedNanos;
-  }
-
   private boolean hasHealthyAttempt(Request request) {
-    return selector.selectNode(request, ~request.attemptMask) != null;
-  }
-
-  /** Returns whether the request is still active. */
-  private static boolean endAttempt(Request request, Node node) {
-    request.attemptMask &= ~node.attemptBit;
-    request.sentMask &= ~node.attemptBit;
-    return !request.finished && !request.abandoned;
+    return selector.selectTarget(request.allowsReadReplica(), ~request.attemptMask) != null;
   }
 
   private CurrantException createTimeoutError(Request request) {
@@ -468,16 +464,13 @@ public final class ShardRouter
 
   /** Finishes a request, but a write that may still appear only once no replica can stamp it. */
   private void settleRequest(Request request, @Nullable CurrantException error, long nowNanos) {
-    if (request.hasVersionBounds()
+    if (!request.isRead()
         && (error instanceof CurrantException.UnknownOutcomeException
             || request.hasUnknownRows())) {
-      if (nowNanos < request.expiryNanos) {
-        request.abandoned = true;
-        request.lastError = error;
-        loop.timers.scheduleTimer(request, request.expiryNanos);
+      request.lastError = error;
+      if (!router.abandonWrite(request, nowNanos)) {
         return;
       }
-      shard.writeFence.recordAbandonedWrite(request.beforeClock);
       SlotRoutes routes = Objects.requireNonNull(request.routes);
       long afterClock = shard.writeFence.getAfterClock();
       request.visitWrittenSlots(slot -> routes.recordAbandonedWrite(slot, afterClock));
@@ -487,17 +480,15 @@ public final class ShardRouter
 
   @Override
   public void finishRequest(Request request, @Nullable CurrantException error) {
-    request.finished = true;
-    activeRequests.removeRequest(request);
-    loop.timers.cancelTimer(request);
+    router.removeRequest(request, error == null ? null : error.getCode());
     if (request.routes != null && request.routes.isReplaced()) {
       request.session.mergeShardTokens();
     }
     loop.completeRequest(request, error);
     if (sharedMisses != null && request instanceof ReadRequest read) {
       sharedMisses.releaseWaitingReads(read);
-    } else if (request instanceof WriteRequest write) {
-      writeOrder.removeWrite(write, error);
+    } else if (!request.isRead()) {
+      router.resumeWrites(request, context.clock.getNanos());
     }
   }
 }

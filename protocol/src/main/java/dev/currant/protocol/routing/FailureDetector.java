@@ -1,7 +1,7 @@
-package dev.currant.client.internal.connection;
+package dev.currant.protocol.routing;
 
-import static dev.currant.client.internal.platform.ClientClock.NANOS_PER_MILLI;
-import static dev.currant.client.internal.platform.ClientClock.NEVER;
+import static dev.currant.protocol.routing.Times.NANOS_PER_MILLI;
+import static dev.currant.protocol.routing.Times.NEVER;
 
 import java.util.Arrays;
 
@@ -17,7 +17,7 @@ import java.util.Arrays;
  */
 public final class FailureDetector {
   /** What the node said of itself in its last probe reply. */
-  enum NodeState {
+  public enum NodeState {
     READY,
     /** It answers from its own copy, but a ready replica would do better. */
     DEGRADED,
@@ -25,7 +25,6 @@ public final class FailureDetector {
   }
 
   static final long PROBE_DELAY_NANOS = 2 * NANOS_PER_MILLI;
-  static final long PROBE_TIMEOUT_NANOS = 3 * NANOS_PER_MILLI;
 
   /** Applies to a node that was suspected too often, which is overloaded rather than frozen. */
   static final long DAMPED_PROBE_TIMEOUT_NANOS = 40 * NANOS_PER_MILLI;
@@ -53,6 +52,7 @@ public final class FailureDetector {
 
   public final DelayEstimator delay = new DelayEstimator();
 
+  private final long probeTimeoutNanos;
   private final long[] roundTripSamples = new long[SAMPLE_COUNT];
   private long idleProbeIntervalNanos = IDLE_PROBE_INTERVAL_NANOS;
   private long probeReplyCount;
@@ -72,7 +72,9 @@ public final class FailureDetector {
   /** The time at which the token bucket that limits suspicions will be full again. */
   private long suspicionRefillNanos;
 
-  FailureDetector() {
+  /** {@code probeTimeoutNanos} is the least time beyond 1.25 round trips that a probe may take. */
+  public FailureDetector(long probeTimeoutNanos) {
+    this.probeTimeoutNanos = probeTimeoutNanos;
     Arrays.fill(roundTripSamples, NEVER);
   }
 
@@ -81,13 +83,18 @@ public final class FailureDetector {
   }
 
   /** Returns whether a probe should share the packet of the requests that are about to be sent. */
-  boolean needsDelaySample(long nowNanos) {
+  public boolean needsDelaySample(long nowNanos) {
     return probeSentNanos == NEVER && nowNanos - lastProbeReplyNanos >= DELAY_SAMPLE_INTERVAL_NANOS;
   }
 
   /** Returns whether the node serves from its own copy and is not suspected. */
   public boolean isHealthy() {
-    return state != NodeState.LOADING && suspectedNanos == NEVER;
+    return isServing() && suspectedNanos == NEVER;
+  }
+
+  /** Returns whether the node served from its own copy at its last probe reply. */
+  public boolean isServing() {
+    return state != NodeState.LOADING;
   }
 
   public boolean isDegraded() {
@@ -104,7 +111,7 @@ public final class FailureDetector {
   }
 
   /** Returns the minimum over the connection's life, which no queue raises, or {@code NEVER}. */
-  long getShortestRoundTripNanos() {
+  public long getShortestRoundTripNanos() {
     return shortestRoundTripNanos;
   }
 
@@ -134,13 +141,18 @@ public final class FailureDetector {
   }
 
   public long getSuspicionDueNanos() {
-    if (probeSentNanos == NEVER || !isHealthy()) {
+    return isHealthy() ? getProbeOverdueNanos() : NEVER;
+  }
+
+  /** Returns when the unanswered probe is overdue, or {@code NEVER} if there is none. */
+  public long getProbeOverdueNanos() {
+    if (probeSentNanos == NEVER) {
       return NEVER;
     }
     long startNanos = getProbeSilenceStartNanos();
     boolean damped =
         suspicionRefillNanos - startNanos > (SUSPICION_BURST_COUNT - 1) * SUSPICION_REFILL_NANOS;
-    long timeoutNanos = damped ? DAMPED_PROBE_TIMEOUT_NANOS : PROBE_TIMEOUT_NANOS;
+    long timeoutNanos = damped ? DAMPED_PROBE_TIMEOUT_NANOS : probeTimeoutNanos;
     timeoutNanos = Math.max(timeoutNanos, PROBE_TIMEOUT_TO_MEAN_RATIO * delay.getMeanNanos());
     if (startNanos < overloadEndNanos) {
       timeoutNanos = OVERLOADED_PROBE_TIMEOUT_NANOS;
@@ -148,23 +160,23 @@ public final class FailureDetector {
     return startNanos + roundTripNanos + roundTripNanos / 4 + timeoutNanos;
   }
 
-  void recordRequestSent(long nowNanos) {
+  public void recordRequestSent(long nowNanos) {
     silenceStartNanos = Math.min(silenceStartNanos, nowNanos);
     probeDelayShift = 0;
   }
 
-  void recordProbeSent(long nowNanos) {
+  public void recordProbeSent(long nowNanos) {
     probeSentNanos = nowNanos;
   }
 
   /** Records received bytes. Silence matters from now on only if reads remain unanswered. */
-  void recordReceive(long nowNanos, boolean hasUnansweredReads) {
+  public void recordReceive(long nowNanos, boolean hasUnansweredReads) {
     lastReceiveNanos = nowNanos;
     silenceStartNanos = hasUnansweredReads ? nowNanos : NEVER;
     suspectedNanos = NEVER;
   }
 
-  void recordProbeReply(long nowNanos, NodeState reportedState) {
+  public void recordProbeReply(long nowNanos, NodeState reportedState) {
     if (probeSentNanos == NEVER) {
       return;
     }
@@ -191,18 +203,27 @@ public final class FailureDetector {
   }
 
   /** Shortens the probe interval. Sent writes cannot fail over, but later ones can. */
-  void recordUnansweredWrites(long nowNanos) {
+  public void recordUnansweredWrites(long nowNanos) {
     periodicProbeNanos = Math.min(periodicProbeNanos, nowNanos + SHORT_PROBE_INTERVAL_NANOS);
   }
 
   /** Records that the node answers, but more slowly than requests arrive. */
-  void recordOverload(long nowNanos) {
+  public void recordOverload(long nowNanos) {
     overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
   }
 
-  /** Makes a probe due, unless one is unanswered. */
-  void requestProbe(long nowNanos) {
-    periodicProbeNanos = Math.min(periodicProbeNanos, nowNanos);
+  /** Makes a probe due at {@code dueNanos}, unless one is unanswered. */
+  public void requestProbe(long dueNanos) {
+    periodicProbeNanos = Math.min(periodicProbeNanos, dueNanos);
+  }
+
+  /** Records the end of the connection, for an owner whose next probe is a connection attempt. */
+  public void recordDisconnect(long nowNanos) {
+    state = NodeState.LOADING;
+    probeSentNanos = NEVER;
+    silenceStartNanos = NEVER;
+    suspectedNanos = NEVER;
+    periodicProbeNanos = nowNanos + SHORT_PROBE_INTERVAL_NANOS;
   }
 
   public void recordSuspicion(long nowNanos) {

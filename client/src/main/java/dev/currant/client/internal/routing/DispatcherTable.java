@@ -2,13 +2,13 @@ package dev.currant.client.internal.routing;
 
 import dev.currant.client.internal.connection.ConnectPacer;
 import dev.currant.client.internal.loop.EventLoop;
-import dev.currant.client.internal.platform.ClientClock;
 import dev.currant.client.internal.platform.IoThread;
-import dev.currant.client.internal.timer.TaskLoop;
 import dev.currant.client.internal.topology.SlotRoutes;
+import dev.currant.client.internal.topology.TaskLoop;
 import dev.currant.client.internal.topology.Topology;
 import dev.currant.client.internal.topology.TopologyRefresher;
 import dev.currant.protocol.WriteFence;
+import dev.currant.protocol.routing.Times;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,27 +16,27 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's I/O threads and routers. A removed shard keeps its router, without connections.
- * Thread-safe, except that only the topology thread may call {@link #applyTopology} and {@link
- * #runAfterFirstAttempts}.
+ * A client's I/O threads and dispatchers. A removed shard keeps its dispatcher, without
+ * connections. Thread-safe, except that only the topology thread may call {@link #applyTopology}
+ * and {@link #runAfterFirstAttempts}.
  */
-public final class RouterTable implements TopologyRefresher.Listener {
+public final class DispatcherTable implements TopologyRefresher.Listener {
   /** How long new routes wait for nodes that neither answer nor refuse. */
-  private static final long FIRST_ATTEMPT_TIMEOUT_NANOS = 1000 * ClientClock.NANOS_PER_MILLI;
+  private static final long FIRST_ATTEMPT_TIMEOUT_NANOS = 1000 * Times.NANOS_PER_MILLI;
 
   private final ClientContext context;
   private final TaskLoop topologyLoop;
   private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
-  private final List<ShardRouter> routers = new CopyOnWriteArrayList<>();
+  private final List<ShardDispatcher> dispatchers = new CopyOnWriteArrayList<>();
   private volatile SlotRoutes routes;
   private boolean stopping;
 
   /** Starts the I/O threads, which start to connect. */
-  public RouterTable(ClientContext context, TaskLoop topologyLoop) throws IOException {
+  public DispatcherTable(ClientContext context, TaskLoop topologyLoop) throws IOException {
     this.context = context;
     this.topologyLoop = topologyLoop;
     try {
-      addRouters(context.topology);
+      addDispatchers(context.topology);
     } catch (IOException exception) {
       requestStop();
       throw exception;
@@ -48,15 +48,15 @@ public final class RouterTable implements TopologyRefresher.Listener {
     return routes;
   }
 
-  public ShardRouter getRouter(int shardIndex) {
-    return routers.get(shardIndex);
+  public ShardDispatcher getDispatcher(int shardIndex) {
+    return dispatchers.get(shardIndex);
   }
 
   /** Connects to the added shards, and then routes by the slot map of {@code topology}. */
   @Override
   public void applyTopology(Topology topology, Runnable completion) throws IOException {
-    addRouters(topology);
-    if (routers.size() < topology.shards.size() || routes.hasSlotMapOf(topology)) {
+    addDispatchers(topology);
+    if (dispatchers.size() < topology.shards.size() || routes.hasSlotMapOf(topology)) {
       completion.run();
       return;
     }
@@ -72,12 +72,13 @@ public final class RouterTable implements TopologyRefresher.Listener {
   public void runAfterFirstAttempts(Runnable action) {
     CompletableFuture<@Nullable Void> attempts = new CompletableFuture<>();
     CompletableFuture.allOf(
-            routers.stream()
-                .map(router -> router.firstAttempts)
+            dispatchers.stream()
+                .map(dispatcher -> dispatcher.firstAttempts)
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(() -> attempts.complete(null));
     long timeoutNanos =
-        routers.size() * ConnectPacer.FIRST_ATTEMPT_INTERVAL_NANOS + FIRST_ATTEMPT_TIMEOUT_NANOS;
+        dispatchers.size() * ConnectPacer.FIRST_ATTEMPT_INTERVAL_NANOS
+            + FIRST_ATTEMPT_TIMEOUT_NANOS;
     topologyLoop.scheduleAction(
         () -> attempts.complete(null), context.clock.getNanos() + timeoutNanos);
     attempts.thenRun(() -> topologyLoop.submitTask(action));
@@ -95,20 +96,21 @@ public final class RouterTable implements TopologyRefresher.Listener {
   }
 
   private List<WriteFence> listFences() {
-    return routers.stream().map(router -> router.getShard().writeFence).toList();
+    return dispatchers.stream().map(dispatcher -> dispatcher.getShard().writeFence).toList();
   }
 
-  private synchronized void addRouters(Topology topology) throws IOException {
-    while (!stopping && routers.size() < topology.shards.size()) {
-      int loopIndex = routers.size() % context.settings.ioThreadCount();
+  private synchronized void addDispatchers(Topology topology) throws IOException {
+    while (!stopping && dispatchers.size() < topology.shards.size()) {
+      int loopIndex = dispatchers.size() % context.settings.ioThreadCount();
       if (loopIndex == loops.size()) {
         IoThread thread = context.platform.createIoThread("currant-client-io-" + loopIndex);
         loops.add(new EventLoop(context.settings, thread, context.clock));
         thread.startTask(loops.get(loopIndex));
       }
-      ShardRouter router = new ShardRouter(routers.size(), context, loops.get(loopIndex), topology);
-      loops.get(loopIndex).addShard(router);
-      routers.add(router);
+      ShardDispatcher dispatcher =
+          new ShardDispatcher(dispatchers.size(), context, loops.get(loopIndex), topology);
+      loops.get(loopIndex).addShard(dispatcher);
+      dispatchers.add(dispatcher);
     }
   }
 }

@@ -1,2 +1,0 @@
-/** Timers, and a thread that runs tasks and timers. */
-package dev.currant.client.internal.timer;

@@ -1,0 +1,66 @@
+package dev.currant.protocol.routing;
+
+import dev.currant.protocol.WriteFence;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routing state of one request to one shard. The masks hold values of {@link
+ * Target#getAttemptBit}. Its timer fires when the router's owner must check its deadline and route
+ * it again.
+ *
+ * @param <R> the subclass
+ */
+public abstract class RoutedRequest<R extends RoutedRequest<R>> extends TimerWheel.Timer {
+  public long deadlineNanos;
+
+  /** Links the router's active requests. Before the request starts, its owner may use it. */
+  public @Nullable R nextRequest;
+
+  @Nullable R previousRequest;
+
+  /** The copies for which an attempt is queued or unanswered. */
+  public int attemptMask;
+
+  /** The copies that were sent at least one byte of an unanswered attempt. */
+  public int sentMask;
+
+  /** The copies that get no further attempt. */
+  public int refusedMask;
+
+  /** For a write: until when its last attempt may be stamped, in local time and the shard's. */
+  public long expiryNanos;
+
+  public long beforeClock = WriteFence.NO_BEFORE_CLOCK;
+
+  /** Whether this write has an unknown outcome, and only waits for {@code expiryNanos}. */
+  public boolean abandoned;
+
+  public boolean finished;
+
+  /** Null unless this write is ordered among others of its key. */
+  WriteOrder.@Nullable Lane<R> lane;
+
+  long sequence;
+
+  /** Returns whether the request may run at several copies. A write must never run twice. */
+  public abstract boolean isRead();
+
+  public abstract boolean allowsReadReplica();
+
+  /** Returns whether a node queues this write apart from those without {@code BULK}. */
+  public boolean isBulk() {
+    return false;
+  }
+
+  /** Returns when the owner considers a further attempt of this read, or {@link Times#NEVER}. */
+  public long getNextHedgeNanos() {
+    return Times.NEVER;
+  }
+
+  /** Ends the attempt at {@code target}, and returns whether its outcome still matters. */
+  public final boolean endAttempt(Target target) {
+    attemptMask &= ~target.getAttemptBit();
+    sentMask &= ~target.getAttemptBit();
+    return !finished && !abandoned;
+  }
+}

@@ -1,0 +1,223 @@
+package dev.currant.protocol.routing;
+
+import static dev.currant.protocol.routing.Times.NEVER;
+
+import dev.currant.protocol.ErrorCode;
+import dev.currant.protocol.HealthReply;
+import dev.currant.protocol.WriteFence;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which copy of one shard gets each request, and when. Its {@link Sender} owns the
+ * connections, and reports replies and changes of health. Owned by one thread.
+ *
+ * <p>An active read has an attempt at the best healthy copy that has not refused it; earlier
+ * attempts keep racing. An active write has at most one attempt, which always has a {@code BEFORE}.
+ * A write whose outcome is unknown ends only once no replica can stamp it, and the shard's later
+ * writes are ordered after it.
+ */
+public final class ShardRouter<R extends RoutedRequest<R>, T extends Target> {
+  /** What differs between the Java client and a forwarding node. */
+  public interface Sender<R, T> {
+    /** Precedes each choice of a target. Returns the mask of the copies that must not be chosen. */
+    int prepareRequest(R request, long nowNanos);
+
+    /**
+     * Returns {@code nowNanos} unless the request must not go to {@code target} yet, and otherwise
+     * when to ask again.
+     */
+    long findStartNanos(R request, T target, long nowNanos);
+
+    /** Starts an attempt at {@code target} unless it has one, or finishes the request. */
+    void ensureAttempt(R request, T target, long nowNanos);
+
+    /** Finishes a request that no copy can take now, or returns when to route it again. */
+    long handleMissingTarget(R request, long nowNanos);
+  }
+
+  /** How long writes wait for a suspected local voter. Unlike reads, they cannot race. */
+  static final long WRITE_GRACE_NANOS = 20 * Times.NANOS_PER_MILLI;
+
+  public final TargetSelector<T> selector = new TargetSelector<>();
+
+  private final Sender<R, T> sender;
+  private final TimerWheel timers;
+  private final WriteFence writeFence;
+  private final RequestList<R> activeRequests = new RequestList<>();
+  private final WriteOrder<R> writeOrder = new WriteOrder<>();
+  private final ObjLongConsumer<R> resumer = this::routeRequest;
+  private boolean awaitingShardClock;
+
+  public ShardRouter(Sender<R, T> sender, TimerWheel timers, WriteFence writeFence) {
+    this.sender = sender;
+    this.timers = timers;
+    this.writeFence = writeFence;
+  }
+
+  /**
+   * Makes {@code request} active. Writes with equal non-null {@code laneKey}s take effect in the
+   * order of these calls.
+   */
+  public void addRequest(R request, @Nullable Object laneKey) {
+    activeRequests.addRequest(request);
+    if (laneKey != null) {
+      writeOrder.addWrite(request, laneKey);
+    }
+  }
+
+  /** Returns a copy of the active requests, oldest first. */
+  public List<R> listRequests() {
+    return activeRequests.copyRequests();
+  }
+
+  /** Starts an attempt if the request needs one and a copy can take it, and sets its timer. */
+  public void routeRequest(R request, long nowNanos) {
+    if (request.finished || request.abandoned) {
+      return;
+    }
+    long retryNanos = NEVER;
+    if (isSuperseded(request)) {
+      retryNanos = nowNanos;
+    } else if (request.isRead() || request.attemptMask == 0) {
+      int excludedMask = sender.prepareRequest(request, nowNanos) | request.refusedMask;
+      T target = selector.selectTarget(request.allowsReadReplica(), excludedMask);
+      retryNanos =
+          target == null
+              ? sender.handleMissingTarget(request, nowNanos)
+              : tryTarget(request, target, nowNanos);
+    }
+    if (!request.finished) {
+      timers.advanceTimer(
+          request,
+          Math.min(request.deadlineNanos, Math.min(retryNanos, request.getNextHedgeNanos())));
+    }
+  }
+
+  /** Applies a change of a copy's health to the active requests. */
+  public void rerouteRequests(long nowNanos) {
+    for (R request : listRequests()) {
+      routeRequest(request, nowNanos);
+    }
+  }
+
+  /**
+   * Takes the shard's clock from the reply of {@code target} to a probe that was sent after {@code
+   * sentNanos}.
+   */
+  public void recordHealthReply(T target, HealthReply reply, long sentNanos, long nowNanos) {
+    if (!target.isVoter() || reply.shardClock().isEmpty()) {
+      return;
+    }
+    writeFence.recordHealthReply(
+        sentNanos, nowNanos, reply.shardClock().getAsLong(), reply.degraded());
+    if (awaitingShardClock) {
+      awaitingShardClock = false;
+      rerouteRequests(nowNanos);
+    }
+  }
+
+  /**
+   * Sets the expiry of the attempt of {@code write} that is being sent to {@code target}.
+   *
+   * @param isLastAttempt whether the attempt may use all of {@code timeoutNanos}, since no other
+   *     could follow it
+   */
+  public void setExpiry(
+      R write, T target, long timeoutNanos, boolean isLastAttempt, long nowNanos) {
+    write.expiryNanos =
+        isLastAttempt
+            ? nowNanos + timeoutNanos
+            : WriteFence.computeExpiryNanos(nowNanos, timeoutNanos, target.getRoundTripNanos());
+    write.beforeClock = writeFence.computeBeforeClock(nowNanos, write.expiryNanos);
+  }
+
+  /**
+   * Returns whether {@code request} is a refused write that must fail, since a later one of its
+   * lane may have a version.
+   */
+  public boolean isSuperseded(R request) {
+    return request.lane != null && request.lane.isSuperseded(request);
+  }
+
+  /** Returns whether the lane of {@code write} has an abandoned write that can still be stamped. */
+  public boolean hasAbandonedWriteInLane(R write) {
+    return write.lane != null && write.lane.abandonedCount > 0;
+  }
+
+  /**
+   * Gives up a sent write whose outcome is unknown. Returns true if the caller may report that now;
+   * otherwise it must call again when the write's timer fires.
+   */
+  public boolean abandonWrite(R write, long nowNanos) {
+    if (!write.abandoned && write.lane != null) {
+      write.lane.abandonedCount++;
+    }
+    write.abandoned = true;
+    if (nowNanos < write.expiryNanos) {
+      timers.scheduleTimer(write, write.expiryNanos);
+      return false;
+    }
+    writeFence.recordAbandonedWrite(write.beforeClock);
+    return true;
+  }
+
+  /**
+   * Ends {@code request} with {@code errorCode}, or with success if that is null. {@link
+   * #resumeWrites} must follow.
+   */
+  public void removeRequest(R request, @Nullable ErrorCode errorCode) {
+    request.finished = true;
+    activeRequests.removeRequest(request);
+    timers.cancelTimer(request);
+    if (request.lane != null) {
+      writeOrder.removeWrite(
+          request, request.lane, errorCode == null || errorCode == ErrorCode.UNKNOWN);
+    }
+  }
+
+  /**
+   * Continues the writes that wait for {@code request}, which has been sent, refused or removed.
+   */
+  public void resumeWrites(R request, long nowNanos) {
+    if (request.lane != null) {
+      request.lane.resumeWrites(resumer, nowNanos);
+    }
+  }
+
+  /** Returns when to try again, or {@code NEVER}. */
+  private long tryTarget(R request, T target, long nowNanos) {
+    long startNanos = request.isRead() ? nowNanos : findWriteStartNanos(request, target, nowNanos);
+    if (startNanos <= nowNanos) {
+      startNanos = sender.findStartNanos(request, target, nowNanos);
+    }
+    if (startNanos > nowNanos) {
+      if (request.lane != null) {
+        request.lane.recordBlockedWrite(request);
+      }
+      return startNanos;
+    }
+    if (request.lane != null) {
+      request.lane.recordAttempt(request);
+    }
+    sender.ensureAttempt(request, target, nowNanos);
+    resumeWrites(request, nowNanos);
+    return NEVER;
+  }
+
+  private long findWriteStartNanos(R write, T target, long nowNanos) {
+    T localVoter = selector.getLocalVoter();
+    long suspectedNanos = localVoter == null ? NEVER : localVoter.getSuspectedNanos();
+    if (suspectedNanos != NEVER && nowNanos < suspectedNanos + WRITE_GRACE_NANOS) {
+      return suspectedNanos + WRITE_GRACE_NANOS;
+    }
+    if (!writeFence.hasRecentSample(nowNanos)) {
+      awaitingShardClock = true;
+      return NEVER;
+    }
+    return write.lane == null
+        ? nowNanos
+        : write.lane.findStartNanos(write, target, writeFence, nowNanos);
+  }
+}
