@@ -87,7 +87,7 @@ public final class ScanRequest extends ShardPageRequest {
       completePage(new Page(0, List.of()));
       return;
     }
-    SlotSpan span = SlotSpan.findReadableSpan(replica.slots(), slot, Slots.SLOT_COUNT);
+    SlotSpan span = SlotSpan.findReadableSpan(replica.slots(), slot);
     readSpan(
         replica,
         span,

@@ -6,20 +6,14 @@ import dev.currant.core.move.SlotAccess;
  * Consecutive slots, up to but excluding {@code endSlot}, that a replica could read in one epoch.
  */
 record SlotSpan(SlotAccess access, int firstSlot, int endSlot, int epoch) {
-  /**
-   * Returns the longest span from {@code firstSlot} up to {@code maxEndSlot}, which may be empty.
-   */
-  static SlotSpan findReadableSpan(SlotAccess access, int firstSlot, int maxEndSlot) {
+  /** Returns the longest span from {@code firstSlot}, which may be empty. */
+  static SlotSpan findReadableSpan(SlotAccess access, int firstSlot) {
     int epoch = access.getEpoch(firstSlot);
-    int endSlot = firstSlot;
-    while (endSlot < maxEndSlot && access.canRead(endSlot) && access.getEpoch(endSlot) == epoch) {
-      endSlot++;
-    }
-    return new SlotSpan(access, firstSlot, endSlot, epoch);
+    return new SlotSpan(access, firstSlot, access.findReadableEnd(firstSlot), epoch);
   }
 
   /** Returns whether the span has slots, none of whose rows can have been dropped yet. */
   boolean isReadable() {
-    return endSlot > firstSlot && equals(findReadableSpan(access, firstSlot, endSlot));
+    return endSlot > firstSlot && access.findReadableEnd(firstSlot) >= endSlot && access.getEpoch(firstSlot) == epoch;
   }
 }
