@@ -243,15 +243,18 @@ public final class LocalSlots implements SlotAccess {
     return view.known.ownership().getValue(slot).epoch();
   }
 
-@Override public int findReadableEnd(int firstSlot) {
- SlotView current = view;
- SlotRangeMap<SlotOwnership> ownership = current.known.ownership();
- int epoch = ownership.getValue(firstSlot).epoch();
- int epochEnd = ownership.selectSlots(each -> each.epoch() == epoch).nextClearBit(firstSlot);
- int endSlot = firstSlot;
- while (endSlot < epochEnd && current.canRead(endSlot)) { endSlot++; }
- return endSlot;
-}
+  @Override
+  public int findReadableEnd(int firstSlot) {
+    SlotView current = view;
+    SlotRangeMap<SlotOwnership> ownership = current.known.ownership();
+    int epoch = ownership.getValue(firstSlot).epoch();
+    int epochEnd = ownership.selectSlots(each -> each.epoch() == epoch).nextClearBit(firstSlot);
+    int endSlot = firstSlot;
+    while (endSlot < epochEnd && current.canRead(endSlot)) {
+      endSlot++;
+    }
+    return endSlot;
+  }
 
   @Override
   public long getHandoffClock(int slot) {

@@ -25,10 +25,11 @@ public interface SlotAccess {
   /** Returns the epoch of the last move that opened or released {@code slot} here, or 0. */
   int getEpoch(int slot);
 
-/**
- * Returns the first slot from {@code firstSlot} on that is not readable or has another epoch, or the number of slots.
- */
-int findReadableEnd(int firstSlot);
+  /**
+   * Returns the first slot from {@code firstSlot} on that is not readable or has another epoch, or
+   * the number of slots.
+   */
+  int findReadableEnd(int firstSlot);
 
   /**
    * Returns a clock by which the source had committed every write of {@code slot}, and above which

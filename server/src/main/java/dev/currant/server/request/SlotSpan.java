@@ -14,6 +14,8 @@ record SlotSpan(SlotAccess access, int firstSlot, int endSlot, int epoch) {
 
   /** Returns whether the span has slots, none of whose rows can have been dropped yet. */
   boolean isReadable() {
-    return endSlot > firstSlot && access.findReadableEnd(firstSlot) >= endSlot && access.getEpoch(firstSlot) == epoch;
+    return endSlot > firstSlot
+        && access.findReadableEnd(firstSlot) >= endSlot
+        && access.getEpoch(firstSlot) == epoch;
   }
 }

@@ -8,6 +8,7 @@ import dev.currant.protocol.Slots;
 import dev.currant.simulation.network.Network;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScheduledMove;
 import dev.currant.simulation.storage.CommittedDeletes;
@@ -34,6 +35,7 @@ public final class Cluster {
   private final SimulationContext context;
   private final Scenario scenario;
   private final Network network;
+  private final @Nullable ServerLayer servers;
   private final List<Shard> shards = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final CommittedDeletes committedDeletes = new CommittedDeletes();
@@ -47,10 +49,21 @@ public final class Cluster {
   private int completedMoveCount;
 
   public Cluster(SimulationContext context, Scenario scenario) {
+    this(context, scenario, null);
+  }
+
+  /** Without {@code servers}, clients call the replicas directly. */
+  public Cluster(SimulationContext context, Scenario scenario, @Nullable ServerLayer servers) {
+    this.servers = servers;
+    if (servers != null) {
+      secondShardSlots.or(servers.getSecondShardSlots());
+    }
     this.context = context;
     this.scenario = scenario;
     this.network = new Network(context, scenario.networkProfile, scenario.delayNanos);
-    for (int index = 0; index < (scenario.moves.isEmpty() ? 1 : 2); index++) {
+    for (int index = 0;
+        index < (scenario.moves.isEmpty() && secondShardSlots.isEmpty() ? 1 : 2);
+        index++) {
       shards.add(new Shard(this, index, context, scenario, network));
       nodes.addAll(shards.getLast().getNodes());
     }
@@ -121,8 +134,35 @@ public final class Cluster {
     stepListener = listener;
   }
 
+  /** Schedules a fault, other than an old disk, in one shard. */
+  public void scheduleFault(int shardIndex, Fault fault) {
+    new FaultInjector(getShard(shardIndex)).scheduleFault(fault, null, () -> {});
+  }
+
+  BitSet selectInitialSlots(int shardIndex) {
+    BitSet slots = servers == null ? new BitSet() : servers.getSecondShardSlots();
+    if (shardIndex == 0) {
+      slots.flip(0, Slots.SLOT_COUNT);
+    }
+    return slots;
+  }
+
+  void observeStart(Node node, NodeProcess process) {
+    if (servers == null) {
+      gossipTopology(process);
+    } else {
+      servers.attachReplica(process.getShardIndex(), node.getIndex(), process);
+    }
+  }
+
+  void observeEnd(int shardIndex, Node node, boolean wasKilled) {
+    if (servers != null) {
+      servers.detachReplica(shardIndex, node.getIndex(), wasKilled);
+    }
+  }
+
   /** Tells {@code process} of the active move, after a while. */
-  void gossipTopology(NodeProcess process) {
+  private void gossipTopology(NodeProcess process) {
     if (shards.size() > 1) {
       long delayNanos =
           Durations.drawLogUniform(context.random(), Durations.MILLISECOND, MAX_GOSSIP_NANOS);
@@ -183,6 +223,10 @@ public final class Cluster {
 
   private void setActiveMove(@Nullable SlotMove move) {
     activeMove = move;
+    if (servers != null) {
+      servers.publishMove(move);
+      return;
+    }
     nodes.stream().map(Node::getProcess).filter(Objects::nonNull).forEach(this::gossipTopology);
   }
 }

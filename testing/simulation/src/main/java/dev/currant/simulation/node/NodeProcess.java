@@ -7,8 +7,8 @@ import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.RowBatch;
-import dev.currant.protocol.Slots;
 import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.runtime.MachineClock;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -68,8 +68,7 @@ public final class NodeProcess {
             storage,
             storage.getRowStore(),
             new SimulatedCatchUpSource(shard, node, this));
-    BitSet initialSlots = new BitSet();
-    initialSlots.set(0, Slots.SLOT_COUNT, shard.getIndex() == 0);
+    BitSet initialSlots = shard.getCluster().selectInitialSlots(shard.getIndex());
     replica =
         new ReplicaNode(
             scenario.createReplicaConfig(node.getIndex()),
@@ -80,7 +79,7 @@ public final class NodeProcess {
                 initialSlots,
                 storage.getSlotCopies(),
                 new SimulatedMoveTransport(shard, node, this)));
-    shard.getCluster().gossipTopology(this);
+    shard.getCluster().observeStart(node, this);
     replica.setReadReplicaIds(shard.listReadReplicas(node.getIndex()));
     for (int count = 0; count < READER_THREAD_COUNT; count++) {
       requestHandlers.add(new RequestHandler(shard, scheduler, replica, storage.getRowStore()));
@@ -182,6 +181,7 @@ public final class NodeProcess {
     scheduler.killThreads();
     storage.settleUnsyncedData();
     requestHandlers.forEach(RequestHandler::resetConnections);
+    shard.getCluster().observeEnd(shard.getIndex(), node, /* wasKilled= */ true);
   }
 
   /**
@@ -220,11 +220,15 @@ public final class NodeProcess {
     return shard.getIndex();
   }
 
-  ProcessScheduler getScheduler() {
+  public ProcessScheduler getScheduler() {
     return scheduler;
   }
 
-  SimulatedThread getReplicaThread() {
+  public MachineClock getMachineClock() {
+    return node.getClock();
+  }
+
+  public SimulatedThread getReplicaThread() {
     return replicaThread;
   }
 

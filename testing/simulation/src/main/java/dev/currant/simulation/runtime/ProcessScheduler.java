@@ -2,6 +2,7 @@ package dev.currant.simulation.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public final class ProcessScheduler {
   private long pointsUntilDeferredPause;
   private long pointsUntilPreemption;
   private boolean killed;
+  private long pausedUntilNanos;
+  private Runnable otherPreemptionPoint = () -> {};
+  private LongConsumer otherPauseAction = _ -> {};
 
   /** A {@code meanPointsPerPreemption} of 0 disables short random preemptions. */
   public ProcessScheduler(SimulationContext context, int meanPointsPerPreemption) {
@@ -35,7 +39,24 @@ public final class ProcessScheduler {
     return thread;
   }
 
+  /**
+   * Joins threads of the same process that another scheduler runs. They pass {@code
+   * preemptionPoint} where a thread of this one would be suspended, and {@code pauseAction} gets
+   * the end of each pause of all threads.
+   */
+  public void joinProcess(Runnable preemptionPoint, LongConsumer pauseAction) {
+    otherPreemptionPoint = preemptionPoint;
+    otherPauseAction = pauseAction;
+  }
+
+  /** Returns the end of the latest pause of all threads. */
+  public long getPausedUntilNanos() {
+    return pausedUntilNanos;
+  }
+
   public void pauseAllThreadsUntil(long timeNanos) {
+    pausedUntilNanos = Math.max(pausedUntilNanos, timeNanos);
+    otherPauseAction.accept(timeNanos);
     threads.forEach(thread -> thread.pauseUntil(timeNanos));
   }
 
@@ -55,6 +76,7 @@ public final class ProcessScheduler {
   public void passPreemptionPoint() {
     SimulatedThread thread = currentThread;
     if (thread == null) {
+      otherPreemptionPoint.run();
       return;
     }
     if (deferredPause != null && pointsUntilDeferredPause-- == 0) {
@@ -88,12 +110,16 @@ public final class ProcessScheduler {
     }
   }
 
+  @Nullable SimulatedThread getCurrentThread() {
+    return currentThread;
+  }
+
   void setCurrentThread(@Nullable SimulatedThread thread) {
     currentThread = thread;
   }
 
   /** Unwinds the task of a thread whose process was killed while it was suspended. */
-  static final class ThreadKilledException extends RuntimeException {
+  public static final class ThreadKilledException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     ThreadKilledException() {

@@ -62,6 +62,11 @@ public final class SimulatedThread implements Executor {
     pausedUntilNanos = Math.max(pausedUntilNanos, timeNanos);
   }
 
+  /** Returns whether the caller runs on this thread. */
+  public boolean isCurrent() {
+    return equals(scheduler.getCurrentThread());
+  }
+
   public long getPausedUntilNanos() {
     return pausedUntilNanos;
   }

@@ -111,7 +111,7 @@ final class FaultGenerator {
     return kinds;
   }
 
-  private boolean isAllowed(FaultKind kind) {
+  boolean isAllowed(FaultKind kind) {
     boolean hasPeers = scenario.replicaCount > 1;
     return switch (kind) {
       case WALL_CLOCK_STEP, CLOCK_SLEW -> scenario.timingModel.allowsWallClockSkew();

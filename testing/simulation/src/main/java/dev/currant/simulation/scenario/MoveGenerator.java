@@ -6,6 +6,7 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.SlotMove;
 import dev.currant.protocol.Slots;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -47,7 +48,12 @@ final class MoveGenerator {
     addTraffic(startNanos + (moveCount + 1) * TRAFFIC_PER_MOVE_NANOS);
   }
 
-  private SlotMove drawMove(int epoch) {
+  /** Gives shard 1 the upper half of the slots before the first move. */
+  void splitSlotsEvenly() {
+    Arrays.fill(ownerByGroup, SLOT_GROUP_COUNT / 2, SLOT_GROUP_COUNT, 1);
+  }
+
+  SlotMove drawMove(int epoch) {
     int firstGroup = choices.drawInt(0, SLOT_GROUP_COUNT - 1);
     int sourceShard = ownerByGroup[firstGroup];
     double groupProbability = choices.drawOneOf(0.3, 0.7, 1);
@@ -83,7 +89,7 @@ final class MoveGenerator {
     }
   }
 
-  private long drawDelayNanos() {
+  long drawDelayNanos() {
     return choices.drawLogUniform(MILLISECOND / 10, 300 * MILLISECOND);
   }
 

@@ -111,9 +111,14 @@ public final class SimulatedRowStore implements RowStore {
 
   @Override
   public void loadRow(byte[] key, Consumer<@Nullable Row> callback) {
+    loadRow(key, new Row(), callback);
+  }
+
+  @Override
+  public void loadRow(byte[] key, Row target, Consumer<@Nullable Row> callback) {
     scheduler.passPreemptionPoint();
     int keyIndex = KeySpace.decodeKeyIndex(key);
-    Row row = conditions.overloadCount > 0 && context.drawBoolean(0.5) ? null : new Row();
+    Row row = conditions.overloadCount > 0 && context.drawBoolean(0.5) ? null : target;
     boolean copiesAtOnce = row == null || isCached(keyIndex) || context.drawBoolean(0.5);
     if (row != null && cachedFlags[keyIndex] && context.drawBoolean(0.5)) {
       copyRow(keyIndex, row);
@@ -250,8 +255,11 @@ public final class SimulatedRowStore implements RowStore {
     row.cacheHandle = keyIndex;
     if (value == null) {
       row.valueLength = Row.NO_VALUE;
+    } else if (value.length > row.maxValueBytes) {
+      row.valueLength = value.length;
     } else {
-      System.arraycopy(value, 0, row.reserveValue(value.length), 0, value.length);
+      System.arraycopy(
+          value, 0, row.reserveValue(value.length), row.getValueOffset(), value.length);
     }
   }
 }
