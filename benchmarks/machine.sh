@@ -4,6 +4,7 @@
 #
 #   machine.sh tune                     Sets the kernel parameters of docs/deployment.md. Needs root.
 #   machine.sh start-nodes              Starts this machine's nodes in the background.
+#                                       The hub then runs `cluster init`.
 #   machine.sh check-network [OPTION]   Runs `currant check-network`, as a responder or a client.
 #   machine.sh bench NAME SCENARIO [OPTION...]   Runs the hub, or starts a load process.
 #
@@ -45,6 +46,7 @@ start_nodes() {
     "$currant" server --config "$conf/$node_id.conf" >>"$output/$node_id.log" 2>&1 &
     echo $! >"$output/$node_id.pid"
   done
+  [[ $host != "$(<"$conf/hub.txt")" ]] || "$currant" cluster init --topology "$conf/topology.json"
 }
 
 check_network() {

@@ -32,6 +32,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Purging tombstones](tombstone-purge.md)
 - [The changes feed](changes-feed.md)
 - [Replacing a node](node-replacement.md)
+- [Shard generations and `cluster init`](shard-generations.md)
 - [Read replicas: the protocol](read-replicas.md)
 - [Read replicas: membership, plain reads and stock clients](read-replica-routing.md)
 - [Node outages on real processes](node-outages.md)

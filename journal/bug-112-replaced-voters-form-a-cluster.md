@@ -6,18 +6,18 @@
 
 **Cause.** That of [bug 8](bug-08-removed-shard-serves.md), but in shard 0, and no node that they know is left to tell them.
 
-**Fix.** A node records its start in `.NAME.started`, beside its data directory `NAME`. The first name had no leading dot, and matched a script's pattern `data*`. With that file and a new directory, it waits for a voter that has opened its own. So a shard that has lost every directory no longer starts empty by itself.
+**First fix, since removed.** A node records its start in `.NAME.started`, beside its data directory `NAME`. The first name had no leading dot, and matched a script's pattern `data*`. With that file and a new directory, it waits for a voter that has opened its own. So a shard that has lost every directory no longer starts empty by itself.
 
 That file lies on the data disk. A host that loses the disk, as with a cloud's instance storage, keeps its secrets, so a second copy lies beside the cluster secret, in `.started/`. The systemd unit makes that one directory writable; it was checked with `systemd-analyze verify`, and not run.
 
 A model tester showed that one voter without a record still released the others, by opening its empty directory. A peer now counts only once it has data.
 
-**What remains has no fix.** It takes all voters of a shard. Hosts that are installed again from the original `conf/`, or could write neither copy, have exactly the files and reachable peers of their first start, at which they must serve. A node's behavior depends only on its files, its messages and its clocks. The first two are equal in both cases, and a first start may happen at any date. So whatever rule keeps these nodes from serving also keeps a new cluster from serving.
+**What remained.** It takes all voters of a shard. Hosts that are installed again from the original `conf/`, or could write neither copy, have exactly the files and reachable peers of their first start, at which they must serve. A node's behavior depends only on its files, its messages and its clocks. The first two are equal in both cases, and a first start may happen at any date. So whatever rule keeps these nodes from serving also keeps a new cluster from serving.
 A separate command that creates a cluster, or an age limit on the generated files, would tell the two apart, but would break deployments that follow the released docs.
 The successors could also keep calling the former addresses, as [bug 192's](bug-192-emptied-shard-claims-moved-slots.md) fix does among current members. That fails across any cut, and would never end, although the addresses may be other people's by then.
 
-**Test.** `MissedMoveTest.votersThatHaveRunBeforeDoNotFormAnEmptyShard`. `reproductions/erased_voters_form_second_cluster.py` shows the remainder.
+**Fix.** [`cluster init`](shard-generations.md) is that separate command. Empty disks never form a shard, and the start records are gone.
 
-**Cost.** To reset a shard on purpose, every voter's two copies must be deleted too.
+**Tests.** `MissedMoveTest.erasedVotersDoNotFormAnEmptyShard`, and `testing/reproductions/erased_voters_form_second_cluster.py`, which fails at e6180f52.
 
-A model tester showed one more cost. If a voter is erased before its new shard has ever formed, the shard waits until the operator deletes that start record, as `PING` says. That no longer holds for [a shard without slots](bug-351-wiped-voter-blocks-added-shard.md).
+**Cost.** One more command for a new cluster.

@@ -22,3 +22,5 @@ In `ExcludedSurvivorTest`: `readReplicaIsRebuiltAfterASecondLossWithEarlierClock
 
 **Cost** (reasoned). At a cluster's first start, a read replica that is already running opens its empty directory a second time, which takes about a second. Every shard's packets carry the 54 bytes of the purge state from the start, and not only from its first purge.
 A raised epoch adds 4 bytes, and the largest row in a quorum reply is always 4 bytes smaller. A voter that has missed a record ignores the read replicas that know it, until a peer sends it.
+
+**Later.** [Generations](shard-generations.md) replaced part of this fix. The epoch is gone: a read replica now follows the generation that W voters report.

@@ -13,3 +13,5 @@ That alone gave a wrong answer: the peers replayed the survivor's new, empty log
 **Test.** `LostWritesTest.survivorWithADamagedDiskReleasesItsErasedPeers`. Its first form damaged the log and passed without the fix, since a clean stop writes a checkpoint.
 
 **Cost.** None expected.
+
+**Later.** [Generations](shard-generations.md) replaced part of this fix. The database now records that its disk has had the shard's data.

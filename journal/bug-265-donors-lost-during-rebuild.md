@@ -18,3 +18,5 @@
 **Tests.** `ExcludedSurvivorTest`: `pausedSurvivorKeepsItsDiskIfTheSenderOfAQueuedRecordIsGone` and `shardWaitsForTheOperatorIfAllDonorsAreLostDuringARebuild`.
 
 **Cost** (reasoned). A voter that was paused or cut off reopens its storage once more before its rebuild.
+
+**Later.** [Generations](shard-generations.md) replaced part of this fix. Voters without data now never start a shard, and `cluster init --force` replaces `FORCERECOVERY` here.

@@ -11,3 +11,5 @@
 **Tests.** `reproductions/wiped_voter_blocks_added_shard.py`, and `MissedMoveTest.erasedVotersFormAShardOnlyWhileItHasNoSlots`.
 
 **Cost.** None expected.
+
+**Later.** [Generations](shard-generations.md) replaced part of this fix. The start records and this exception are gone: the reshard creates the shard.

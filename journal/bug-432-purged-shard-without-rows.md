@@ -1,4 +1,4 @@
-# Bug 432: `FORCERECOVERY` starts no purged shard without rows (open)
+# Bug 432: `FORCERECOVERY` started no purged shard without rows
 
 **Found by** the model tester of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** That voter has the purge state but no rows. `PurgeState.acceptsRowsOf` then refuses its empty donors.
 
-**No fix was tried.** Nothing is destroyed, and restoring `*.damaged` recovered every row. The runbook says so.
+**Fix.** `FORCERECOVERY` is refused unless a reachable voter has the shard's data. The operator restores `*.damaged`, or runs [`cluster init --force`](shard-generations.md), whose new identity replaces the partial copy and its purge state.
 
-**Test.** `reproductions/purged_shard_without_rows_stays_down.py` is the expected failure. Two scripted simulations, which erased the first voter instead of excluding it, started the shard.
+**Tests.** `testing/reproductions/purged_shard_without_rows_stays_down.py`, which fails at e6180f52, and `GenerationTest.voterThatNeverCaughtUpFormsNoShard`.

@@ -48,7 +48,10 @@ class ConfiguredCluster(Cluster):
             lines = file.read_text().splitlines(keepends=True)
             file.write_text("".join(line for line in lines if "password_file" not in line))
         self._down_since_ns = {node.node_id: time.monotonic_ns() for node in self.nodes}
-        await self.restart_nodes(*(node.node_id for node in initial_nodes))
+        await asyncio.gather(
+            self.restart_nodes(*(node.node_id for node in initial_nodes)),
+            run_launcher("cluster", "init", f"--topology={self.directory / 'topology.json'}"),
+        )
 
     async def stop_cluster(self) -> None:
         for process in self._processes.values():

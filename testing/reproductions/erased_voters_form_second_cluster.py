@@ -1,8 +1,9 @@
 """Bug 112: replaced voters whose hosts were installed again form a second cluster with the same cluster_id.
 
 All three voters are replaced in turn. The old nodes lose their data disks, get the original conf/ again, and start.
---control keeps each host's conf/, which has a start record.
+--control keeps each host's conf/, which has a copy of the last topology.
 """
+import re
 import shutil
 from pathlib import Path
 
@@ -24,7 +25,7 @@ def run_trial(base_port, directory, is_control):
             if not is_control:
                 shutil.rmtree(deployment.get_host_directory(node_id) + "/.started", ignore_errors=True)
             deployment.start_node(node_id)
-        wait_until(lambda: deployment.processes["east-0"].poll() or deployment.send_command("east-0", "PING") == "PONG", 40, 1)
+        wait_until(lambda: deployment.processes["east-0"].poll() or re.search("PONG|cluster init", deployment.send_command("east-0", "PING")), 40, 1)
         read_reply = deployment.send_command("east-0", "CGET", "key", "QUORUM", "DEADLINE", 5000)
         write_reply = deployment.send_command("east-0", "CSET", "key", "after", "DEADLINE", 5000)
         final_reply = deployment.send_command(deployment.list_node_ids()[0], "CGET", "key", "QUORUM", "DEADLINE", 5000)

@@ -127,10 +127,19 @@ class Deployment:
         return process
 
     def start_nodes(self, node_ids=None, launcher=None, timeout_seconds=120):
-        node_ids = node_ids or self.list_node_ids()
-        for node_id in node_ids:
+        """Without `node_ids`, starts all nodes and runs `cluster init`, which earlier releases refuse and do not need."""
+        for node_id in node_ids or self.list_node_ids():
             self.start_node(node_id, launcher)
-        self.require_serving(node_ids, timeout_seconds)
+        if not node_ids:
+            self.run_cluster_command("init", launcher=launcher, timeout_seconds=timeout_seconds)
+        self.require_serving(node_ids or self.list_node_ids(), timeout_seconds)
+
+    def start_erased_shard(self, shard):
+        """Starts the nodes of `shard`, whose data directories were deleted, as an empty shard."""
+        for node_id in self.list_node_ids(shard):
+            self.start_node(node_id)
+        self.run_cluster_command("init", "--shard", str(shard), "--force")
+        self.require_serving(self.list_node_ids(shard))
 
     def wait_for_serving(self, node_ids, timeout_seconds):
         return wait_until(lambda: all(self.send_command(node_id, "PING") == "PONG" for node_id in node_ids), timeout_seconds, 0.7)

@@ -1,6 +1,6 @@
-"""Bug 432: FORCERECOVERY starts no purged shard whose donors were lost during a voter's rebuild.
+"""Bug 432: FORCERECOVERY returned OK, but started no purged shard whose donors were lost during a voter's rebuild.
 
---control leaves the purge out.
+The command must start the shard, or return an error; `cluster init --force` must then start it. --control leaves the purge out.
 """
 import glob
 import shutil
@@ -57,9 +57,20 @@ def run_trial(base_port, directory, is_control):
             deployment.start_node(node_ids[-1])
         require_condition("every voter recovers",
                           lambda: all("catching up" in deployment.send_command(node_id, "PING") for node_id in node_ids))
-        is_serving = wait_until(lambda: force_recovery(deployment, node_ids), 15)
-        print_log([deployment.send_command(node_id, "PING") for node_id in node_ids])
-        return not is_serving
+        replies = set()
+
+        def send_overrides():
+            replies.update(deployment.send_command(node_id, "FORCERECOVERY") for node_id in node_ids)
+            return all(deployment.send_command(node_id, "PING") == "PONG" for node_id in node_ids)
+
+        if wait_until(send_overrides, 8):
+            return False
+        print_log(replies, [deployment.send_command(node_id, "PING") for node_id in node_ids])
+        if "OK" in replies:
+            return not deployment.wait_for_serving(node_ids, 15)
+        deployment.run_cluster_command("init", "--shard", "0", "--force").check_returncode()
+        deployment.write_rows("west-0", {"later": "value"})
+        return not glob.glob(deployment.get_data_directory("west-0") + "/rows-1.damaged/*")
 
 
 def run_trials(base_port, directory, is_control):

@@ -1,12 +1,14 @@
 """Bug 192: shard 0, installed again from the conf/ of before a reshard, answers for slots that have moved.
 
---control keeps the host's conf/, which has a copy of the last topology. --running leaves shard 1 running, which is fixed.
+--control keeps the host's conf/, which has a copy of the last topology. --running leaves shard 1 running, and also runs
+`cluster init` with the outdated topology.
 """
+import re
 import shutil
 import sys
 from pathlib import Path
 
-from operator_deployment import Deployment, print_log, run_script
+from operator_deployment import Deployment, print_log, run_script, wait_until
 
 
 def run_trial(base_port, directory, is_control):
@@ -20,7 +22,12 @@ def run_trial(base_port, directory, is_control):
             record_file.unlink()
         if not is_control:
             shutil.rmtree(deployment.get_host_directory("east-0") + "/.started")
-        deployment.start_nodes(["east-0"])
+        deployment.start_node("east-0")
+        if "--running" in sys.argv:
+            result = deployment.run_cluster_command("init", topology_file=deployment.get_host_directory("east-0") + "/topology.json")
+            print_log(f"cluster init exited with {result.returncode}: {result.stderr.strip()}")
+        if not wait_until(lambda: re.search("PONG|cluster init", deployment.send_command("east-0", "PING")), 60):
+            raise RuntimeError(f"PING at east-0 returns {deployment.send_command('east-0', 'PING')}")
         reply = deployment.send_command("east-0", "CGET", "{a}", "QUORUM", "DEADLINE", 5000)
         print_log(f"QUORUM read of shard 1's key at east-0: {reply}")
         return isinstance(reply, list) and reply[0] is None

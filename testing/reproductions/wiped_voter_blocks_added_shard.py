@@ -14,7 +14,6 @@ from operator_deployment import print_log, run_script
 LINKS = ["ac", "ca", "bc", "cb"]
 BLOCKED_SECONDS = 20
 TIMEOUT_SECONDS = 120
-WAIT_REASON = "waiting for a voter that has kept its data"
 
 
 def wait_until(condition, description):
@@ -45,7 +44,7 @@ def run_trial(base_port, directory, is_control):
             [harness.LAUNCHER, "cluster", "reshard", "--shards", "2", "--dir", cluster.cluster_directory],
             env=dict(os.environ, CURRANT_NODE_JAVA_OPTIONS="-Xms256m -Xmx1g"))
         try:
-            wait_until(Path(cluster.cluster_directory, "b1/.data.started").exists, "start record of b1")
+            wait_until(Path(cluster.cluster_directory, "b1/data/identity").exists, "data directory of b1")
             wait_until(lambda: all(send_ping(cluster, node_id) for node_id in ("a1", "b1", "c1")), "reply of shard 1")
             kill_voter(cluster)
             if not is_control:
@@ -57,7 +56,7 @@ def run_trial(base_port, directory, is_control):
             except subprocess.TimeoutExpired:
                 replies = {node_id: send_ping(cluster, node_id) for node_id in ("a1", "b1", "c1")}
                 print_log(f"PING after {BLOCKED_SECONDS} s: {replies}")
-                if WAIT_REASON in replies["b1"] and all(reply.startswith("LOADING") for reply in replies.values()):
+                if all(reply.startswith("LOADING") for reply in replies.values()):
                     return True
             if reshard.wait(TIMEOUT_SECONDS) != 0:
                 raise RuntimeError(f"reshard exited with {reshard.returncode}")

@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
       ClusterStatusCommand.class,
       ClusterLinkCommand.class,
       ClusterConfigureCommand.class,
+      ClusterInitCommand.class,
       ClusterReshardCommand.class,
       ClusterReplaceNodeCommand.class,
       ClusterAddReadReplicaCommand.class,

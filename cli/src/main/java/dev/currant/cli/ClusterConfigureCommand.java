@@ -73,6 +73,12 @@ final class ClusterConfigureCommand implements Callable<Integer> {
       Path file = outputDirectory.resolve(node.id() + ".conf");
       command.commandLine().getOut().printf("%s %s %s%n", node.id(), host, file);
     }
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            "start the nodes, and run 'currant cluster init --topology %s'%n",
+            outputDirectory.resolve("topology.json"));
     return ExitCode.OK;
   }
 

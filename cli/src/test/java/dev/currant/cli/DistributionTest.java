@@ -64,6 +64,8 @@ class DistributionTest {
                 .redirectOutput(directory.resolve(nodeId + ".log").toFile())
                 .start());
       }
+      ExternalProgram.runProgram(
+          createCommand("cluster", "init", "--topology", conf.resolve("topology.json")));
       Polling.Condition allServe =
           () ->
               CommandResult.runCommand(

@@ -32,6 +32,10 @@ final class KnownIssuesEndToEndTest {
         "late_write_beside_lagging_wall_clock.py",
         "shard_scan_misses_moved_keys.py",
         "scan_fails_on_stalled_disk.py",
+        "erased_voters_form_second_cluster.py",
+        "reinstalled_shard_claims_moved_slots.py",
+        "purged_shard_without_rows_stays_down.py",
+        "old_disk_merges_into_emptied_shard.py",
         "wiped_voter_blocks_added_shard.py",
         "pipelined_writes_fail_on_stalled_disk.py",
         "pipelined_writes_fail_on_stalled_disk.py --recovered"

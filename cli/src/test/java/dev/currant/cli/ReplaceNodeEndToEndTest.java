@@ -195,6 +195,7 @@ class ReplaceNodeEndToEndTest {
     for (String nodeId : List.of("a0", "b0", "c0")) {
       installNode(nodeId);
     }
+    CommandResult.runCommand("cluster", "init", "--topology", getTopologyFile()).assertSuccess();
     waitUntilAllServe();
   }
 

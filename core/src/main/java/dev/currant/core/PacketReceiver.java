@@ -5,6 +5,7 @@ import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.WallClockLead;
+import dev.currant.core.replication.GenerationFilter.Verdict;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.BatchReference;
@@ -55,7 +56,11 @@ final class PacketReceiver {
       if (header.omitsPurgeState && !peer.isReachable(nowNanos)) {
         return;
       }
-      if (parts.purgeGossip.mayHoldLostEntries(peer, header)) {
+      Verdict verdict = parts.generations.checkPacket(peer, header);
+      if (verdict == Verdict.STOP_REPLICA) {
+        stopAction.run();
+      }
+      if (verdict != Verdict.ACCEPT || parts.purgeGossip.mayHoldLostEntries(peer, header)) {
         return;
       }
       if (!parts.purgeGossip.receiveHeader(peer, header)) {

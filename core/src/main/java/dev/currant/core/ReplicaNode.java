@@ -6,6 +6,7 @@ import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.api.ShardCreation;
 import dev.currant.core.move.CompletedMoves;
 import dev.currant.core.move.MoveEnvironment;
 import dev.currant.core.move.SlotAccess;
@@ -155,12 +156,29 @@ public final class ReplicaNode implements Replica {
       return true;
     }
     // At W = N no voter can be excluded, so the recovery ends without the override.
-    return local.config.writeQuorum() == local.config.replicaCount();
+    return local.config.writeQuorum() == local.config.replicaCount()
+        && !parts.generations.isShardEmpty();
   }
 
   @Override
-  public void markRowsPresent() {
-    parts.recovery.markRowsPresent();
+  public ShardCreation createShard(boolean wasErased) {
+    if (local.config.replicaIndex() != 0) {
+      throw new IllegalStateException(
+          "createShard was called on member " + local.config.replicaIndex() + ", not on voter 0");
+    }
+    if (local.getState() == ReplicaState.STOPPED) {
+      return ShardCreation.RESTARTING;
+    }
+    ShardCreation result = parts.generations.createShard(wasErased);
+    if (result == ShardCreation.RESTARTING) {
+      stopReplica();
+    }
+    return result;
+  }
+
+  @Override
+  public boolean hasShardData() {
+    return local.hasShardData();
   }
 
   @Override

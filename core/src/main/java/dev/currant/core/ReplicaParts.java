@@ -18,6 +18,7 @@ import dev.currant.core.replication.BulkPacer;
 import dev.currant.core.replication.CatchUp;
 import dev.currant.core.replication.ControlEntries;
 import dev.currant.core.replication.EntryTable;
+import dev.currant.core.replication.GenerationFilter;
 import dev.currant.core.replication.GroupCommit;
 import dev.currant.core.replication.OverdueRelay;
 import dev.currant.core.replication.PurgeAgreement;
@@ -46,6 +47,7 @@ final class ReplicaParts {
   final StagedBatches stagedBatches;
 
   final CatchUp catchUp;
+  final GenerationFilter generations;
   final Recovery recovery;
   final SlotMover mover;
   final PurgeGossip purgeGossip;
@@ -79,7 +81,8 @@ final class ReplicaParts {
     stagedBatches = new StagedBatches(local, peers, table, replicator);
 
     catchUp = new CatchUp(local, peers, replicator, publisher);
-    recovery = new Recovery(local, peers, commit, replicator);
+    generations = new GenerationFilter(local, commit);
+    recovery = new Recovery(local, peers, commit, replicator, generations);
     mover =
         new SlotMover(
             local,

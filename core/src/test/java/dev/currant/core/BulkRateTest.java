@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,10 +21,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BulkRateTest {
   private static final double MIN_UTILIZATION = 0.9;
 
-  /** The bottleneck carries about 20 MB/s. */
+  /** The bottlenecks carry about 20 MB/s. One run varies by 10% with the size of the header. */
   @Test
   void fillsTheBottleneckWithoutReads() {
-    assertThat(measureUtilization(16)).isGreaterThan(MIN_UTILIZATION);
+    assertThat(
+            IntStream.of(15, 16, 17)
+                .mapToDouble(BulkRateTest::measureUtilization)
+                .average()
+                .orElseThrow())
+        .isGreaterThan(MIN_UTILIZATION);
   }
 
   /** An expected failure, at about 40 MB/s. See journal/bug-83-weakened-timing-tests.md. */

@@ -1,5 +1,6 @@
 package dev.currant.server;
 
+import dev.currant.core.api.ShardCreation;
 import dev.currant.core.spi.Clock;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
@@ -12,6 +13,7 @@ import dev.currant.server.io.Transport;
 import dev.currant.server.membership.Membership;
 import dev.currant.server.membership.TopologySync;
 import dev.currant.server.monitoring.MonitoringServer;
+import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
 import dev.currant.server.replica.SystemClock;
 import dev.currant.server.request.HandbackFence;
@@ -135,7 +137,7 @@ public final class Node implements AutoCloseable {
   /**
    * Starts to ask other nodes for changes that this one has missed. Precedes {@link #startReplica}.
    */
-  synchronized void startTopologySync() throws IOException {
+  synchronized void startTopologySync() {
     if (tls != null) {
       topologySync =
           new TopologySync(
@@ -161,9 +163,6 @@ public final class Node implements AutoCloseable {
       closeSteps.push(() -> server.drainConnections().join());
       closeSteps.push(listener::close);
       server.recordListenerStart();
-      if (topologySync != null) {
-        topologySync.recordListenerStart();
-      }
     }
   }
 
@@ -204,6 +203,20 @@ public final class Node implements AutoCloseable {
 
   List<IoThread> getIoThreads() {
     return ioThreads;
+  }
+
+  /** Makes one attempt at {@code Replica.createShard}, and returns whether the shard exists. */
+  boolean tryCreateShard() {
+    ReplicaInstance instance = supervisor.getInstance();
+    if (instance == null) {
+      return false;
+    }
+    ShardCreation result =
+        CompletableFuture.supplyAsync(
+                () -> instance.replica().createShard(/* wasErased= */ false),
+                supervisor.getReplicaThread())
+            .join();
+    return result == ShardCreation.CREATED || result == ShardCreation.HAS_DATA;
   }
 
   ReplicaSupervisor getSupervisor() {

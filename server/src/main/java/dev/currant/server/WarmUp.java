@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final List<String> REGIONS = List.of("a", "b", "c");
+  private static final long CREATION_TIMEOUT_NANOS = 30_000_000_000L;
+  private static final long POLL_INTERVAL_NANOS = 10_000_000;
 
   private WarmUp() {}
 
@@ -64,9 +67,20 @@ final class WarmUp {
           nodes.getLast().startReplica();
         }
       }
+      createShard(nodes.getFirst());
       return new WarmUpTraffic(topology).sendTraffic();
     } finally {
       nodes.parallelStream().forEach(Node::close);
+    }
+  }
+
+  private static void createShard(Node firstVoter) throws IOException {
+    long startNanos = System.nanoTime();
+    while (!firstVoter.tryCreateShard()) {
+      if (System.nanoTime() - startNanos > CREATION_TIMEOUT_NANOS) {
+        throw new IOException("the voters of the temporary shard do not hear each other");
+      }
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
   }
 

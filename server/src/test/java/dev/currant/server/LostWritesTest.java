@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.server.config.Topology;
 import dev.currant.storage.io.DurableFiles;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +74,18 @@ class LostWritesTest {
   }
 
   @Test
+  void readReplicaThatHasLostOnlyItsLogIsRebuilt() throws Exception {
+    loseBothCopiesOfAWrite();
+    cluster.stopNode(readReplicaId);
+    DurableFiles.deleteDirectory(directory.resolve(readReplicaId + "/log"));
+    forceRecovery("a0");
+
+    cluster.startNode(readReplicaId);
+
+    assertThat(readLocalValue(readReplicaId)).isEqualTo("old");
+  }
+
+  @Test
   void emptiedShardRebuildsAReadReplicaThatReturnsLater() throws Exception {
     assertThat(readLocalValue(readReplicaId)).isEqualTo("old");
     cluster.stopNode(readReplicaId);
@@ -82,9 +93,11 @@ class LostWritesTest {
       cluster.stopNode(nodeId);
       DurableFiles.deleteDirectory(directory.resolve(nodeId));
     }
-    // The sequence of each start counts seconds, and each of its voters can add one.
-    Thread.sleep(3000);
-    cluster.startAllNodes();
+    for (String nodeId : List.of("a0", "b0", "c0")) {
+      cluster.startNode(nodeId);
+    }
+    cluster.forceShard(0);
+    cluster.waitUntilWritable("a0");
     cluster.startNode(readReplicaId);
 
     assertThat(readLocalValue(readReplicaId)).isNull();
@@ -143,7 +156,6 @@ class LostWritesTest {
       // The flush of this write logs the previous one as committed.
       waitUntil("a later write", () -> client.getText("SET", "later", "value").equals("OK"));
     }
-    waitUntil("the start is recorded", () -> Files.exists(root.resolve(".b0.started")));
     List.of("a0", "b0").forEach(cluster::stopNode);
     DurableFiles.deleteDirectory(root.resolve("b0"));
     DurableFiles.deleteDirectory(root.resolve("a0/rows"));
@@ -181,7 +193,9 @@ class LostWritesTest {
     List.of("a0", readReplicaId).forEach(cluster::stopNode);
     DurableFiles.deleteDirectory(directory.resolve("single/a0"));
     cluster.setTopology(initial);
-    cluster.startAllNodes();
+    cluster.startNode("a0");
+    cluster.forceShard(0);
+    cluster.waitUntilWritable("a0");
 
     cluster.setTopology(extended);
     cluster.sendTopology("a0");

@@ -12,10 +12,13 @@ import dev.currant.protocol.ErrorDetails;
 import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.server.membership.InitAction;
 import dev.currant.server.membership.Membership;
 import dev.currant.server.security.SecretFiles;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,72 +66,39 @@ final class MissedMoveTest {
 
   /** They cannot know whether others have replaced them. */
   @Test
-  void votersThatHaveRunBeforeDoNotFormAnEmptyShard() throws Exception {
-    List<String> nodeIds = List.of("a0", "b0");
+  void erasedVotersDoNotFormAnEmptyShard() throws Exception {
     cluster = new TestCluster(directory, List.of("a", "b"), 1, settings);
     cluster.enableTopologySync();
     cluster.startAllNodes();
-    for (String nodeId : nodeIds) {
-      waitUntil(
-          "the start is recorded",
-          () -> Files.exists(directory.resolve("." + nodeId + ".started")));
-    }
     wipeNode("a0");
     startServingNode("a0");
-    for (String nodeId : nodeIds) {
-      wipeNode(nodeId);
-    }
-    // Either record suffices: b0 has lost its data disk, and a0 could not write beside its secret.
-    Files.delete(directory.resolve(".b0.started"));
-    Files.deleteIfExists(directory.resolve(".started/a0"));
-    for (String nodeId : nodeIds) {
-      cluster.startNode(nodeId);
-    }
-
-    waitUntil("b0 decides", () -> getText("b0", "PING").matches("PONG|.*has kept its data.*"));
-    assertThat(getText("b0", "CSET", KEY, "value")).startsWith("-UNAVAILABLE");
-    assertThat(directory.resolve("b0/identity")).doesNotExist();
-    cluster.stopNode("a0");
-    Files.delete(directory.resolve(".a0.started"));
+    wipeNode("a0");
+    wipeNode("b0");
     cluster.startNode("a0");
-    waitUntil("a0 opens its directory", () -> getText("a0", "PING").matches("PONG|.*caught up.*"));
-    // Covers several of b0's exchanges with a0, which has no data either.
-    Thread.sleep(1500);
-    assertThat(directory.resolve("b0/identity")).doesNotExist();
-    cluster.stopNode("b0");
-    Files.delete(directory.resolve(".started/b0"));
-    startServingNode("b0");
+    cluster.startNode("b0");
+
+    assertShardWaitsForInit("a0", "b0");
+    cluster.forceShard(0);
+    cluster.waitUntilWritable("b0");
   }
 
   @Test
-  void erasedVotersFormAShardOnlyWhileItHasNoSlots() throws Exception {
+  void erasedVotersDoNotFormAShardWhoseSlotsHaveReturned() throws Exception {
     String[] nodeIds = {"a0", "b0", "a1", "b1"};
-    List<String> erasedNodeIds = List.of("a1", "b1");
     cluster = new TestCluster(directory, List.of("a", "b"), 2, settings);
     cluster.enableTopologySync();
     cluster.startAllNodes();
     moveSlots(1, 0, nodeIds);
     Topology withoutSlots = cluster.getTopology();
-    wipeRecordedNodes(erasedNodeIds);
-    cluster.startNode("a1");
-    startServingNode("b1");
-
     moveSlots(0, 1, nodeIds);
-    wipeRecordedNodes(erasedNodeIds);
+    wipeNode("a1");
+    wipeNode("b1");
     // Only shard 0 still knows that the slots have returned.
     cluster.setTopology(withoutSlots);
-    for (String nodeId : erasedNodeIds) {
-      Files.delete(directory.resolve("." + nodeId + ".started.json"));
-      Files.deleteIfExists(directory.resolve(".started/" + nodeId + ".json"));
-      cluster.startNode(nodeId);
-    }
+    cluster.startNode("a1");
+    cluster.startNode("b1");
 
-    String oldVersion = Long.toString(withoutSlots.topologyVersion());
-    waitUntil("b1 hears of the move", () -> !oldVersion.equals(getField("b1", "topology_version")));
-    // Covers several exchanges with shard 0.
-    Thread.sleep(1500);
-    assertThat(getText("b1", "PING")).contains("has kept its data");
-    assertThat(directory.resolve("b1/identity")).doesNotExist();
+    assertShardWaitsForInit("a1", "b1");
   }
 
   @Test
@@ -140,13 +110,13 @@ final class MissedMoveTest {
     wipeNode("a1");
     cluster.setTopology(initial);
     cluster.setTopology(Membership.recoverConfig(cluster.createConfig("a1")).getTopology());
-    startServingNode("a1");
+    startErasedShardOne();
 
     assertThat(runRequest("a1", "CGET", KEY, "QUORUM").getFirst()).isEqualTo("value");
   }
 
   @Test
-  void reinstalledShardZeroLearnsOfARunningShardBeforeItOpens() throws Exception {
+  void reinstalledShardZeroLearnsOfARunningShard() throws Exception {
     SecretFiles.createSecretFile(directory.resolve("password"));
     settings.put("client_password_file", directory.resolve("password").toString());
     cluster = new TestCluster(directory, List.of("a"), 2, settings);
@@ -159,15 +129,17 @@ final class MissedMoveTest {
     waitUntil("a1 opens its directory", () -> added.getSupervisor().getInstance() != null);
     cluster.stopNode("a1");
     cluster.enableTopologySync();
-    cluster.startNode("a1");
-    waitUntil(
-        "the first exchange of a1 has failed",
-        () -> Files.exists(directory.resolve(".a1.started")));
+    try (ServerSocket listener =
+        new ServerSocket(cluster.getPort("a0"), 1, InetAddress.getLoopbackAddress())) {
+      cluster.startNode("a1");
+      // Fails the exchange that a1 makes at its start.
+      listener.accept().close();
+    }
 
     cluster.setTopology(initial);
-    Node reinstalled = cluster.startNode("a0");
+    cluster.startNode("a0");
 
-    waitUntil("a0 opens its directory", () -> reinstalled.getSupervisor().getInstance() != null);
+    waitUntil("a0 learns of a change", () -> Files.exists(directory.resolve("a0/members.json")));
     assertThat(directory.resolve("a0/members.json")).content().contains("a1");
   }
 
@@ -284,7 +256,7 @@ final class MissedMoveTest {
     cluster.stopNode("a0");
     wipeNode("a1");
     startServingNode("a0");
-    startServingNode("a1");
+    startErasedShardOne();
     String cursor = readChanges("a0", "NOW", new HashMap<>());
     runRequest("a1", "CSET", KEY, "value");
     cluster.stopNode("a1");
@@ -619,13 +591,23 @@ final class MissedMoveTest {
     cluster.setTopology(topology);
   }
 
-  private void wipeRecordedNodes(List<String> nodeIds) throws Exception {
-    for (String nodeId : nodeIds) {
+  private void assertShardWaitsForInit(String firstVoterId, String otherVoterId) throws Exception {
+    for (String nodeId : List.of(firstVoterId, otherVoterId)) {
       waitUntil(
-          "the start is recorded",
-          () -> Files.exists(directory.resolve("." + nodeId + ".started")));
-      wipeNode(nodeId);
+          nodeId + " decides",
+          () -> getText(nodeId, "PING").matches("PONG|.*no voter has the shard's data.*"));
+      assertThat(getText(nodeId, "CSET", KEY, "value")).startsWith("-UNAVAILABLE");
+      assertThat(getText(nodeId, "FORCERECOVERY")).startsWith("-UNAVAILABLE");
+      assertThat(getField(nodeId, "generation")).isEqualTo("none");
     }
+    assertThat(cluster.sendInitAction(firstVoterId, InitAction.CREATE))
+        .startsWith("-ERR CREATE needs");
+  }
+
+  private void startErasedShardOne() throws Exception {
+    cluster.startNode("a1");
+    cluster.forceShard(1);
+    waitUntil("a1 serves", () -> getText("a1", "PING").equals("PONG"));
   }
 
   private Object readLocalValue(String nodeId) throws Exception {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.security.Credentials;
+import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -79,6 +80,10 @@ final class NodeFaultTest {
   @Test
   void nodeWaitsForItsPeersUntilTheOperatorOverrides() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, REGIONS, 1, Map.of())) {
+      cluster.startAllNodes();
+      List.of("a0", "b0", "c0").forEach(cluster::stopNode);
+      // As after a reboot, no disk is proven complete.
+      DurableFiles.deleteDirectory(directory.resolve("markers"));
       cluster.startNode("a0");
       cluster.startNode("b0");
       try (TestClient client = cluster.connectTo("a0")) {

@@ -3,35 +3,29 @@ package dev.currant.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.protocol.Slots;
-import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.NodeSettings;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
+import dev.currant.server.membership.InitAction;
 import dev.currant.server.security.SecretFiles;
+import dev.currant.storage.InitMarker;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Real nodes in this JVM, on loopback sockets. A node's id is its region and shard, as in a0. */
 public final class TestCluster implements AutoCloseable {
-  /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
-  private static final int FIRST_PORT = 11_500;
-
-  private static final int PORT_COUNT = 800;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final Path directory;
@@ -41,9 +35,10 @@ public final class TestCluster implements AutoCloseable {
   /** Includes replaced nodes. */
   private final Map<String, Topology.Node> entriesById = new HashMap<>();
 
+  private final Set<Integer> createdShards = new HashSet<>();
   private Topology topology;
   private boolean syncsTopology;
-  private int portIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+  private final PortRange ports = PortRange.reserveRange();
 
   public TestCluster(
       Path directory, List<String> regions, int shardCount, Map<String, String> extraSettings)
@@ -58,8 +53,8 @@ public final class TestCluster implements AutoCloseable {
                 region + shard,
                 region,
                 shard,
-                Map.of(region, findFreeAddress()),
-                Map.of(region, findFreeAddress())));
+                Map.of(region, ports.findFreeAddress()),
+                Map.of(region, ports.findFreeAddress())));
       }
     }
     topology = new Topology("test", 7, regions, Topology.createEvenShards(shardCount), entries);
@@ -100,6 +95,21 @@ public final class TestCluster implements AutoCloseable {
     return this;
   }
 
+  /** Starts a running shard whose voters were all erased empty. */
+  public void forceShard(int shardIndex) throws Exception {
+    String nodeId = topology.getReplicas(shardIndex).getFirst().id();
+    waitUntil(
+        nodeId + " has created its shard",
+        () -> sendInitAction(nodeId, InitAction.FORCE).equals("HAS_DATA"));
+  }
+
+  public String sendInitAction(String nodeId, InitAction action) throws IOException {
+    try (TestClient client = connectTo(nodeId)) {
+      return client.getText("INITSHARD", topology.clusterId(), nodeId, action.name());
+    }
+  }
+
+  /** Creates the node's shard when all its voters run for the first time. */
   public Node startNode(String nodeId) throws IOException {
     SecretFiles.createSecretFile(Files.createDirectories(directory).resolve("secret"));
     Node node = new Node(createConfig(nodeId));
@@ -109,7 +119,24 @@ public final class TestCluster implements AutoCloseable {
     }
     node.startReplica();
     node.startListener();
+    List<Topology.Node> voters = topology.getReplicas(topology.getNode(nodeId).shard());
+    if (voters.stream().allMatch(voter -> nodes.containsKey(voter.id()))
+        && createdShards.add(voters.getFirst().shard())) {
+      createShard(voters);
+    }
     return node;
+  }
+
+  private void createShard(List<Topology.Node> voters) throws IOException {
+    for (Topology.Node voter : voters) {
+      new InitMarker(directory.resolve(voter.id())).writeMarker();
+    }
+    try {
+      Node node = nodes.get(voters.getFirst().id());
+      waitUntil("the shard exists", () -> node.getRefusal().isDone() || node.tryCreateShard());
+    } catch (Exception exception) {
+      throw new IOException(exception);
+    }
   }
 
   public void waitUntilWritable(String nodeId) throws Exception {
@@ -127,8 +154,8 @@ public final class TestCluster implements AutoCloseable {
             new Topology.Node(
                 newNodeId,
                 oldNode.getPosition(),
-                Map.of(oldNode.region(), findFreeAddress()),
-                Map.of(oldNode.region(), findFreeAddress()),
+                Map.of(oldNode.region(), ports.findFreeAddress()),
+                Map.of(oldNode.region(), ports.findFreeAddress()),
                 topology.topologyVersion() + 1));
     entriesById.put(newNodeId, topology.getNode(newNodeId));
     return topology;
@@ -141,8 +168,8 @@ public final class TestCluster implements AutoCloseable {
         new Topology.Node(
             position.formatNodeId(),
             position,
-            Map.of(position.region(), findFreeAddress()),
-            Map.of(position.region(), findFreeAddress()),
+            Map.of(position.region(), ports.findFreeAddress()),
+            Map.of(position.region(), ports.findFreeAddress()),
             topology.topologyVersion() + 1);
     topology = topology.putNode(entry);
     entriesById.put(entry.id(), entry);
@@ -202,19 +229,6 @@ public final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     nodes.values().forEach(Node::close);
-  }
-
-  private Address findFreeAddress() throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
-      int port = FIRST_PORT + portIndex++ % PORT_COUNT;
-      try (var _ = new ServerSocket(port, 1, loopback);
-          var _ = new DatagramSocket(port, loopback)) {
-        return new Address("127.0.0.1", port);
-      } catch (BindException exception) {
-        // The port is in use; try the next.
-      }
-    }
-    throw new IOException("no free port");
+    ports.close();
   }
 }

@@ -25,10 +25,10 @@ import org.slf4j.LoggerFactory;
 final class DataDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String FORMAT_FIELD = "format_version";
-  private static final String FORMAT_VERSION = "2";
+  private static final String FORMAT_VERSION = "3";
 
-  /** Its files are valid in the current format too. */
-  private static final String PREVIOUS_FORMAT_VERSION = "1";
+  /** Their files are valid in the current format too. */
+  private static final Set<String> EARLIER_FORMAT_VERSIONS = Set.of("1", "2");
 
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
@@ -40,6 +40,8 @@ final class DataDirectory implements AutoCloseable {
           IDENTITY_FILE + DurableFiles.TEMPORARY_SUFFIX,
           NodeStorage.MEMBERSHIP_FILE_NAME,
           NodeStorage.MEMBERSHIP_FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
+          InitMarker.FILE_NAME,
+          InitMarker.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
           "lost+found");
 
   private final Path root;
@@ -106,6 +108,10 @@ final class DataDirectory implements AutoCloseable {
     Path stateFile = root.resolve(quarantines ? QUARANTINE_FILE : DISCARD_FILE);
     if (!Files.exists(stateFile)) {
       return;
+    }
+    // The next catch-up would delete it, although it may be the last copy of its generation.
+    if (quarantines && Files.exists(getOutdatedDirectory())) {
+      quarantineDirectory(getOutdatedDirectory());
     }
     for (Path directory : List.of(getDatabaseDirectory(), getLogDirectory())) {
       Path target = getOutdatedDirectory().resolve(directory.getFileName());
@@ -188,7 +194,7 @@ final class DataDirectory implements AutoCloseable {
     for (Map.Entry<String, String> field : describeIdentity(identity).entrySet()) {
       String storedValue = storedIdentity.getProperty(field.getKey(), "(none)");
       boolean isUpgrade =
-          field.getKey().equals(FORMAT_FIELD) && storedValue.equals(PREVIOUS_FORMAT_VERSION);
+          field.getKey().equals(FORMAT_FIELD) && EARLIER_FORMAT_VERSIONS.contains(storedValue);
       if (!storedValue.equals(field.getValue()) && !isUpgrade) {
         throw createRefusal(
             root,

@@ -3,6 +3,7 @@ package dev.currant.storage;
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaLog;
@@ -21,7 +22,7 @@ import dev.currant.storage.peer.PeerServices;
 import dev.currant.storage.peer.ReplicaAccess;
 import dev.currant.storage.rows.CachedRowStore;
 import dev.currant.storage.rows.CorruptDatabaseException;
-import dev.currant.storage.rows.RowCodec;
+import dev.currant.storage.rows.GenerationStore;
 import dev.currant.storage.rows.RowDatabase;
 import dev.currant.storage.rows.RowScanner;
 import dev.currant.storage.rows.ScanPage;
@@ -91,8 +92,11 @@ public final class NodeStorage implements AutoCloseable {
                   threads,
                   state -> markForDiscard(directory, state, failures)));
       resources.push(() -> stopThreads(threads, database));
+      GenerationStore generations =
+          new GenerationStore(database, new InitMarker(options.dataDirectory())::deleteMarker);
       LogRecovery.RecoveredLog recovered =
-          new LogRecovery(directory.getLogDirectory(), rowStore, marker, platform.heapBytes())
+          new LogRecovery(
+                  directory.getLogDirectory(), rowStore, generations, marker, platform.heapBytes())
               .recoverLog(directory::quarantineDirectory);
       recoveredState = recovered.getState();
       diskLost = recovered.isDiskLost();
@@ -144,17 +148,15 @@ public final class NodeStorage implements AutoCloseable {
     return recoveredState;
   }
 
-  public boolean hasRows() throws IOException {
-    rowStore.writeInstalledRows();
-    return rowStore.getDatabase().hasRows(0, RowCodec.END_POSITION);
-  }
-
   /** See {@code Replica.markDiskLost}. */
   public boolean isDiskLost() {
     return diskLost;
   }
 
-  /** Returns whether the replica stopped because the disk is behind a purge. */
+  /**
+   * Returns whether the replica stopped because the disk is behind a purge, or of another
+   * generation.
+   */
   public boolean isMarkedForDiscard() {
     return markedForDiscard;
   }
@@ -266,10 +268,11 @@ public final class NodeStorage implements AutoCloseable {
 
   private void markForDiscard(DataDirectory directory, PurgeState state, FailureHandler failures) {
     try {
+      Generation stored = log.getPurgeState().generation();
       boolean mayHoldLastCopies =
           !isReadReplica
-              && state.loss().isUnknownTo(log.getPurgeState().loss())
-              && log.getInstalledThrough() > 0;
+              && ((stored.hasIdentity() && state.generation().identity() != stored.identity())
+                  || (state.generation().isAfter(stored) && log.getInstalledThrough() > 0));
       directory.markForDiscard(state, mayHoldLastCopies);
       markedForDiscard = true;
     } catch (IOException error) {

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest extends SingleNodeFixture {
   @Test
@@ -41,24 +43,26 @@ class DataDirectoryTest extends SingleNodeFixture {
     node.close();
     Path identity = node.dataDirectory.resolve("identity");
     Files.writeString(
-        identity, Files.readString(identity).replace("format_version=2", "format_version=3"));
+        identity, Files.readString(identity).replace("format_version=3", "format_version=4"));
 
-    assertRefused(TestNode.createIdentity("a0"), "format_version 3");
+    assertRefused(TestNode.createIdentity("a0"), "format_version 4");
   }
 
-  @Test
-  void upgradesThePreviousFormatSoThatEarlierReleasesRefuseIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void upgradesAnEarlierFormatSoThatEarlierReleasesRefuseIt(int formatVersion) throws IOException {
     node.openStorage();
     node.saveKeys(0, 10, 10);
     node.close();
     Path identity = node.dataDirectory.resolve("identity");
     Files.writeString(
-        identity, Files.readString(identity).replace("format_version=2", "format_version=1"));
+        identity,
+        Files.readString(identity).replace("format_version=3", "format_version=" + formatVersion));
 
     node.openStorage();
 
     assertThat(node.computeDigest()).startsWith("10:");
-    assertThat(identity).content().contains("format_version=2", "node_id=a0");
+    assertThat(identity).content().contains("format_version=3", "node_id=a0");
   }
 
   @Test

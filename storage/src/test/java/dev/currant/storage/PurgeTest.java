@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.LogBatch;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.Row;
@@ -215,7 +216,8 @@ class PurgeTest {
 
     node.openStorage();
 
-    assertThat(node.purgeState).isEqualTo(PurgeState.NONE);
+    assertThat(node.purgeState)
+        .isEqualTo(PurgeState.NONE.replaceIdentity(Generation.UPGRADED_IDENTITY));
   }
 
   @Test
@@ -232,7 +234,8 @@ class PurgeTest {
 
     node.openStorage();
 
-    assertThat(node.purgeState).isEqualTo(new PurgeState(4, 3, 2, 1, true));
+    assertThat(node.purgeState)
+        .isEqualTo(new PurgeState(4, 3, 2, 1, true).replaceIdentity(Generation.UPGRADED_IDENTITY));
     assertThat(node.storage.getRecoveredState().diskComplete()).isTrue();
   }
 
@@ -284,7 +287,8 @@ class PurgeTest {
 
   private PurgeState createState() {
     long bound = shard.clock.incrementAndGet();
-    return new PurgeState(bound, bound, bound, bound, true);
+    return new PurgeState(bound, bound, bound, bound, true)
+        .replaceIdentity(Generation.UPGRADED_IDENTITY);
   }
 
   private static void purgeTombstones(TestNode target, PurgeState state, int expectedCount) {

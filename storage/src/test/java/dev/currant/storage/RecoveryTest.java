@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.log.FileFlusher;
@@ -23,7 +24,7 @@ class RecoveryTest extends SingleNodeFixture {
   void emptyDirectoryIsIncomplete() throws IOException {
     node.openStorage();
 
-    assertThat(getState()).isEqualTo(new RecoveredState(0, 0, false, List.of()));
+    assertThat(getState()).isEqualTo(new RecoveredState(0, 0, false, List.of(), PurgeState.NONE));
   }
 
   @Test
@@ -114,7 +115,8 @@ class RecoveryTest extends SingleNodeFixture {
 
     node.openStorage();
 
-    assertThat(getState()).isEqualTo(new RecoveredState(lastClock, 0, false, List.of()));
+    assertThat(getState())
+        .isEqualTo(new RecoveredState(lastClock, 0, false, List.of(), PurgeState.NONE));
   }
 
   @Test

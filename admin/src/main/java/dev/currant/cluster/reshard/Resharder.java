@@ -1,5 +1,6 @@
 package dev.currant.cluster.reshard;
 
+import dev.currant.cluster.init.InitClient;
 import dev.currant.cluster.process.Polling;
 import dev.currant.cluster.status.ClientCredentials;
 import dev.currant.cluster.status.NodeProbe;
@@ -131,13 +132,16 @@ public final class Resharder {
   /** A chosen move cannot be withdrawn, so a wrong address must show before it. */
   private boolean areNewShardsServing(List<SlotMove> moves) throws IOException {
     checkCluster();
-    List<Topology.Node> nodes =
+    List<Integer> newShards =
         moves.stream()
             .map(SlotMove::destinationShard)
-            .filter(shard -> topology.shards().get(shard).slots().isEmpty())
-            .flatMap(shard -> topology.listMembers(shard).stream())
+            .filter(shard -> !topology.hasSlots(shard))
             .toList();
-    List<NodeStatus> statuses = probeNodes(nodes);
+    InitClient initClient = new InitClient(topology.clusterId(), publisher.credentials());
+    newShards.forEach(shard -> initClient.tryCreateUnusedShard(topology.getReplicas(shard)));
+    List<NodeStatus> statuses =
+        probeNodes(
+            newShards.stream().flatMap(shard -> topology.listMembers(shard).stream()).toList());
     if (statuses.stream().allMatch(status -> status.state() == NodeState.SERVING)) {
       return true;
     }

@@ -84,6 +84,20 @@ public final class NodeProbe {
     return requestText(address, credentials, TIMEOUT_MILLIS, "CLIENT", "LIST");
   }
 
+  /**
+   * Returns the status or error line with which the node answers {@code AUTH} or {@code command}.
+   */
+  public static String requestLine(
+      Address address, ClientCredentials credentials, String... command) throws IOException {
+    String password = credentials.password();
+    try (Socket socket = credentials.openSocket(address, TIMEOUT_MILLIS)) {
+      socket.getOutputStream().write(encodeRequests(password, encodeCommand(command)));
+      InputStream input = new BufferedInputStream(socket.getInputStream());
+      String line = readLine(input);
+      return password == null || line.startsWith("-WRONGPASS ") ? line : readLine(input);
+    }
+  }
+
   private static String requestText(
       Address address, ClientCredentials credentials, int timeoutMillis, String... command)
       throws IOException {

@@ -56,7 +56,8 @@ public interface Replica {
   /**
    * The operator's override: recovers with any W-1 peers that agree to exclude the other voters.
    *
-   * @return false if it is refused, since fewer than W-1 peers are reachable
+   * @return false if it is refused, since fewer than W-1 peers are reachable, or neither they nor
+   *     this voter have the shard's data
    */
   boolean forceRecovery();
 
@@ -66,9 +67,15 @@ public interface Replica {
   void markDiskLost();
 
   /**
-   * Says, before the first poll, that the store has rows, even if a damaged log vouches for none.
+   * Starts the shard empty under a new identity, if every voter is reachable and none has the
+   * shard's data. Only voter 0 may be called, so that no two identities arise at once.
+   *
+   * @param wasErased whether the shard has had rows; its first generation then records their loss
    */
-  void markRowsPresent();
+  ShardCreation createShard(boolean wasErased);
+
+  /** See {@code RecoveredState.hasShardData}. */
+  boolean hasShardData();
 
   /** Returns the generation of the local disk. Thread-safe. */
   Generation getGeneration();

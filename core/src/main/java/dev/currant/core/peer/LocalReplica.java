@@ -43,6 +43,8 @@ public final class LocalReplica {
 
   private volatile ReplicaState state = ReplicaState.RECOVERING;
   private final long startClock;
+  private final boolean hadShardData;
+  private boolean hasCreatedShard;
   private boolean diskComplete;
   private long visibleThrough;
 
@@ -62,6 +64,7 @@ public final class LocalReplica {
     moves.copies().addImportListener(recentInstalls);
     this.slots = new LocalSlots(moves, leases::recordUnlistedChanges, purgeBound);
     this.batchIntervalNanos = config.heartbeatNanos();
+    this.hadShardData = recovered.hasShardData();
     this.diskComplete = recovered.diskComplete();
     this.visibleThrough = recovered.visibleThrough();
     this.incarnations = new long[config.replicaCount()];
@@ -145,8 +148,19 @@ public final class LocalReplica {
   }
 
   /** Returns whether this replica has neither served nor caught up on its present disk. */
-  boolean isDiskEmpty() {
-    return !diskComplete && visibleThrough == 0;
+  public boolean isDiskEmpty() {
+    return (!diskComplete || hasCreatedShard) && visibleThrough == 0;
+  }
+
+  /** See {@link RecoveredState#hasShardData}. */
+  public boolean hasShardData() {
+    return hadShardData || diskComplete || visibleThrough > 0;
+  }
+
+  /** A new shard has no votes yet, so its creator's disk is complete. */
+  public void markShardCreated() {
+    hasCreatedShard = true;
+    markDiskComplete();
   }
 
   public void markDiskComplete() {

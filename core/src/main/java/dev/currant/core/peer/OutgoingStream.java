@@ -28,6 +28,7 @@ public final class OutgoingStream {
             local.isVoting(),
             local.isDiskComplete(),
             local.isDiskEmpty(),
+            local.hasShardData(),
             startClock);
     sender = new StreamSender(identity, pacer);
     appendUnlimited(head);

@@ -111,6 +111,7 @@ public final class Peer {
     header.purgeState = local.purgeBound.getState();
     header.votesForPurgeBound = local.votesForPurgeBound();
     header.lacksKeptEntries = local.getVisibleThrough() < header.purgeState.loss().keptClock();
+    header.hasShardData = local.hasShardData();
     header.encodeTo(buffer);
   }
 

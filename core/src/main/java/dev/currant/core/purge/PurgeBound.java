@@ -45,7 +45,7 @@ public final class PurgeBound {
       committedBound = state.bound();
     }
     int previousSequence = getLossSequence();
-    generation = state.getGeneration();
+    generation = state.generation();
     if (getLossSequence() != previousSequence) {
       lossListener.run();
     }

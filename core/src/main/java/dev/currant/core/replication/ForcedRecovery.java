@@ -62,8 +62,13 @@ final class ForcedRecovery {
     return false;
   }
 
-  /** Returns whether the asked voters have agreed on this recovery's record. */
-  boolean advanceAttempt(long nowNanos) {
+  /**
+   * Returns whether the asked voters have agreed on this recovery's record.
+   *
+   * @param hasShardData see {@link RecoveryQuorum#includesShardData}; no voter is excluded without
+   *     it
+   */
+  boolean advanceAttempt(boolean hasShardData, long nowNanos) {
     recordReachableVoters(nowNanos);
     if (proposed && local.purgeBound.getState().loss().equals(record)) {
       return true;
@@ -81,7 +86,7 @@ final class ForcedRecovery {
     } else if (cutoffClock == 0) {
       cutoffClock = local.clock.advanceClock(nowNanos, 0);
     } else if (record == null) {
-      prepareRecord(nowNanos);
+      prepareRecord(hasShardData, nowNanos);
     } else if (commit.isDurableThrough(caughtUpClock)) {
       agreement.proposeRecord(record);
       proposed = true;
@@ -95,7 +100,7 @@ final class ForcedRecovery {
     }
   }
 
-  private void prepareRecord(long nowNanos) {
+  private void prepareRecord(boolean hasShardData, long nowNanos) {
     int unaskedVoterMask = 0;
     for (Peer peer : peers) {
       IncomingStream stream = peer.getIncoming();
@@ -110,7 +115,7 @@ final class ForcedRecovery {
       }
       unaskedVoterMask |= 1 << peer.index;
     }
-    if ((unaskedVoterMask & requiredVoterMask) == 0) {
+    if (hasShardData && (unaskedVoterMask & requiredVoterMask) == 0) {
       record =
           new LossRecord(
               local.purgeBound.getState().getNextLossSequence(),

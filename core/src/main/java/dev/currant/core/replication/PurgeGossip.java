@@ -8,16 +8,13 @@ import dev.currant.core.spi.LossRecord;
 import dev.currant.core.spi.PurgeState;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.PacketHeader;
-import dev.currant.core.wire.PeerStatus;
-import dev.currant.protocol.Limits;
-import dev.currant.protocol.Versions;
 import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adopts the {@link PurgeState} of each packet, and counts the disks that hold a pending bound.
- * Owned by the replica thread.
+ * Adopts the {@link PurgeState} of each packet that {@link GenerationFilter} accepts, and counts
+ * the disks that hold a pending bound. Owned by the replica thread.
  */
 public final class PurgeGossip {
   private static final Logger LOGGER = LoggerFactory.getLogger(PurgeGossip.class);
@@ -40,11 +37,6 @@ public final class PurgeGossip {
   private boolean hasDeferredRecord;
   private long nextWarningNanos = Times.DISTANT_PAST;
 
-  /**
-   * By member id: since when a read replica has sent a record or an epoch that this voter lacks.
-   */
-  private final long[] conflictStartNanos = new long[Limits.MAX_MEMBER_COUNT];
-
   public PurgeGossip(LocalReplica local, PeerSet peers, Replicator replicator) {
     this.local = local;
     this.peers = peers;
@@ -55,7 +47,6 @@ public final class PurgeGossip {
     this.reportNanos = new long[local.config.replicaCount()];
     Arrays.fill(reportedLosses, LossRecord.NONE);
     Arrays.fill(reportNanos, Times.DISTANT_PAST);
-    Arrays.fill(conflictStartNanos, Times.DISTANT_FUTURE);
   }
 
   /**
@@ -65,15 +56,6 @@ public final class PurgeGossip {
    */
   public boolean receiveHeader(Peer peer, PacketHeader header) {
     PurgeState peerState = lossAgreement.reviewProposal(peer, header.purgeState);
-    // A read replica that has missed a loss may know purges of rows that the shard no longer has.
-    if (peer.isReadReplica()
-        && (compareEpoch(peerState) < 0
-            || purgeBound.getState().loss().isUnknownTo(peerState.loss()))) {
-      return true;
-    }
-    if (local.config.isReadReplica() && tryDiscardAfterLoss(peerState)) {
-      return false;
-    }
     if (!peerState.equals(purgeBound.getState())) {
       boolean isSurvivor =
           header.lacksKeptEntries && !local.config.isReadReplica() && !peer.isReadReplica();
@@ -102,76 +84,10 @@ public final class PurgeGossip {
   public boolean mayHoldLostEntries(Peer peer, PacketHeader header) {
     LossRecord loss = purgeBound.getState().loss();
     return deferExclusion(peer, header)
-        || resolveReadReplicaConflict(peer, header)
         || lossAgreement.isLinkFenced(peer, header.purgeState.proposal())
         || (loss.excludesVoter(peer.index)
             && !header.omitsPurgeState
             && loss.isUnknownTo(header.purgeState.loss()));
-  }
-
-  /**
-   * A voter takes no record from a read replica. If the voters have lost that record, the read
-   * replica would then find their state equal to its own, and keep the rows that they lost.
-   *
-   * @return whether the packet must be dropped
-   */
-  private boolean resolveReadReplicaConflict(Peer peer, PacketHeader header) {
-    if (header.omitsPurgeState) {
-      return false;
-    }
-    int epochOrder = compareEpoch(header.purgeState);
-    if (!peer.isReadReplica()) {
-      return local.config.isReadReplica() && epochOrder < 0;
-    }
-    PurgeState state = purgeBound.getState();
-    if (epochOrder < 0
-        || (epochOrder == 0 && !header.purgeState.loss().isUnknownTo(state.loss()))) {
-      conflictStartNanos[peer.index] = Times.DISTANT_FUTURE;
-      return false;
-    }
-    conflictStartNanos[peer.index] = Math.min(conflictStartNanos[peer.index], local.getNowNanos());
-    // Without a write quorum, this voter may only have missed the record.
-    if (local.isVoting() && hasWriteQuorumEchoAfter(conflictStartNanos[peer.index])) {
-      LOGGER.warn(
-          "Read replica {} knows a recovery that the voters have lost, and is rebuilt", peer.index);
-      adoptState(state.replaceReadReplicaEpoch(header.purgeState.readReplicaEpoch() + 1));
-      conflictStartNanos[peer.index] = Times.DISTANT_FUTURE;
-    }
-    return true;
-  }
-
-  private boolean hasWriteQuorumEchoAfter(long startNanos) {
-    int echoCount =
-        peers.countPeers(
-            peer -> {
-              PeerStatus status = peer.getStatus();
-              return status != null && status.voting() && status.echoNanos() > startNanos;
-            });
-    return echoCount >= local.config.getWriteQuorumPeerCount();
-  }
-
-  private int compareEpoch(PurgeState peerState) {
-    return Integer.compare(peerState.readReplicaEpoch(), purgeBound.getState().readReplicaEpoch());
-  }
-
-  /**
-   * Discards a read replica's disk if {@code voterState} replaces its record. Voters that lost
-   * records reuse sequences, so no {@code keptClock} shows that they kept this disk's entries. The
-   * local purge bound is dropped too, since it can exceed the versions of an emptied shard.
-   */
-  private boolean tryDiscardAfterLoss(PurgeState voterState) {
-    LossRecord knownLoss = purgeBound.getState().loss();
-    LossRecord loss =
-        compareEpoch(voterState) > 0 ? voterState.loss() : knownLoss.mergeRecord(voterState.loss());
-    // A new read replica has no rows before its first packet.
-    boolean isEmpty = local.getHighestHeardClock() < Versions.FIRST_LIVE_VERSION;
-    if (loss.equals(knownLoss) || (isEmpty && !knownLoss.isUnknownTo(loss))) {
-      return false;
-    }
-    LOGGER.info(
-        "The disk may hold writes that the voters have lost, and is rebuilt from the peers");
-    local.environment.rowStore().discardDisk(voterState.replaceLoss(loss));
-    return true;
   }
 
   /**

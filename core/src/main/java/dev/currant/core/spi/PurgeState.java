@@ -15,10 +15,8 @@ import java.nio.ByteBuffer;
  * @param bound entries up to this version are ignored; at most {@code sealedClock}
  * @param boundCommitted whether {@code bound} is on W disks, so that reads report it and the
  *     tombstones up to it may be removed
- * @param loss like a purge, it makes some disks outdated
- * @param proposal the candidate for the next {@code loss}
- * @param readReplicaEpoch raised when a read replica knows a {@code loss} that a write quorum
- *     lacks. Between a voter and a read replica, the state with the lower epoch is ignored.
+ * @param generation like a purge, a new one makes some disks outdated
+ * @param proposal the candidate for the generation's next loss record
  */
 public record PurgeState(
     long sealedClock,
@@ -26,21 +24,24 @@ public record PurgeState(
     long readerClock,
     long bound,
     boolean boundCommitted,
-    LossRecord loss,
-    LossProposal proposal,
-    int readReplicaEpoch) {
+    Generation generation,
+    LossProposal proposal) {
+
   public static final PurgeState NONE = new PurgeState(0, 0, 0, 0, true);
 
-  /** The size without {@link #loss}, as data directories of format 1 store it. */
+  /** The size without {@link #generation}, as data directories of format 1 store it. */
   public static final int SHORT_ENCODED_BYTES = 4 * Long.BYTES + 1;
 
   /** The largest {@link #getEncodedBytes}. */
   public static final int ENCODED_BYTES =
-      SHORT_ENCODED_BYTES + LossRecord.ENCODED_BYTES + LossProposal.ENCODED_BYTES + Integer.BYTES;
+      SHORT_ENCODED_BYTES + Generation.ENCODED_BYTES + LossProposal.ENCODED_BYTES;
 
   private static final int BOUND_COMMITTED = 1;
   private static final int HAS_PROPOSAL = 2;
-  private static final int HAS_READ_REPLICA_EPOCH = 4;
+
+  /** Data format 2 used the bit 4 for a trailing field, which is now ignored. */
+  private static final int HAS_IDENTITY = 8;
+
   private static final int MAX_TOTAL_LOSS_SEQUENCE = 2_000_000_000;
 
   public PurgeState(
@@ -51,19 +52,32 @@ public record PurgeState(
         readerClock,
         bound,
         boundCommitted,
-        LossRecord.NONE,
-        LossProposal.NONE,
-        /* readReplicaEpoch= */ 0);
+        Generation.NONE,
+        LossProposal.NONE);
   }
 
-  public Generation getGeneration() {
-    return new Generation(Generation.UPGRADED_IDENTITY, loss);
+  public LossRecord loss() {
+    return generation.loss();
   }
 
+  /** Returns whether the shard has had neither a purge nor a loss record or its proposal. */
+  public boolean hasIdentityOnly() {
+    return sealedClock == 0 && loss().sequence() == 0 && !hasProposal();
+  }
+
+  /** The states must have one identity, unless either has none. */
   public PurgeState mergeState(PurgeState other) {
+    long identity = Math.max(generation.identity(), other.generation.identity());
+    if (generation.hasIdentity()
+        && other.generation.hasIdentity()
+        && generation.identity() != other.generation.identity()) {
+      throw new IllegalArgumentException(
+          "cannot merge the generations %s and %s"
+              .formatted(generation.formatText(), other.generation.formatText()));
+    }
     long highestBound = Math.max(bound, other.bound);
     LossProposal mergedProposal = proposal.mergeProposal(other.proposal);
-    LossRecord mergedLoss = loss.mergeRecord(other.loss);
+    LossRecord mergedLoss = loss().mergeRecord(other.loss());
     return new PurgeState(
         Math.max(sealedClock, other.sealedClock),
         Math.max(voterClock, other.voterClock),
@@ -71,42 +85,37 @@ public record PurgeState(
         highestBound,
         (bound == highestBound && boundCommitted)
             || (other.bound == highestBound && other.boundCommitted),
-        mergedProposal.isOpen() ? mergedLoss : mergedLoss.mergeRecord(mergedProposal.record()),
-        mergedProposal,
-        Math.max(readReplicaEpoch, other.readReplicaEpoch));
+        new Generation(
+            identity,
+            mergedProposal.isOpen() ? mergedLoss : mergedLoss.mergeRecord(mergedProposal.record())),
+        mergedProposal);
   }
 
   public PurgeState replaceBound(long newBound, boolean committed) {
     return new PurgeState(
-        sealedClock,
-        voterClock,
-        readerClock,
-        newBound,
-        committed,
-        loss,
-        proposal,
-        readReplicaEpoch);
+        sealedClock, voterClock, readerClock, newBound, committed, generation, proposal);
+  }
+
+  public PurgeState replaceGeneration(Generation newGeneration) {
+    return new PurgeState(
+        sealedClock, voterClock, readerClock, bound, boundCommitted, newGeneration, proposal);
   }
 
   public PurgeState replaceLoss(LossRecord newLoss) {
-    return new PurgeState(
-        sealedClock,
-        voterClock,
-        readerClock,
-        bound,
-        boundCommitted,
-        newLoss,
-        proposal,
-        readReplicaEpoch);
+    return replaceGeneration(new Generation(generation.identity(), newLoss));
+  }
+
+  public PurgeState replaceIdentity(long newIdentity) {
+    return replaceGeneration(new Generation(newIdentity, loss()));
   }
 
   public int getNextLossSequence() {
-    return Math.max(loss.sequence(), proposal.withdrawnSequence()) + 1;
+    return Math.max(loss().sequence(), proposal.withdrawnSequence()) + 1;
   }
 
   /**
    * Adds a record that excludes no voter, and so needs no agreement. The voters may have lost
-   * earlier records that a read replica knows, so its sequence counts the seconds up to {@code
+   * earlier records that a move knows, so its sequence counts the seconds up to {@code
    * cutoffClock}.
    */
   public PurgeState addReadReplicaLoss(long keptClock, long cutoffClock) {
@@ -123,19 +132,7 @@ public record PurgeState(
 
   public PurgeState replaceProposal(LossProposal newProposal) {
     return new PurgeState(
-        sealedClock,
-        voterClock,
-        readerClock,
-        bound,
-        boundCommitted,
-        loss,
-        newProposal,
-        readReplicaEpoch);
-  }
-
-  public PurgeState replaceReadReplicaEpoch(int newEpoch) {
-    return new PurgeState(
-        sealedClock, voterClock, readerClock, bound, boundCommitted, loss, proposal, newEpoch);
+        sealedClock, voterClock, readerClock, bound, boundCommitted, generation, newProposal);
   }
 
   /**
@@ -150,20 +147,14 @@ public record PurgeState(
   }
 
   public int getEncodedBytes() {
-    return ENCODED_BYTES
-        - (hasProposal() ? 0 : LossProposal.ENCODED_BYTES)
-        - (readReplicaEpoch != 0 ? 0 : Integer.BYTES);
+    return ENCODED_BYTES - (hasProposal() ? 0 : LossProposal.ENCODED_BYTES);
   }
 
   public ByteBuffer encodeTo(ByteBuffer buffer) {
     buffer.putLong(sealedClock).putLong(voterClock).putLong(readerClock).putLong(bound);
     int flags = (boundCommitted ? BOUND_COMMITTED : 0) | (hasProposal() ? HAS_PROPOSAL : 0);
-    flags |= readReplicaEpoch != 0 ? HAS_READ_REPLICA_EPOCH : 0;
-    loss.encodeTo(buffer.put((byte) flags));
-    if (hasProposal()) {
-      proposal.encodeTo(buffer);
-    }
-    return readReplicaEpoch != 0 ? buffer.putInt(readReplicaEpoch) : buffer;
+    generation.encodeTo(buffer.put((byte) (flags | HAS_IDENTITY)));
+    return hasProposal() ? proposal.encodeTo(buffer) : buffer;
   }
 
   public static PurgeState decodeFrom(ByteBuffer buffer) {
@@ -178,9 +169,15 @@ public record PurgeState(
         readerClock,
         bound,
         (flags & BOUND_COMMITTED) != 0,
-        buffer.hasRemaining() ? LossRecord.decodeFrom(buffer) : LossRecord.NONE,
-        (flags & HAS_PROPOSAL) != 0 ? LossProposal.decodeFrom(buffer) : LossProposal.NONE,
-        (flags & HAS_READ_REPLICA_EPOCH) != 0 ? buffer.getInt() : 0);
+        (flags & HAS_IDENTITY) != 0 ? Generation.decodeFrom(buffer) : decodeEarlierFormat(buffer),
+        (flags & HAS_PROPOSAL) != 0 ? LossProposal.decodeFrom(buffer) : LossProposal.NONE);
+  }
+
+  /** Data format 2 has no identity, and format 1 no loss record either. */
+  private static Generation decodeEarlierFormat(ByteBuffer buffer) {
+    return new Generation(
+        Generation.NO_IDENTITY,
+        buffer.hasRemaining() ? LossRecord.decodeFrom(buffer) : LossRecord.NONE);
   }
 
   private boolean hasProposal() {

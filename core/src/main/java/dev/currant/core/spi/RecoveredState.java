@@ -41,9 +41,14 @@ public record RecoveredState(
         diskComplete || visibleThrough > 0);
   }
 
-  /** Describes a disk that knows of no purge. */
+  /** Describes a disk that knows of no purge, and of no identity except that of an upgrade. */
   public RecoveredState(
       long clock, long visibleThrough, boolean diskComplete, List<Entry> pendingEntries) {
-    this(clock, visibleThrough, diskComplete, pendingEntries, PurgeState.NONE);
+    this(
+        clock,
+        visibleThrough,
+        diskComplete,
+        pendingEntries,
+        PurgeState.NONE.replaceIdentity(Generation.UPGRADED_IDENTITY));
   }
 }

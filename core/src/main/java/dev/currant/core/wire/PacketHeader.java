@@ -1,5 +1,6 @@
 package dev.currant.core.wire;
 
+import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.PurgeState;
 import java.nio.ByteBuffer;
 
@@ -17,6 +18,9 @@ public final class PacketHeader {
   private static final int OMITS_PURGE_STATE = 8;
   private static final int LACKS_KEPT_ENTRIES = 16;
   private static final int HAS_SHARD_DATA = 32;
+
+  /** Until its first purge or loss, a shard's purge state is sent as its identity alone. */
+  private static final int HAS_IDENTITY_ONLY = 64;
 
   public long shardFingerprint;
   public int senderIndex;
@@ -67,20 +71,15 @@ public final class PacketHeader {
     }
     buffer.putLong(readReplicaIncarnation);
     buffer.putLong(packetNumber).putLong(sendNanos).putLong(clock).putLong(clockReport);
-    boolean hasPurgeState =
-        purgeState.sealedClock() != 0
-            || purgeState.loss().sequence() != 0
-            || purgeState.proposal().number() != 0
-            || purgeState.readReplicaEpoch() != 0;
     int flags = (serving ? SERVING : 0) | (votesForPurgeBound ? VOTES_FOR_PURGE_BOUND : 0);
     flags |= (lacksKeptEntries ? LACKS_KEPT_ENTRIES : 0) | (hasShardData ? HAS_SHARD_DATA : 0);
-    if (hasPurgeState && buffer.remaining() <= purgeState.getEncodedBytes()) {
-      flags |= OMITS_PURGE_STATE;
-      hasPurgeState = false;
-    }
-    buffer.put((byte) (flags | (hasPurgeState ? HAS_PURGE_STATE : 0)));
-    if (hasPurgeState) {
-      purgeState.encodeTo(buffer);
+    boolean hasIdentityOnly = purgeState.hasIdentityOnly();
+    if (buffer.remaining() <= (hasIdentityOnly ? Long.BYTES : purgeState.getEncodedBytes())) {
+      buffer.put((byte) (flags | OMITS_PURGE_STATE));
+    } else if (hasIdentityOnly) {
+      buffer.put((byte) (flags | HAS_IDENTITY_ONLY)).putLong(purgeState.generation().identity());
+    } else {
+      purgeState.encodeTo(buffer.put((byte) (flags | HAS_PURGE_STATE)));
     }
   }
 
@@ -114,6 +113,10 @@ public final class PacketHeader {
     votesForPurgeBound = (flags & VOTES_FOR_PURGE_BOUND) != 0;
     lacksKeptEntries = (flags & LACKS_KEPT_ENTRIES) != 0;
     hasShardData = (flags & HAS_SHARD_DATA) != 0;
-    purgeState = (flags & HAS_PURGE_STATE) == 0 ? PurgeState.NONE : PurgeState.decodeFrom(buffer);
+    purgeState =
+        (flags & HAS_PURGE_STATE) != 0
+            ? PurgeState.decodeFrom(buffer)
+            : PurgeState.NONE.replaceIdentity(
+                (flags & HAS_IDENTITY_ONLY) != 0 ? buffer.getLong() : Generation.NO_IDENTITY);
   }
 }

@@ -10,24 +10,41 @@ import java.nio.ByteBuffer;
  * @param voting whether the stream carries every vote of the sender
  * @param diskComplete whether the sender held every vote that it had ever cast
  * @param diskEmpty whether the sender had neither served nor caught up on its present disk
+ * @param hasShardData see {@code RecoveredState.hasShardData}
  */
 public record StreamIdentity(
-    int streamId, boolean voting, boolean diskComplete, boolean diskEmpty, long startClock) {
+    int streamId,
+    boolean voting,
+    boolean diskComplete,
+    boolean diskEmpty,
+    boolean hasShardData,
+    long startClock) {
   static final int ENCODED_BYTES = Integer.BYTES + 2 + Long.BYTES;
 
   private static final int DISK_COMPLETE_FLAG = 1;
   private static final int DISK_EMPTY_FLAG = 2;
+  private static final int HAS_SHARD_DATA_FLAG = 4;
 
   /** For a sender whose disk is not empty. */
   public StreamIdentity(int streamId, boolean voting, boolean diskComplete, long startClock) {
-    this(streamId, voting, diskComplete, /* diskEmpty= */ false, startClock);
+    this(
+        streamId,
+        voting,
+        diskComplete,
+        /* diskEmpty= */ false,
+        /* hasShardData= */ true,
+        startClock);
   }
 
   ByteBuffer encodeTo(ByteBuffer buffer) {
     return buffer
         .putInt(streamId)
         .put((byte) (voting ? 1 : 0))
-        .put((byte) ((diskComplete ? DISK_COMPLETE_FLAG : 0) | (diskEmpty ? DISK_EMPTY_FLAG : 0)))
+        .put(
+            (byte)
+                ((diskComplete ? DISK_COMPLETE_FLAG : 0)
+                    | (diskEmpty ? DISK_EMPTY_FLAG : 0)
+                    | (hasShardData ? HAS_SHARD_DATA_FLAG : 0)))
         .putLong(startClock);
   }
 
@@ -40,6 +57,7 @@ public record StreamIdentity(
         voting,
         (diskFlags & DISK_COMPLETE_FLAG) != 0,
         (diskFlags & DISK_EMPTY_FLAG) != 0,
+        (diskFlags & HAS_SHARD_DATA_FLAG) != 0,
         buffer.getLong());
   }
 }

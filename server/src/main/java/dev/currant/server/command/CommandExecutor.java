@@ -235,7 +235,7 @@ public final class CommandExecutor {
         return clusterCommands.executeCluster(session);
       }
       case TOPOLOGY -> clusterCommands.executeTopology();
-      case INFO, DIGEST, FORCERECOVERY, MERGETOPOLOGY -> {
+      case INFO, DIGEST, FORCERECOVERY, INITSHARD, MERGETOPOLOGY -> {
         return nodeCommands.createRequest(session, type);
       }
       case SLOWLOG -> {

@@ -53,6 +53,7 @@ enum CommandType {
   DIGEST(1, Role.READ_WRITE),
   SLOWLOG(-2, Role.ADMIN),
   MERGETOPOLOGY(2, Role.ADMIN),
+  INITSHARD(4, Role.ADMIN),
   FORCERECOVERY(1, Role.ADMIN);
 
   /** What a command does to keys. */

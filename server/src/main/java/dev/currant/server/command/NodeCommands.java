@@ -127,6 +127,9 @@ final class NodeCommands {
           (output, status) ->
               output.writeVerbatim(new InfoReport(services, status).formatSections(sections)));
     }
+    if (type == CommandType.INITSHARD) {
+      return InitCommand.createRequest(arguments, services, replies, blockingTasks);
+    }
     if (type == CommandType.MERGETOPOLOGY) {
       String text = new String(arguments.copyBytes(1), StandardCharsets.UTF_8);
       if (text.equals(
@@ -167,7 +170,7 @@ final class NodeCommands {
     if (!instance.replica().forceRecovery()) {
       throw new CommandException(
           ErrorCode.UNAVAILABLE,
-          "FORCERECOVERY needs write_quorum reachable voters, this node included; send it again then");
+          "FORCERECOVERY needs write_quorum reachable voters, this node included, and the shard's data on one of them; PING says what is missing");
     }
     LOG.warn("FORCERECOVERY: trusting the local disk; writes that it lacks may be lost");
     return "OK";

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -36,10 +37,17 @@ public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final int WRITE_TIMEOUT_SECONDS = 5;
 
-  private record TopologyWrite(FutureTask<Topology> task, long deadlineNanos) {}
+  /** Stores a node's topology durably, in the background. */
+  public interface TopologyWriter {
+    /** The result completes with {@code topology}. */
+    Future<Topology> startWrite(Topology topology);
+  }
+
+  private record TopologyWrite(Future<Topology> task, long deadlineNanos) {}
 
   private final List<Consumer<NodeConfig>> listeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<IOException> retirement = new CompletableFuture<>();
+  private final TopologyWriter writer;
   private volatile NodeConfig config;
 
   /** Ahead of {@code config} once this node is retired. Guarded by this. */
@@ -54,14 +62,20 @@ public final class Membership {
   /** The write whose result is not yet in {@code storedTopology}. Guarded by this. */
   private @Nullable TopologyWrite pendingWrite;
 
+  /** Stores changes in the data directory. */
   public Membership(NodeConfig config) {
+    this(config, topology -> startFileWrite(topology, config));
+  }
+
+  public Membership(NodeConfig config, TopologyWriter writer) {
+    this.writer = writer;
     this.config = config;
     this.storedTopology = config.getTopology();
     this.latestTopology = storedTopology;
   }
 
   /**
-   * Adds the changes that the data directory and the {@link StartRecord} hold to {@code config},
+   * Adds the changes that the data directory and the {@link TopologyCopies} hold to {@code config},
    * and the reverse.
    *
    * @throws IOException if this node was replaced or removed
@@ -73,10 +87,10 @@ public final class Membership {
       // The storage refuses this directory, and says why.
       return config;
     }
-    StartRecord startRecord = new StartRecord(config);
     Topology merged =
-        startRecord.addRecordedChanges(
-            stored == null ? topology : topology.mergeChanges(stored), stored != null);
+        new TopologyCopies(config)
+            .addRecordedChanges(
+                stored == null ? topology : topology.mergeChanges(stored), stored != null);
     try {
       storeInitialTopology(merged, config);
     } catch (DirectoryRefusedException exception) {
@@ -139,7 +153,7 @@ public final class Membership {
     return merged;
   }
 
-  private void startWrite(Topology topology) {
+  private static Future<Topology> startFileWrite(Topology topology, NodeConfig config) {
     FutureTask<Topology> task =
         new FutureTask<>(
             () -> {
@@ -147,9 +161,14 @@ public final class Membership {
               return topology;
             });
     Thread.ofPlatform().name("currant-topology-writer").daemon().start(task);
+    return task;
+  }
+
+  private void startWrite(Topology topology) {
     pendingWrite =
         new TopologyWrite(
-            task, System.nanoTime() + TimeUnit.SECONDS.toNanos(WRITE_TIMEOUT_SECONDS));
+            writer.startWrite(topology),
+            System.nanoTime() + TimeUnit.SECONDS.toNanos(WRITE_TIMEOUT_SECONDS));
   }
 
   /** A write that has timed out stays pending, so that no two writes of the file overlap. */
@@ -240,9 +259,9 @@ public final class Membership {
         && topology.resharding().equals(ReshardState.INITIAL)) {
       return;
     }
-    if (StartRecord.hasContent(
+    if (TopologyCopies.hasContent(
         getTopologyFile(config), TopologyFile.formatWithChecksum(topology).getBytes(UTF_8))) {
-      new StartRecord(config).writeTopology(topology);
+      new TopologyCopies(config).writeTopology(topology);
     } else {
       storeTopology(topology, config);
     }
@@ -254,7 +273,7 @@ public final class Membership {
     DurableFiles.createDirectory(config.getStorageOptions().dataDirectory());
     DurableFiles.writeFileAtomically(
         getTopologyFile(config), TopologyFile.formatWithChecksum(topology).getBytes(UTF_8));
-    new StartRecord(config).writeTopology(topology);
+    new TopologyCopies(config).writeTopology(topology);
   }
 
   private static Path getTopologyFile(NodeConfig config) {

@@ -1,12 +1,11 @@
 package dev.currant.server.membership;
 
-import dev.currant.core.replication.Recovery;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
-import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.security.PeerTls;
+import dev.currant.storage.InitMarker;
 import dev.currant.storage.NodeStorage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -33,30 +31,18 @@ public final class TopologySync implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
 
-  /** Covers two of the calls that shard 1 makes at each {@link #CHECK_INTERVAL}. */
-  private static final Duration RESHARD_NOTICE_WAIT = Duration.ofSeconds(3);
-
   private static final int MAX_SILENT_CHECK_COUNT = 8;
   private static final int IDLE_CHECK_COUNT = 60;
   private static final int OTHER_SHARD_BIT = 1 << 31;
   private static final int TIMEOUT_MILLIS = 2_000;
 
-  private static final String NEW_DIRECTORY = "the data directory is new";
-
-  private enum TargetState {
-    UNREACHABLE,
-    UNCONFIRMED,
-    RECOVERING,
-    SERVING
-  }
+  private static final String UNCONFIRMED_TOPOLOGY =
+      "the data directory is new; waiting for 'cluster init', a serving majority of this shard, or half of shard 0, to confirm the topology";
 
   private final Membership membership;
   private final PeerTls tls;
   private final IntSupplier silentPeerMasks;
   private final Thread thread;
-  private final CountDownLatch listenerStart = new CountDownLatch(1);
-  private final StartRecord startRecord;
-  private final boolean needsPeerWithData;
   private volatile @Nullable String waitReason;
 
   /**
@@ -68,19 +54,16 @@ public final class TopologySync implements AutoCloseable {
       Membership membership,
       PeerTls tls,
       IntSupplier silentPeerMasks,
-      BooleanSupplier unreachableFlags)
-      throws IOException {
+      BooleanSupplier unreachableFlags) {
     this.membership = membership;
     this.tls = tls;
     this.silentPeerMasks =
         () -> silentPeerMasks.getAsInt() | (unreachableFlags.getAsBoolean() ? OTHER_SHARD_BIT : 0);
     NodeConfig config = membership.getConfig();
-    this.startRecord = new StartRecord(config);
-    this.needsPeerWithData =
-        isDirectoryNew() && config.getTopology().regions().size() > 1 && startRecord.isPresent();
-    if (needsPeerWithData
-        || (isDirectoryNew() && (config.getNode().shard() != 0 || maySpanHosts()))) {
-      waitReason = NEW_DIRECTORY;
+    // Shard 0 is never removed.
+    if (config.getNode().shard() != 0
+        && NodeStorage.isNewDirectory(config.getStorageOptions().dataDirectory())) {
+      waitReason = UNCONFIRMED_TOPOLOGY;
     }
     this.thread = Thread.ofPlatform().name("currant-topology").daemon().start(this::runExchanges);
   }
@@ -91,11 +74,6 @@ public final class TopologySync implements AutoCloseable {
    */
   public @Nullable String findWaitReason() {
     return waitReason;
-  }
-
-  /** Reports that other nodes can reach this one. Thread-safe. */
-  public void recordListenerStart() {
-    listenerStart.countDown();
   }
 
   @Override
@@ -110,7 +88,8 @@ public final class TopologySync implements AutoCloseable {
 
   /**
    * Hosts of shard 0 that were installed again know only the first topology, which may name no
-   * other shard. So shard 1, which exists whenever slots are elsewhere, calls them too.
+   * other shard. So shard 1, which exists whenever slots are elsewhere, calls them, and {@code
+   * cluster init} then sees that the cluster exists.
    */
   private void exchangeWithCounterpart() {
     NodeConfig config = membership.getConfig();
@@ -120,107 +99,45 @@ public final class TopologySync implements AutoCloseable {
     }
   }
 
-  private boolean isDirectoryNew() {
-    return NodeStorage.isNewDirectory(membership.getConfig().getStorageOptions().dataDirectory());
-  }
-
   /**
    * A majority of shard 0 has stored every step of a reshard, so any half includes one that has. A
-   * serving majority of the own shard has been confirmed already.
+   * serving majority of the own shard has been confirmed already, as has a new cluster.
    */
   private void confirmTopology() throws InterruptedException {
-    int shardIndex = membership.getConfig().getNode().shard();
-    if (needsPeerWithData) {
-      exchangeUntil(
-          () -> exchangeWithVoterWithData() || confirmShardIsUnused(),
-          "a voter that has kept its data, since this node has run before; to start the shard empty, delete %s and the other voters' records, and restart"
-              .formatted(startRecord.files));
-    }
-    // Shard 0 is never removed.
-    if (shardIndex != 0) {
-      int voterCount = membership.getConfig().getTopology().regions().size();
-      exchangeUntil(
-          () ->
-              exchangeWithServingVoters(shardIndex, voterCount / 2 + 1)
-                  || exchangeWithServingVoters(0, Math.ceilDiv(voterCount, 2)),
-          "a serving majority of this shard, or half of shard 0, to confirm the topology");
-    } else if (!needsPeerWithData && !exchangeWithVoterWithData()) {
-      listenerStart.await();
-      Thread.sleep(RESHARD_NOTICE_WAIT);
-      exchangeWithCounterpart();
-      selectTargets(true).forEach(this::exchangeTopology);
+    NodeConfig config = membership.getConfig();
+    int voterCount = config.getTopology().regions().size();
+    InitMarker initMarker = new InitMarker(config.getStorageOptions().dataDirectory());
+    while (!initMarker.isPresent()
+        && !exchangeWithServingVoters(config.getNode().shard(), voterCount / 2 + 1)
+        && !exchangeWithServingVoters(0, Math.ceilDiv(voterCount, 2))) {
+      selectTargets(false).forEach(this::exchangeTopology);
+      Thread.sleep(CONFIRMATION_INTERVAL);
     }
     if (!membership.getRetirement().isDone()) {
       waitReason = null;
     }
   }
 
-  private void exchangeUntil(BooleanSupplier exchange, String description)
-      throws InterruptedException {
-    waitReason = NEW_DIRECTORY + "; waiting for " + description;
-    while (!exchange.getAsBoolean()) {
-      selectTargets(false).forEach(this::exchangeTopology);
-      Thread.sleep(CONFIRMATION_INTERVAL);
-    }
-  }
-
-  private boolean exchangeWithVoterWithData() {
-    return exchangeWithVoters(membership.getConfig().getNode().shard())
-        .anyMatch(state -> state == TargetState.RECOVERING || state == TargetState.SERVING);
-  }
-
-  /** A shard without slots has no data to lose, and may be unable to form without this node. */
-  private boolean confirmShardIsUnused() {
-    int voterCount = membership.getConfig().getTopology().regions().size();
-    return isShardUnused()
-        && exchangeWithServingVoters(0, Math.ceilDiv(voterCount, 2))
-        && isShardUnused();
-  }
-
-  /** Half of shard 0 may know a chosen step only as a proposal. */
-  private boolean isShardUnused() {
-    NodeConfig config = membership.getConfig();
-    Topology topology = config.getTopology();
-    int shardIndex = config.getNode().shard();
-    ReshardStep proposal = topology.resharding().proposal();
-    return shardIndex != 0
-        && !topology.hasSlots(shardIndex)
-        && topology.findActiveMove(shardIndex) == null
-        && (proposal == null
-            || proposal.moves().stream().noneMatch(move -> move.destinationShard() == shardIndex));
-  }
-
   private boolean exchangeWithServingVoters(int shardIndex, int requiredCount) {
-    return exchangeWithVoters(shardIndex)
-            .filter(TargetState.SERVING::equals)
+    NodeConfig config = membership.getConfig();
+    return config.getTopology().getReplicas(shardIndex).stream()
+            .filter(voter -> !voter.equals(config.getNode()))
+            .filter(this::exchangeTopology)
             .limit(requiredCount)
             .count()
         == requiredCount;
-  }
-
-  /** Each exchange happens when the stream is consumed. */
-  private Stream<TargetState> exchangeWithVoters(int shardIndex) {
-    NodeConfig config = membership.getConfig();
-    return config.getTopology().getReplicas(shardIndex).stream()
-        .filter(voter -> !voter.equals(config.getNode()))
-        .map(this::exchangeTopology);
   }
 
   private void runExchanges() {
     int lastMask = 0;
     int checkCount = 0;
     int silentCheckLimit = 1;
-    boolean isStartRecorded = false;
     try {
       if (waitReason != null) {
         confirmTopology();
       }
       selectTargets(true).forEach(this::exchangeTopology);
       while (true) {
-        if (!isStartRecorded && !isDirectoryNew()) {
-          startRecord.writeRecord();
-          isStartRecorded = true;
-        }
         membership.storePendingChanges();
         Topology.Node node = membership.getConfig().getNode();
         if (node.shard() == 1 && !node.isReadReplica() && maySpanHosts()) {
@@ -258,8 +175,8 @@ public final class TopologySync implements AutoCloseable {
     return Stream.concat(peers, others.stream().limit(1)).distinct().toList();
   }
 
-  /** Returns the state of {@code target} before the exchange. */
-  private TargetState exchangeTopology(Topology.Node target) {
+  /** Returns whether the exchange succeeded, and {@code target} served before it. */
+  private boolean exchangeTopology(Topology.Node target) {
     NodeConfig config = membership.getConfig();
     Address address = target.getAddress(config.getNode().region());
     try (Socket socket = tls.createForwardingSocket(target.id())) {
@@ -270,16 +187,10 @@ public final class TopologySync implements AutoCloseable {
         membership.mergeTopology(
             TopologyExchange.exchangeTopology(socket, null, config.getTopology()));
       }
-      if (health.startsWith("+")) {
-        return TargetState.SERVING;
-      }
-      return health.startsWith("-LOADING catching up: ")
-              && !health.contains(Recovery.NO_DATA_DETAIL)
-          ? TargetState.RECOVERING
-          : TargetState.UNCONFIRMED;
+      return health.startsWith("+");
     } catch (IOException | RuntimeException exception) {
       LOG.debug("the topology exchange with {} failed", target.id(), exception);
-      return TargetState.UNREACHABLE;
+      return false;
     }
   }
 }

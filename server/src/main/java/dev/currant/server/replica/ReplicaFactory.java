@@ -69,8 +69,6 @@ final class ReplicaFactory {
             new SlotMap(config.getTopology()).selectInitialSlots(config.getNode().shard()),
             storage.getSlotCopies(),
             storage.createMoveTransport(network, links::createShardNetwork));
-    boolean hasUnloggedRows =
-        storage.getRecoveredState().visibleThrough() == 0 && storage.hasRows();
     Replica replica =
         CompletableFuture.supplyAsync(
                 () -> {
@@ -83,9 +81,6 @@ final class ReplicaFactory {
                   created.setReadReplicaIds(readReplicaIds);
                   if (storage.isDiskLost()) {
                     created.markDiskLost();
-                  }
-                  if (hasUnloggedRows) {
-                    created.markRowsPresent();
                   }
                   ReplicaInstance.createTopologyUpdate(created, links.getLatestConfig()).run();
                   loop.attachReplica(created);

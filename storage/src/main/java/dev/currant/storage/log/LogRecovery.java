@@ -2,12 +2,16 @@ package dev.currant.storage.log;
 
 import dev.currant.core.move.SlotCopies;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.LogBatch;
+import dev.currant.core.spi.PurgeState;
 import dev.currant.core.spi.RecoveredState;
 import dev.currant.storage.io.DurableFiles;
 import dev.currant.storage.io.EntryCodec;
 import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.GenerationStore;
 import dev.currant.storage.rows.Metadata;
+import dev.currant.storage.rows.RowCodec;
 import dev.currant.storage.rows.RowDatabase;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,10 +36,12 @@ public final class LogRecovery {
   public static final class RecoveredLog {
     private final RecoveredState state;
     private final LogScan scan;
+    private final GenerationStore generations;
 
-    private RecoveredLog(RecoveredState state, LogScan scan) {
+    private RecoveredLog(RecoveredState state, LogScan scan, GenerationStore generations) {
       this.state = state;
       this.scan = scan;
+      this.generations = generations;
     }
 
     public RecoveredState getState() {
@@ -45,6 +51,10 @@ public final class LogRecovery {
     /** Returns whether no verified batch of the log follows a finished recovery. */
     public boolean isDiskLost() {
       return !scan.hasCompleteBatch();
+    }
+
+    GenerationStore getGenerations() {
+      return generations;
     }
 
     LogScan getScan() {
@@ -70,18 +80,24 @@ public final class LogRecovery {
   private final Path replacementDirectory;
   private final CachedRowStore rowStore;
   private final RowDatabase database;
+  private final GenerationStore generations;
   private final CompletenessMarker marker;
   private final long maxPendingBytes;
   private long pendingBytes;
   private boolean omitsPendingEntries;
 
   public LogRecovery(
-      Path directory, CachedRowStore rowStore, CompletenessMarker marker, long maxPendingBytes) {
+      Path directory,
+      CachedRowStore rowStore,
+      GenerationStore generations,
+      CompletenessMarker marker,
+      long maxPendingBytes) {
     this.maxPendingBytes = maxPendingBytes;
     this.directory = directory;
     this.replacementDirectory = directory.resolveSibling(directory.getFileName() + ".new");
     this.rowStore = rowStore;
     this.database = rowStore.getDatabase();
+    this.generations = generations;
     this.marker = marker;
   }
 
@@ -115,6 +131,17 @@ public final class LogRecovery {
     DurableFiles.createDirectory(directory);
     long checkpointClock = database.readNumber(Metadata.CHECKPOINT_CLOCK);
     LogScan scan = LogScan.scanLog(directory, checkpointClock, LogRetention.BASE_RETENTION_BYTES);
+    if (isLogOfAnotherGeneration(scan)) {
+      LOG.error("The log is of another generation than the rows, and is not replayed");
+      quarantine.quarantineDirectory(directory);
+      DurableFiles.createDirectory(directory);
+      scan = LogScan.scanLog(directory, checkpointClock, LogRetention.BASE_RETENTION_BYTES);
+    }
+    PurgeState purgeState =
+        scan.getPurgeState()
+            .mergeState(rowStore.getPurger().getAppliedState())
+            .mergeState(PurgeState.NONE.replaceGeneration(generations.getGeneration()));
+    generations.writeGeneration(purgeState.generation(), scan.hasCompleteBatch());
     boolean lacksRows = isDatabaseBehindLog(scan, checkpointClock);
     String damage =
         lacksRows
@@ -140,6 +167,16 @@ public final class LogRecovery {
             Math.max(
                 checkpointClock == INITIAL_CHECKPOINT_CLOCK ? 0 : checkpointClock,
                 database.readNumber(Metadata.MAX_VERSION)));
+    boolean hasShardData = generations.hasShardData() || visibleThrough > 0;
+    // The current format stores an identity before anything else.
+    if (!purgeState.generation().hasIdentity()
+        && (hasShardData
+            || !purgeState.hasIdentityOnly()
+            || !pendingEntries.isEmpty()
+            || hasRows())) {
+      purgeState = purgeState.replaceIdentity(Generation.UPGRADED_IDENTITY);
+    }
+    generations.writeGeneration(purgeState.generation(), hasShardData);
     if (damage != null) {
       LOG.error("The disk is damaged and this node will catch up from its peers: {}", damage);
       clock++;
@@ -162,12 +199,31 @@ public final class LogRecovery {
     }
     return new RecoveredLog(
         new RecoveredState(
-            clock,
-            visibleThrough,
-            diskComplete,
-            pendingEntries,
-            scan.getPurgeState().mergeState(rowStore.getPurger().getAppliedState())),
-        scan);
+            clock, visibleThrough, diskComplete, pendingEntries, purgeState, hasShardData),
+        scan,
+        generations);
+  }
+
+  /**
+   * Detects a log and a database from different copies of the data directory. The database stores
+   * each generation first, so after a crash its own log can have the previous one.
+   */
+  private boolean isLogOfAnotherGeneration(LogScan scan) throws IOException {
+    Generation logGeneration = scan.getPurgeState().generation();
+    Generation rowGeneration = generations.getGeneration();
+    if (!rowGeneration.hasIdentity()) {
+      return logGeneration.hasIdentity() && hasRows();
+    }
+    return (logGeneration.hasIdentity() && logGeneration.identity() != rowGeneration.identity())
+        || logGeneration.isAfter(rowGeneration)
+        || (scan.getLastClock() > 0
+            && !logGeneration.loss().equals(rowGeneration.loss())
+            && !rowStore.getLogBinding().matchesLog(directory));
+  }
+
+  private boolean hasRows() throws IOException {
+    rowStore.writeInstalledRows();
+    return database.hasRows(0, RowCodec.END_POSITION);
   }
 
   private static @Nullable String findDamage(LogScan scan, long checkpointClock) {

@@ -7,6 +7,7 @@ import dev.currant.storage.io.DiskSpace;
 import dev.currant.storage.io.StorageThreads;
 import dev.currant.storage.io.TimeSlices;
 import dev.currant.storage.rows.CachedRowStore;
+import dev.currant.storage.rows.GenerationStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class WriteAheadLog implements ReplicaLog {
 
   private final Settings settings;
   private final CompletenessMarker marker;
+  private final GenerationStore generations;
   private final Consumer<IOException> failureListener;
   private final StorageThreads threads;
   private final DiskSpace diskSpace;
@@ -45,6 +47,9 @@ public final class WriteAheadLog implements ReplicaLog {
 
   /** No later batch has an entry that the bound of {@link #purgeState} rejects. */
   private volatile long purgeStateClock;
+
+  /** The content of the {@link PurgeStateFile}, which may lack the generation of the database. */
+  private PurgeState writtenPurgeState;
 
   private SegmentWriter writer;
   private long lastClock;
@@ -64,7 +69,9 @@ public final class WriteAheadLog implements ReplicaLog {
     threads = new StorageThreads(failureListener);
     diskSpace = rowStore.getDatabase().getDiskSpace();
     purgeState = recovered.getState().purgeState();
+    generations = recovered.getGenerations();
     LogScan scan = recovered.getScan();
+    writtenPurgeState = scan.getPurgeState();
     List<Segment> segments = scan.getSegments();
     lastClock = scan.getLastClock();
     purgeStateClock = lastClock;
@@ -197,11 +204,14 @@ public final class WriteAheadLog implements ReplicaLog {
 
   private void writePurgeState(LogBatch batch) throws IOException {
     PurgeState mergedState = purgeState.mergeState(batch.purgeState());
-    if (!mergedState.equals(purgeState)) {
+    generations.writeGeneration(
+        mergedState.generation(), batch.diskComplete() || batch.visibleThrough() > 0);
+    if (!mergedState.equals(writtenPurgeState)) {
       PurgeStateFile.writeState(
           PurgeStateFile.resolvePath(settings.directory()), mergedState, batch.visibleThrough());
       purgeStateClock = batch.clock();
       purgeState = mergedState;
+      writtenPurgeState = mergedState;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.currant.storage.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.core.spi.Generation;
 import dev.currant.storage.io.CorruptDataException;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -9,13 +10,15 @@ import java.net.ProtocolException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checksummed frames on a socket. A frame is the fingerprint, the type, the payload's size and its
- * CRC-32C, and the payload. One thread receives; any thread may send or close.
+ * Checksummed frames on a socket. A frame is the fingerprint, the sender's shard identity, the
+ * type, the payload's size and its CRC-32C, and the payload. One thread receives; any thread may
+ * send or close.
  */
 final class FrameConnection implements AutoCloseable {
   /** {@code payload} is valid until the next frame is received. */
@@ -34,17 +37,19 @@ final class FrameConnection implements AutoCloseable {
   private static final int SILENCE_TIMEOUT_MILLIS = 1200;
 
   private static final Logger LOG = LoggerFactory.getLogger(FrameConnection.class);
-  private static final long PROTOCOL_VERSION = 2;
-  private static final int HEADER_BYTES = 20;
+  private static final long PROTOCOL_VERSION = 3;
+  private static final int HEADER_BYTES = 28;
   private static final List<FrameType> TYPES = List.of(FrameType.values());
 
   private final Socket socket;
   private final long fingerprint;
+  private final LongSupplier shardIdentity;
   private ByteBuffer receiveBuffer = ByteBuffer.allocate(HEADER_BYTES);
   private volatile long lastProgressNanos = System.nanoTime();
   private volatile boolean frameReceived;
 
-  FrameConnection(Socket socket, long fingerprint) {
+  FrameConnection(Socket socket, long fingerprint, LongSupplier shardIdentity) {
+    this.shardIdentity = shardIdentity;
     this.socket = socket;
     this.fingerprint = fingerprint + PROTOCOL_VERSION;
   }
@@ -100,8 +105,9 @@ final class FrameConnection implements AutoCloseable {
   /** Sends a buffer from {@link #allocateFrame} up to its position. */
   synchronized void sendFrame(FrameType type, ByteBuffer frame) throws IOException {
     int payloadBytes = frame.position() - HEADER_BYTES;
-    frame.putLong(0, fingerprint).putInt(8, TYPES.indexOf(type)).putInt(12, payloadBytes);
-    frame.putInt(16, computeChecksum(TYPES.indexOf(type), frame.slice(HEADER_BYTES, payloadBytes)));
+    frame.putLong(0, fingerprint).putLong(8, shardIdentity.getAsLong());
+    frame.putInt(16, TYPES.indexOf(type)).putInt(20, payloadBytes);
+    frame.putInt(24, computeChecksum(TYPES.indexOf(type), frame.slice(HEADER_BYTES, payloadBytes)));
     socket.getOutputStream().write(frame.array(), frame.arrayOffset(), frame.position());
     if (type != FrameType.HEARTBEAT) {
       lastProgressNanos = System.nanoTime();
@@ -148,6 +154,15 @@ final class FrameConnection implements AutoCloseable {
           "the fingerprint of "
               + socket.getRemoteSocketAddress()
               + " differs: it has another cluster, shard, slot map or protocol version");
+    }
+    long senderIdentity = header.getLong();
+    long localIdentity = shardIdentity.getAsLong();
+    if (senderIdentity != localIdentity
+        && senderIdentity != Generation.NO_IDENTITY
+        && localIdentity != Generation.NO_IDENTITY) {
+      throw new IOException(
+          "%s has the shard identity %016x, and this node has %016x"
+              .formatted(socket.getRemoteSocketAddress(), senderIdentity, localIdentity));
     }
     int typeIndex = header.getInt();
     int payloadBytes = header.getInt();

@@ -39,7 +39,8 @@ final class OpenConnections implements AutoCloseable {
       socket.close();
     }
     requireOpen();
-    FrameConnection connection = new FrameConnection(socket, network.fingerprint());
+    FrameConnection connection =
+        new FrameConnection(socket, network.fingerprint(), network.shardIdentity());
     connections.add(connection);
     return connection;
   }

@@ -51,7 +51,7 @@ public final class PeerServices implements AutoCloseable {
     if (catchUpSource != null) {
       throw new IllegalStateException("the catch-up source was already created");
     }
-    TcpCatchUpSource source = new TcpCatchUpSource(network, target, threads);
+    TcpCatchUpSource source = new TcpCatchUpSource(bindIdentity(network), target, threads);
     catchUpSource = source;
     return source;
   }
@@ -60,7 +60,7 @@ public final class PeerServices implements AutoCloseable {
     if (batchTransport != null) {
       throw new IllegalStateException("the batch transport was already created");
     }
-    batchTransport = new TcpRowBatchTransport(network, threads);
+    batchTransport = new TcpRowBatchTransport(bindIdentity(network), threads);
     return batchTransport;
   }
 
@@ -74,7 +74,8 @@ public final class PeerServices implements AutoCloseable {
             target.directory().resolveSibling("move"),
             new CatchUpProgress(),
             target.purgeState());
-    TcpMoveTransport transport = new TcpMoveTransport(network, shardNetworks, moveTarget, threads);
+    TcpMoveTransport transport =
+        new TcpMoveTransport(bindIdentity(network), shardNetworks, moveTarget, threads);
     moveTransport = transport;
     return transport;
   }
@@ -86,13 +87,13 @@ public final class PeerServices implements AutoCloseable {
     }
     RepairCursor repairCursor = new RepairCursor();
     Donor donor = new Donor(target.rowStore(), log, target.importProgress(), replica, repairCursor);
-    DonorServer server = new DonorServer(network, donor, threads);
+    DonorServer server = new DonorServer(bindIdentity(network), donor, threads);
     donorServer = server;
     server.startServer();
     if (repairRowsPerSecond > 0) {
       AntiEntropy repair =
           new AntiEntropy(
-              network,
+              bindIdentity(network),
               target.rowStore().getScanner(),
               target.rowStore().getSlotCopies(),
               log,
@@ -102,6 +103,11 @@ public final class PeerServices implements AutoCloseable {
       antiEntropy = repair;
       repair.startRepair(repairRowsPerSecond);
     }
+  }
+
+  /** A connection can reach a node that has since restarted on a disk of another identity. */
+  private PeerNetwork bindIdentity(PeerNetwork network) {
+    return network.withShardIdentity(() -> log.getPurgeState().generation().identity());
   }
 
   public void describeStatus(Map<String, String> status) {

@@ -28,7 +28,9 @@ public enum Metadata {
   /** The tombstones removed since the last full compaction. */
   UNCOMPACTED_PURGE_COUNT,
   /** See {@link LogBinding}. */
-  LOG_TOKENS;
+  LOG_TOKENS,
+  /** See {@link GenerationStore}. */
+  GENERATION;
 
   byte[] getStoredKey() {
     byte[] nameBytes = name().getBytes(StandardCharsets.US_ASCII);

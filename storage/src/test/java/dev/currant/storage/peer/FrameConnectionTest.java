@@ -21,7 +21,8 @@ final class FrameConnectionTest {
           }
         };
 
-    try (FrameConnection connection = new FrameConnection(socket, /* fingerprint= */ 0)) {
+    try (FrameConnection connection =
+        new FrameConnection(socket, /* fingerprint= */ 0, /* shardIdentity= */ () -> 0)) {
       connection.configureSocket(20_000);
     }
 

@@ -1,5 +1,7 @@
 package dev.currant.cluster;
 
+import dev.currant.cluster.init.ClusterInitializer;
+import dev.currant.cluster.init.ErasedShardException;
 import dev.currant.cluster.link.DirectedLink;
 import dev.currant.cluster.link.LinkSettings;
 import dev.currant.cluster.process.JvmProcess;
@@ -56,6 +58,7 @@ public final class LocalCluster {
     ClusterStarter starter = new ClusterStarter(cluster.directory, spec);
     try {
       starter.spawnProcesses(ownerPid);
+      cluster.createNewShards();
       cluster.waitUntilServing(
           cluster.getAllNodes().stream().map(LocalNode::id).toList(), START_TIMEOUT);
       return cluster;
@@ -63,6 +66,30 @@ public final class LocalCluster {
       starter.killSpawnedProcesses();
       throw exception;
     }
+  }
+
+  /** Does nothing in an existing cluster. An erased shard waits for the user's command. */
+  private void createNewShards() throws IOException {
+    ClusterInitializer initializer = createInitializer(System.err::println);
+    List<String> pendingIds = new ArrayList<>(getAllNodes().stream().map(LocalNode::id).toList());
+    try {
+      Polling.waitUntil(
+          () -> {
+            // Fails if a node has exited.
+            removeServingNodes(pendingIds);
+            return initializer.pollCreation(/* checksTopology= */ false);
+          },
+          START_TIMEOUT);
+    } catch (ErasedShardException exception) {
+      System.err.println("waiting: " + exception.getMessage());
+    }
+  }
+
+  public ClusterInitializer createInitializer(Consumer<String> reporter) throws IOException {
+    return new ClusterInitializer(
+        directory.getTopologyFile(),
+        directory.readCredentials(getNodes().getFirst().id()),
+        reporter);
   }
 
   public static boolean containsCluster(Path root) {

@@ -1,5 +1,6 @@
 package dev.currant.simulation.node;
 
+import dev.currant.core.spi.Generation;
 import dev.currant.simulation.network.Network;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
@@ -32,6 +33,7 @@ public final class Shard {
     this.keySpace = new KeySpace(scenario.longKeys, scenario.keySuffix);
     for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
       nodes.add(new Node(this, nodeIndex));
+      nodes.getLast().getDisk().joinNewShard(Generation.UPGRADED_IDENTITY);
     }
   }
 

@@ -44,6 +44,7 @@ public final class Disk {
   private @Nullable MoveState latestMoveState;
   private @Nullable PurgeState stateAfterDiscard;
   private boolean provenComplete;
+  private boolean hasShardData;
 
   public Disk(int keyCount) {
     this.committedRows = new RowTable(keyCount);
@@ -60,6 +61,13 @@ public final class Disk {
     this.controlRows.addAll(original.controlRows);
     this.purgeState = original.purgeState;
     this.latestMoveState = original.latestMoveState;
+    this.hasShardData = original.hasShardData;
+  }
+
+  /** Makes this empty disk that of a member of a shard that has just been created. */
+  public void joinNewShard(long identity) {
+    purgeState = PurgeState.NONE.replaceIdentity(identity);
+    hasShardData = true;
   }
 
   void persistBatch(LogBatch batch, Predicate<Entry> isSkippedByRecovery) {
@@ -92,6 +100,7 @@ public final class Disk {
     lastBatch = batch;
     purgeState = purgeState.mergeState(batch.purgeState());
     provenComplete = batch.diskComplete();
+    hasShardData |= batch.diskComplete() || batch.visibleThrough() > 0;
   }
 
   /** Stores a row outside the log, as a snapshot import or a flush of the row store does. */
@@ -120,7 +129,7 @@ public final class Disk {
   public RecoveredState recoverState() {
     List<Entry> entries = pendingEntries.values().stream().map(LoggedEntry::entry).toList();
     return new RecoveredState(
-        lastBatch.clock(), getVisibleThrough(), provenComplete, entries, purgeState);
+        lastBatch.clock(), getVisibleThrough(), provenComplete, entries, purgeState, hasShardData);
   }
 
   /** Returns the committed entries of the batches whose clock exceeds {@code sinceClock}. */

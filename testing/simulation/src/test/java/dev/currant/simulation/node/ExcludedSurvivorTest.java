@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.PurgePolicy;
+import dev.currant.core.api.ShardCreation;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.storage.Disk;
 import java.util.List;
@@ -105,7 +106,9 @@ class ExcludedSurvivorTest {
       shard.restartWithDisk(2, discardedDisk);
       assertOnlyOldRowRemains();
     } else {
-      forceRecovery();
+      assertThat(shard.getReplica(0).forceRecovery()).isFalse();
+      assertThat(shard.getReplica(2).forceRecovery()).isFalse();
+      startShardEmpty();
       assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).isEmpty();
     }
   }
@@ -120,6 +123,7 @@ class ExcludedSurvivorTest {
     IntStream.range(0, 3).forEach(this::reconnectNode);
     shard.runFor(1000);
     reconnectNode(2);
+    startShardEmpty();
 
     assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).isEmpty();
   }
@@ -218,6 +222,7 @@ class ExcludedSurvivorTest {
     startPurgedShard();
     disconnectNode(readReplicaIndex);
     eraseVoters(3);
+    startShardEmpty();
     shard.runUntil(() -> shard.getNode(0).isServing());
 
     shard.changeLinksTo(readReplicaIndex, link -> link.cutCount--);
@@ -243,6 +248,7 @@ class ExcludedSurvivorTest {
     IntStream.range(0, 3)
         .forEach(index -> shard.getNode(index).getClock().stepWallClock(-600 * SECOND));
     eraseVoters(3);
+    startShardEmpty();
     shard.runUntil(() -> shard.getNode(0).isServing());
 
     reconnectNode(readReplicaIndex);
@@ -295,6 +301,7 @@ class ExcludedSurvivorTest {
     IntStream.range(0, 3)
         .forEach(index -> shard.getNode(index).getClock().stepWallClock(-stepSeconds * SECOND));
     eraseVoters(3);
+    startShardEmpty();
     shard.runUntilServing();
     shard.writeKey(LOST_KEY, VALUE);
     shard.runFor(5000);
@@ -306,6 +313,9 @@ class ExcludedSurvivorTest {
     markDiskLost(2);
     eraseVoters(erasedCount);
     reconnectNode(2);
+    if (erasedCount == 3) {
+      startShardEmpty();
+    }
     shard.runUntil(() -> shard.getNode(0).isServing());
     reconnectNode(readReplicaIndex);
     return shard.listHoldersAfterRecovery(LOST_KEY);
@@ -324,6 +334,11 @@ class ExcludedSurvivorTest {
     IntStream.range(0, erasedCount).forEach(this::disconnectNode);
     IntStream.range(0, erasedCount).forEach(this::eraseDisk);
     IntStream.range(0, erasedCount).forEach(this::reconnectNode);
+  }
+
+  private void startShardEmpty() {
+    shard.runUntil(
+        () -> shard.getReplica(0).createShard(/* wasErased= */ true) == ShardCreation.CREATED);
   }
 
   /** Ends with a write that the excluded voters lack. */

@@ -7,7 +7,6 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
-import dev.currant.storage.NodeIdentity;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,48 +17,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a deleted data directory from the first start of a node. One copy lies beside that
- * directory, and one beside the cluster secret, which may be on another disk. Beside each is the
- * node's last topology, without which an emptied shard would claim slots that have moved.
- * Immutable.
+ * Keeps a node's last topology outside its data directory: beside that directory, and beside the
+ * cluster secret, which may be on another disk. Erased nodes thus remember that they or their peers
+ * were replaced, and form no second shard with an old disk. Immutable.
  */
-final class StartRecord {
-  private static final Logger LOG = LoggerFactory.getLogger(StartRecord.class);
+final class TopologyCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(TopologyCopies.class);
 
-  final List<Path> files;
-  private final byte[] content;
+  private final List<Path> files;
 
-  StartRecord(NodeConfig config) {
+  TopologyCopies(NodeConfig config) {
     Path directory = config.getStorageOptions().dataDirectory().toAbsolutePath().normalize();
-    NodeIdentity identity = config.getNodeIdentity();
-    Path dataFile = directory.resolveSibling("." + directory.getFileName() + ".started");
+    Path dataFile = directory.resolveSibling("." + directory.getFileName() + ".started.json");
     Path secretFile = config.getSettings().findPath(Setting.CLUSTER_SECRET_FILE);
     files =
         secretFile == null
             ? List.of(dataFile)
-            : List.of(dataFile, secretFile.resolveSibling(".started").resolve(identity.nodeId()));
-    content =
-        "%s %s %x\n"
-            .formatted(identity.clusterId(), identity.nodeId(), identity.slotMapHash())
-            .getBytes(UTF_8);
-  }
-
-  boolean isPresent() throws IOException {
-    for (Path file : files) {
-      if (hasContent(file, content)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  void writeRecord() {
-    files.forEach(file -> writeFile(file, content));
+            : List.of(
+                dataFile,
+                secretFile.resolveSibling(".started").resolve(config.getNode().id() + ".json"));
   }
 
   void writeTopology(Topology topology) {
     byte[] encoded = TopologyFile.formatWithChecksum(topology).getBytes(UTF_8);
-    files.forEach(file -> writeFile(getTopologyFile(file), encoded));
+    files.forEach(file -> writeFile(file, encoded));
   }
 
   /**
@@ -73,9 +54,9 @@ final class StartRecord {
     boolean hasIntactCopy = isRedundant;
     ConfigException damage = null;
     for (Path file : files) {
-      if (Files.exists(getTopologyFile(file))) {
+      if (Files.exists(file)) {
         try {
-          Topology recorded = TopologyFile.readTopology(getTopologyFile(file));
+          Topology recorded = TopologyFile.readTopology(file);
           merged = recorded.hasSameOrigin(merged) ? merged.mergeChanges(recorded) : merged;
           hasIntactCopy |= recorded.hasSameOrigin(merged);
         } catch (ConfigException exception) {
@@ -90,10 +71,6 @@ final class StartRecord {
       LOG.warn("ignoring a damaged copy of the topology: {}", damage.getMessage());
     }
     return merged;
-  }
-
-  private static Path getTopologyFile(Path recordFile) {
-    return recordFile.resolveSibling(recordFile.getFileName() + ".json");
   }
 
   /** A node needs no write access beyond its data directory, so a failure does not stop it. */

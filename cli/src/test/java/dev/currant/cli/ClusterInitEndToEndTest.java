@@ -1,0 +1,105 @@
+package dev.currant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.cluster.LocalCluster;
+import dev.currant.cluster.process.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code cluster init} on two shards with one voter each. */
+@Timeout(300)
+class ClusterInitEndToEndTest {
+  @TempDir private Path directory;
+  @AutoClose private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = TestCluster.createWithReshardPorts(directory);
+    cluster
+        .startCluster("--regions=1", "--shards=2", "--set=warm_up=false", "--set=cache_size_mb=64")
+        .assertSuccess();
+  }
+
+  @Test
+  void erasedShardStartsOnlyWithForce() throws IOException {
+    List<String> generations = List.of(getField("a0", "generation"), getField("a1", "generation"));
+    assertThat(runInit().assertSuccess()).contains("exists already");
+    runInit("--shard=1", "--force").assertFailure("a voter of shard 1 has its data");
+    runInit("--shard=2", "--force").assertFailure("--shard is 2");
+    runInit("--force").assertFailure("give both --shard and --force");
+
+    eraseNodes("a1");
+    runInit().assertFailure("no voter has the data of the shards [1]");
+    assertThat(cluster.sendRequest("a", "a1", "PING")).startsWith("-LOADING");
+    runInit("--shard=1", "--force").assertSuccess();
+
+    assertThat(cluster.sendRequest("a", "a1", "PING")).isEqualTo("+PONG");
+    assertThat(getField("a0", "generation")).isEqualTo(generations.getFirst());
+    assertThat(getField("a1", "generation")).isNotIn(generations);
+  }
+
+  @Test
+  void repeatedCommandFinishesAnInterruptedOneButRecreatesNoErasedCluster() throws IOException {
+    eraseNodes("a0", "a1");
+    runInit().assertFailure("no voter has the data of the shards [0, 1]");
+
+    // The cluster now equals a new one. A command stops after it has created only shard 1.
+    Files.delete(directory.resolve("cluster-created"));
+    sendInitAction("a0", "PREPARE", "+PREPARED");
+    sendInitAction("a1", "PREPARE", "+PREPARED");
+    sendInitAction("a1", "CREATE", "+HAS_DATA");
+    String generation = getField("a1", "generation");
+    cluster.attachCluster().killNode("a0");
+    cluster.attachCluster().startNode("a0");
+
+    assertThat(runInit().assertSuccess()).contains("created the shards [0]");
+    assertThat(cluster.sendRequest("a", "a0", "PING")).isEqualTo("+PONG");
+    assertThat(getField("a1", "generation")).isEqualTo(generation);
+  }
+
+  private CommandResult runInit(String... options) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of("cluster", "init", "--topology=" + directory.resolve("topology.json")),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private void eraseNodes(String... nodeIds) throws IOException {
+    LocalCluster local = cluster.attachCluster();
+    for (String nodeId : nodeIds) {
+      local.killNode(nodeId);
+      local.wipeNode(nodeId);
+    }
+    for (String nodeId : nodeIds) {
+      local.startNode(nodeId);
+    }
+    for (String nodeId : nodeIds) {
+      assertThat(
+              Polling.waitUntil(
+                  () -> "none".equals(getField(nodeId, "generation")), TestCluster.TIMEOUT))
+          .isTrue();
+    }
+  }
+
+  private void sendInitAction(String nodeId, String action, String expectedReply)
+      throws IOException {
+    String request = "INITSHARD %s %s %s".formatted(getField(nodeId, "cluster_id"), nodeId, action);
+    Polling.Condition isAnswered =
+        () -> cluster.sendRequest("a", nodeId, request).equals(expectedReply);
+    assertThat(Polling.waitUntil(isAnswered, TestCluster.TIMEOUT)).isTrue();
+  }
+
+  private String getField(String nodeId, String name) throws IOException {
+    return cluster.attachCluster().getNodeStatus(nodeId).info().get(name);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.currant.simulation.node;
+
+import static dev.currant.simulation.runtime.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.currant.core.api.PurgePolicy;
+import dev.currant.core.api.ReplicaState;
+import dev.currant.core.api.ShardCreation;
+import dev.currant.core.spi.Generation;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.storage.Disk;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard with one read replica is erased and created again, and its old disks return. */
+class GenerationTest {
+  private static final int OLD_KEY = 0;
+  private static final int NEW_KEY = 1;
+  private static final byte[] VALUE = {1};
+
+  private Scenario scenario;
+  private ScriptedShard shard;
+  private List<Disk> oldDisks;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 2", "3, 2", "3, 3", "5, 3"})
+  void emptyDisksServeOnlyAfterTheShardIsCreated(int voterCount, int writeQuorum) {
+    startShard(voterCount, writeQuorum);
+    eraseVoters();
+    shard.runFor(5000);
+    assertThat(listVoters()).noneMatch(index -> shard.getReplica(index).forceRecovery());
+    shard.runFor(5000);
+    assertNoVoterVotes();
+
+    createShard();
+
+    assertOnlyNewRowExists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 2", "3, 2", "5, 3"})
+  void newShardRecordsNoLoss(int voterCount, int writeQuorum) {
+    startShard(voterCount, writeQuorum);
+    eraseVoters();
+    shard.runUntil(() -> shard.getReplica(0).createShard(false) == ShardCreation.CREATED);
+
+    assertOnlyNewRowExists();
+    assertThat(shard.getReplica(0).getGeneration().loss().sequence()).isZero();
+  }
+
+  @Test
+  void creationIsRefusedWhileAVoterMayHaveData() {
+    startShard(3, 2);
+    shard.killNode(2, 5000);
+    IntStream.of(0, 1).forEach(this::eraseDisk);
+    shard.runFor(3000);
+    assertThat(shard.getReplica(0).createShard(true)).isEqualTo(ShardCreation.VOTER_MISSING);
+
+    shard.runUntil(() -> shard.getReplica(0).createShard(true) != ShardCreation.VOTER_MISSING);
+
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(4);
+  }
+
+  /** A negative step gives the new shard the lower identity. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, false", "3, 0, true", "3, -3600, false", "5, 0, true", "5, -3600, false"})
+  void oldDisksOfAMinorityAreRebuilt(int voterCount, int stepSeconds, boolean losesPower) {
+    startShard(voterCount, voterCount / 2 + 1);
+    listVoters()
+        .forEach(index -> shard.getNode(index).getClock().stepWallClock(stepSeconds * SECOND));
+    eraseVoters();
+    createShard();
+    assertOnlyNewRowExists();
+
+    IntStream.range(0, voterCount / 2).forEach(this::restoreOldDisk);
+    if (losesPower) {
+      listVoters().forEach(index -> shard.getNode(index).rebootMachine());
+    }
+
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).hasSize(voterCount + 1);
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).isEmpty();
+  }
+
+  @Test
+  void oldDisksOfAMajorityNeitherVoteNorReplaceTheNewOne() {
+    startShard(3, 2);
+    eraseVoters();
+    createShard();
+    assertOnlyNewRowExists();
+
+    IntStream.of(0, 1).forEach(this::restoreOldDisk);
+    shard.getNode(2).rebootMachine();
+    shard.runFor(10_000);
+
+    assertNoVoterVotes();
+    assertThat(shard.getReplica(2).describeStatus().get("waiting_for"))
+        .contains("ignoring 2 voters");
+    IntStream.of(0, 1).forEach(this::eraseDisk);
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).hasSize(4);
+  }
+
+  @Test
+  void oneOldDiskRestoresTheShardIfTheOthersAreErased() {
+    startShard(3, 2);
+    eraseVoters();
+    createShard();
+    assertOnlyNewRowExists();
+
+    eraseVoters();
+    restoreOldDisk(1);
+
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).hasSize(4);
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 25, 45, 80, 150, 400})
+  void creationCanBeRepeatedAfterTheCreatorLosesItsDisk(int delayMillis) {
+    startShard(3, 2);
+    eraseVoters();
+    createShard();
+    shard.runFor(delayMillis);
+    eraseDisk(0);
+    shard.runFor(1000);
+
+    createShard();
+
+    assertOnlyNewRowExists();
+  }
+
+  /** The partial copy knows a purge, and so would refuse the rows of empty donors. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void voterThatNeverCaughtUpFormsNoShard(int partialIndex) {
+    startShard(3, 2);
+    scenario.purgePolicy = new PurgePolicy(true, SECOND);
+    listVoters().forEach(index -> shard.killNode(index, 0));
+    shard.runUntilServing();
+    long version = shard.writeKey(NEW_KEY, null);
+    shard.runUntil(() -> shard.getReplica(1).getPurgeBound() >= version);
+    eraseDisk(partialIndex);
+    shard.runUntil(() -> shard.getNode(partialIndex).getDiscardCount() == 1);
+    listVoters().filter(index -> index != partialIndex).forEach(this::eraseDisk);
+    shard.runFor(5000);
+    assertThat(listVoters()).noneMatch(index -> shard.getReplica(index).forceRecovery());
+    assertNoVoterVotes();
+
+    createShard();
+
+    assertOnlyNewRowExists();
+  }
+
+  /** Each voter learns the identity from a donor that is lost before any row arrives. */
+  @Test
+  void votersThatNeverCaughtUpFormNoShard() {
+    startShard(3, 2);
+    eraseDisk(0);
+    shard.runUntil(() -> shard.getNode(0).getDisk().getPurgeState().generation().hasIdentity());
+    Disk partialDisk = shard.getNode(0).getDisk();
+
+    listVoters().forEach(index -> shard.restartWithDisk(index, new Disk(partialDisk)));
+    shard.runFor(5000);
+
+    assertNoVoterVotes();
+  }
+
+  private void startShard(int voterCount, int writeQuorum) {
+    scenario = new Scenario(1, voterCount, writeQuorum);
+    scenario.setRoundTripsMillis(DoubleStream.generate(() -> 20).limit(10).toArray());
+    scenario.addReadReplica(0);
+    shard = new ScriptedShard(scenario);
+    listVoters().forEach(index -> shard.getNode(index).allowDiscard());
+    eraseDisk(voterCount);
+    eraseVoters();
+    createShard();
+    shard.runUntilServing();
+    shard.writeKey(OLD_KEY, VALUE);
+    shard.runFor(1000);
+    oldDisks = listVoters().mapToObj(index -> new Disk(shard.getNode(index).getDisk())).toList();
+  }
+
+  private void createShard() {
+    shard.runUntil(
+        () ->
+            shard.getNode(0).getProcess() != null
+                && List.of(ShardCreation.CREATED, ShardCreation.HAS_DATA)
+                    .contains(shard.getReplica(0).createShard(/* wasErased= */ true)));
+  }
+
+  private void eraseVoters() {
+    listVoters().forEach(this::eraseDisk);
+    shard.runFor(100);
+  }
+
+  private void eraseDisk(int nodeIndex) {
+    shard.restartWithDisk(nodeIndex, new Disk(scenario.keyCount));
+  }
+
+  private void restoreOldDisk(int nodeIndex) {
+    shard.restartWithDisk(nodeIndex, oldDisks.get(nodeIndex));
+  }
+
+  private IntStream listVoters() {
+    return IntStream.range(0, scenario.replicaCount);
+  }
+
+  private void assertNoVoterVotes() {
+    assertThat(listVoters().mapToObj(index -> shard.getReplica(index).getState()))
+        .containsOnly(ReplicaState.RECOVERING);
+  }
+
+  private void assertOnlyNewRowExists() {
+    assertThat(shard.listHoldersAfterRecovery(OLD_KEY)).isEmpty();
+    shard.writeKey(NEW_KEY, VALUE);
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).hasSize(scenario.replicaCount + 1);
+    Generation generation = shard.getReplica(0).getGeneration();
+    assertThat(generation.identity())
+        .isNotEqualTo(oldDisks.getFirst().getPurgeState().generation().identity());
+    assertThat(IntStream.rangeClosed(0, scenario.replicaCount))
+        .allMatch(index -> shard.getReplica(index).getGeneration().equals(generation));
+  }
+}
