@@ -230,12 +230,18 @@ class FailoverTest {
   }
 
   @Test
-  void nodeWithoutHealthCommandGetsRequests() throws Exception {
+  void nodeWithoutHealthCommandGetsReadsButNoWrites() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       cluster.getNode(0).probeReply = "-ERR unknown command 'HEALTH'\r\n";
-      cluster.getNode(0).handler = command -> command.replyCommitted(1);
+      cluster.getNode(0).handler = command -> command.replyValue("value", 1);
       CurrantClient client = cluster.connectClient();
-      assertThat(client.set("key", "value", LONG_DEADLINE).version()).isEqualTo(1);
+      assertThat(client.get("key", LONG_DEADLINE).getVersion()).isEqualTo(1);
+      assertThatThrownBy(
+              () ->
+                  client.set(
+                      "key", "value", RequestOptions.DEFAULT.withDeadline(Duration.ofMillis(50))))
+          .isInstanceOf(CurrantException.UnavailableException.class)
+          .hasMessageContaining("no voter has recently reported the shard's clock");
     }
   }
 

@@ -456,6 +456,9 @@ public final class ShardDispatcher
     for (Node node : nodes) {
       detail.add(node.describeState());
     }
+    if (!request.isRead() && !shard.writeFence.hasRecentSample(context.clock.getNanos())) {
+      detail.add("no voter has recently reported the shard's clock");
+    }
     if (request.lastError != null) {
       detail.add("last reply: " + request.lastError.getMessage());
     }
