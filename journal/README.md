@@ -14,6 +14,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Client flow control](client-flow-control.md)
 - [The client's I/O design](client-io.md)
 - [Clocks and version order](clocks-and-versions.md)
+- [One clock for intervals](interval-clock.md)
 - [The estimator](estimator.md)
 - [The error budget](error-budget.md)
 - [Estimator results before the error budget](estimator-evaluation.md)

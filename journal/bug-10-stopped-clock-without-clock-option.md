@@ -31,19 +31,24 @@ A second model tester broke the first fix in two ways:
   revealed it gradually. The lowest offset now serves only for packets sent within 30 ms of the stamp; for later ones, the peer's shard offset must not have stepped.
 - **Writes of other keys** were acknowledged with versions 1.2 s too low. The stream now proves nothing once the local shard offset has stepped by 20 ms since the stamp.
 
-## Reads: no fix short of a round trip
+## Reads after a suspend that the kernel sees: fixed
+The [interval clock](interval-clock.md) includes the suspended time, so such a suspend is now an ordinary pause. `read_after_suspend_is_stale.py` fails at e6180f52, and passes now.
+
+The simulation used to check the reads after any resume as if at confidence 0, and skipped staleness altogether in such seeds with near caches. Both exemptions now apply only where every clock stops.
+
+## Reads after a stop of every clock: no fix short of a round trip
 Take two runs in which a node has just applied a watermark that reaches 5 ms ahead, and a `GET` arrives 1 ms later by its clock. In the first nothing else happens. In the second the
 machine is suspended in between with all its clocks, no packet is delivered, and the other two voters acknowledge a write of the key. The node's memory, clocks and input are the same in both,
 so it acts the same. If it answers locally in the first run, it is stale in the second. It can be right in both only by waiting for a peer's answer to something that it sent after the
 request arrived. That is `QUORUM`, which the 10 ms budget rules out as a default.
 
-`CLOCK` makes the inputs differ, and `QUORUM` needs no clock. The stale answers end at the first fresh packet, or when the horizon passes.
+`CLOCK` makes the inputs differ, and `QUORUM` needs no clock. The stale answers end at the first fresh packet from a peer whose clock did not stop, or when the horizon passes.
 
 For writes, these cases are left by reasoning. Two voters are suspended one right after the other, and [both stops are short](bug-300-successive-short-suspends.md).
 And after a short stop that [a growing delay hides](bug-127-version-order-across-keys.md), version order holds only per key.
 
 ## Tests
-`VersionOrderTest.writeStampedByAStoppedClockIsAcknowledgedOnlyIfItWins` and `writeOverLinksThatJustBecameSlowIsAcknowledged`. `reproductions/read_after_suspend_is_stale.py` shows the reads.
+`VersionOrderTest.writeStampedByAStoppedClockIsAcknowledgedOnlyIfItWins` and `writeOverLinksThatJustBecameSlowIsAcknowledged`. `reproductions/read_after_suspend_is_stale.py --every-clock` shows the reads.
 
 ## Cost
 Reasoned: a hash table operation per write and per received row. When all links out of a node suddenly become slower, its writes of about one round trip can get `UNKNOWN` if another region

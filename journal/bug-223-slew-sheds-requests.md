@@ -1,4 +1,4 @@
-# Bug 223: a node whose clock slews refused requests that carry `CLOCK` (fixed in part)
+# Bug 223: a node whose clock slews refused requests that carry `CLOCK`
 
 **Found by** the model tester of recorded histories.
 
@@ -6,13 +6,13 @@
 
 **Cause.** `ClientClockBaseline` took the local clock's gain on the client's over 5 to 10 s for queueing.
 
-**Fix.** For reads, and writes with `BEFORE`, the baseline may rise as fast as a slew, unless the connection had a backlog in the last 5 s.
+**First fix.** For reads, and writes with `BEFORE`, the baseline may rise as fast as a slew, unless the connection had a backlog in the last 5 s.
+That left writes without `BEFORE` refused. And after one value of 100 kB, which counts as a backlog, 112 of 115 reads with a deadline of 100 ms failed.
 
-**What remains.** A write with `CLOCK` and no `BEFORE` is still refused: a slew looks like a growing network delay, and [only its age](abandoned-writes.md#senders-of-clock-alone) keeps a late one from replacing a newer value.
-Reads with a 10 ms deadline still fail, since they cross a link during a fast slew.
+**Fix.** The node measures with the [interval clock](interval-clock.md), which NTP does not slew. The allowance stays for a client whose own clock is slewed.
+Such a client's writes without `BEFORE` are still refused while its clock runs much slower, since that looks like a growing network delay, and [only its age](abandoned-writes.md#senders-of-clock-alone) keeps a late write from replacing a newer value.
+That case is listed with [bug 219](bug-219-leading-wall-clock-refuses-writes.md).
 
-**Test.** `ClientClockBaselineTest.slewIsNoQueue`. `knownIssueSlewAgesWritesWithoutBefore` is the expected failure.
+**Tests.** `slewing_node_refuses_writes.py` fails at e6180f52. `ClientClockBaselineTest` covers a client's slew.
 
 **Cost.** Reasoned: a queue that grows by under 83 ms per second is not charged to deadlines until it fills a socket read or pauses the connection. No overload benchmark was run.
-
-**Open, without a test.** The model tester of the fix sent one value of 100 kB during a slew. That counts as a backlog, whose deficit then stays: 112 of 115 reads with a deadline of 100 ms failed on that connection.

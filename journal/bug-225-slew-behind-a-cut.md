@@ -1,4 +1,4 @@
-# Bug 225: an isolated node's slew moves the shard's versions ahead (open)
+# Bug 225: an isolated node's slew moves the shard's versions ahead
 
 **Found by** the model tester of recorded histories.
 
@@ -13,4 +13,6 @@ so by reasoning a write that got `UNKNOWN` could then replace a later one. That 
 Stepping forward to the majority's wall time on the return was not tried. It would not restore a shard that already leads, nor the rate during the cut.
 Deducting the gain only after the return would step the version clock back, since the peers follow the node's first packet.
 
-**Test.** `ClockKnownIssuesTest.slewOfAnIsolatedNodeMovesTheVersions` is the expected failure.
+**Fix.** The version clock now runs on the [interval clock](interval-clock.md), which NTP does not slew, so there is no gain to deduct.
+
+**Test.** `VersionClockTest.slewOfAnIsolatedNodeMovesNoVersion` fails at e6180f52.

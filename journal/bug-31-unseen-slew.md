@@ -1,12 +1,15 @@
 # Stale reads when a slew began at a stall
 
+**Fixed** by the [interval clock](interval-clock.md), which NTP does not slew. The deductions described below were the earlier attempts, and are deleted.
+`HiddenClockFaultTest.oppositeSlewsBehindAGrowingDelayGiveNoStaleRead` is the case that they left open; it fails at e6180f52.
+
 Known from [the clock journal](clocks-and-versions.md#ntp-slews-the-monotonic-clock), and shown on real processes by a model tester. NTP slewed b0 by 83,333 ppm while a-c was cut
 and b-c stalled: 7 of 20 stalls had stale reads at confidence 1.
 
 ## Cause
 A promise ends at a time on its sender's clock. Packets show a slew only up to their sending, and the promise reaches about 42 ms beyond that, so it could end 3 ms early.
 
-## Fix
+## First attempt: deduct the unseen slew
 `Peer.convertPromiseEnd` deducts the most that the peer's clock can gain after its newest packet was sent, and the most that the local clock can lose after that arrived.
 Watermarks, leases and a read replica's firm times all use it. The hold grows by as much, so reads stay local.
 
@@ -28,8 +31,8 @@ Either fault alone gives none. It was not tried on real processes.
 
 The echo samples fall before the report does. `PeerClock.computeHiddenRiseNanos` now shortens promises by that fall, as far as slews explain it. Holds are unchanged.
 
-## What remains
-**Open.** The table has the stale reads of 600 at a voter, in the worst of four simulated runs per cell. The delay grows as fast as the clocks drift apart.
+## What those attempts left open
+The table has the stale reads of 600 at a voter, in the worst of four simulated runs per cell. The delay grows as fast as the clocks drift apart.
 
 | slewing clock | 62 ms round trip, before | after | 200 ms round trip, before | after |
 | --- | --- | --- | --- | --- |
@@ -37,7 +40,6 @@ The echo samples fall before the report does. `PeerClock.computeHiddenRiseNanos`
 | The reader's | 199 | 0 | 257 | 46 |
 | Both, in opposite directions | 204 | 135 | 332 | 283 |
 
-`HiddenClockFaultTest.knownIssueOppositeSlewsBehindAGrowingDelayGiveStaleReads` is the expected failure.
 Two further fixes were built and run in the simulation. Each missed a limit of an existing test, and neither was kept.
 
 | attempt | stale reads | missed limit |

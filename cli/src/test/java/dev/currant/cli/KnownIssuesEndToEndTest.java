@@ -30,6 +30,8 @@ final class KnownIssuesEndToEndTest {
   @ValueSource(
       strings = {
         "late_write_beside_lagging_wall_clock.py",
+        "read_after_suspend_is_stale.py --region",
+        "slewing_node_refuses_writes.py",
         "shard_scan_misses_moved_keys.py",
         "scan_fails_on_stalled_disk.py",
         "erased_voters_form_second_cluster.py",

@@ -24,8 +24,8 @@ public final class WriteFence {
   /** Covers one TCP retransmission. */
   private static final long MIN_LIFETIME_NANOS = 250_000_000;
 
-  /** The shard's clock falls behind the sender's by at most 100 ppm of drift and 100 of slew. */
-  private static final long DRIFT_DIVISOR = 5_000;
+  /** The shard's clock falls behind the sender's by at most 500 ppm of drift and 500 of slew. */
+  private static final long DRIFT_DIVISOR = 1_000;
 
   /**
    * A shard's clock may stand still during an outage, and then needs this long to reach an {@code

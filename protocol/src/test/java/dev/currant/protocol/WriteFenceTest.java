@@ -16,7 +16,7 @@ final class WriteFenceTest {
     fence.recordProbe(0, 2 * MILLISECOND, OFFSET + MILLISECOND);
     fence.recordProbe(SECOND, 3 * SECOND, OFFSET + SECOND + MILLISECOND);
     assertThat(OFFSET + 4 * SECOND - fence.computeBeforeClock(3 * SECOND, 4 * SECOND))
-        .isBetween(MILLISECOND, 2 * MILLISECOND);
+        .isBetween(4 * MILLISECOND, 5 * MILLISECOND);
   }
 
   @Test

@@ -149,13 +149,10 @@ public final class VoteHold {
     return peer.isReadReplica() || local.config.getRequiredPeerCount() > 0;
   }
 
-  /** The receiver deducts the slew of both clocks from the extension. */
   private long extendHold(Peer peer, long holdNanos, long extensionNanos) {
     return local.config.ackHold() == AckHold.OFF || !needsWatermarks(peer)
         ? holdNanos
-        : Math.min(
-            local.config.maxHoldNanos(),
-            holdNanos + extensionNanos + 2 * Times.computeMaxSlew(extensionNanos));
+        : Math.min(local.config.maxHoldNanos(), holdNanos + extensionNanos);
   }
 
   private long computeFullHoldNanos(Peer peer, long nowNanos) {

@@ -156,7 +156,8 @@ public final class Peer {
     statusSendNanos = header.sendNanos;
     clock.recordStatus(
         header.clockReport,
-        local.clock.getWallOffsetNanos() - newStatus.wallOffsetNanos(),
+        local.clock.getWallOffsetNanos(),
+        newStatus.wallOffsetNanos(),
         nowNanos);
     clock.recordEcho(newStatus.echoNanos(), newStatus.echoSample(), header.clockReport, nowNanos);
     boolean hasOffset = clock.hasOffset(nowNanos);
@@ -247,11 +248,6 @@ public final class Peer {
     return newestSendNanos;
   }
 
-  /** Returns the peer's newest {@link PeerClock#getReport}. */
-  public long getNewestReport() {
-    return newestReport;
-  }
-
   public long getStatusSendNanos() {
     return statusSendNanos;
   }
@@ -326,34 +322,10 @@ public final class Peer {
         : DISTANT_PAST;
   }
 
-  /**
-   * Returns the earliest local time at which a promise until {@code peerNanos} ends. No packet
-   * shows a slew of the peer's clock after the newest was sent, or of the local one after that
-   * arrived. A packet that brings no watermark renews nothing: the deduction also covers a
-   * coordinator whose clock gains on both.
-   */
+  /** As {@link #convertToEarliest}, less what the clocks can drift apart until that time. */
   public long convertPromiseEnd(long peerNanos, long nowNanos) {
-    if (!canConvertPromises(nowNanos)) {
-      return DISTANT_PAST;
-    }
-    Watermark watermark = incoming.getWatermark();
-    long sendNanos =
-        watermark == null ? newestSendNanos : Math.min(newestSendNanos, watermark.sendNanos());
-    long endNanos =
-        convertToEarliest(peerNanos, nowNanos)
-            - computeHiddenRiseNanos(nowNanos)
-            - clock.computeUnseenSlewNanos(peerNanos - sendNanos, nowNanos);
-    long arrivalNanos = sendNanos - newestSample;
-    return endNanos - Times.computeMaxSlew(Math.max(0, endNanos - arrivalNanos));
-  }
-
-  /**
-   * The hold's margin covers this rise, which is small on a healthy link. A read replica has a
-   * tolerance, since its sparse heartbeats would shorten every lease.
-   */
-  private long computeHiddenRiseNanos(long nowNanos) {
-    long toleranceNanos = local.config.isReadReplica() ? local.config.clockErrorNanos() / 2 : 0;
-    return Math.max(0, clock.computeHiddenRiseNanos(nowNanos) - toleranceNanos);
+    long endNanos = convertToEarliest(peerNanos, nowNanos);
+    return endNanos - Times.computeMaxDrift(Math.max(0, endNanos - nowNanos));
   }
 
   /** Returns the latest local time that {@code peerNanos} can be. */
@@ -390,7 +362,6 @@ public final class Peer {
       // The peer has extended its hold by the extra interval already.
       long lateNanos = reached.sendNanos() - previous.sendNanos() - local.config.heartbeatNanos();
       ageNanos -= Math.max(0, Math.min(lateNanos, previous.extensionNanos()));
-      ageNanos += clock.computeUnseenSlewNanos(ageNanos + Times.computeMaxSlew(ageNanos), nowNanos);
       long maxAgeNanos =
           clock.getShortestPacketAge(nowNanos) + local.config.heartbeatNanos() + MAX_QUEUEING_NANOS;
       watermarkAge.addSample(Math.min(ageNanos, maxAgeNanos));

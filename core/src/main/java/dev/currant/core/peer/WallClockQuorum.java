@@ -1,6 +1,5 @@
 package dev.currant.core.peer;
 
-import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.Times;
 import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.PeerStatus;
@@ -15,7 +14,6 @@ public final class WallClockQuorum {
   private static final long AGREEMENT_NANOS = Times.SECOND;
   private static final long UPDATE_INTERVAL_NANOS = 10 * Times.MILLISECOND;
   private static final long MAX_MEASUREMENT_NANOS = 2 * Times.SECOND;
-  private static final long MIN_WALL_STEP_NANOS = Times.MILLISECOND / 2;
 
   private final LocalReplica local;
   private final PeerSet peers;
@@ -24,14 +22,6 @@ public final class WallClockQuorum {
   private final long[] lowestOffsets;
 
   private final long[] highestOffsets;
-
-  /** Upper bounds by the newest packets, however delayed. They fall while the local clock gains. */
-  private final long[] ceilingOffsets;
-
-  private long lowestCeilingOffset;
-
-  /** Changes when a wall clock steps, or becomes known or unknown. */
-  private long wallOffsetSum;
 
   /** Until a majority has agreed, the time may lack the shard's downtime, and steps forward. */
   private long steppingEndNanos = Times.DISTANT_FUTURE;
@@ -43,7 +33,6 @@ public final class WallClockQuorum {
     this.peers = peers;
     this.lowestOffsets = new long[local.config.replicaCount()];
     this.highestOffsets = new long[local.config.replicaCount()];
-    this.ceilingOffsets = new long[local.config.replicaCount()];
   }
 
   public void adjustShardTime(long nowNanos) {
@@ -53,7 +42,6 @@ public final class WallClockQuorum {
     }
     nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
     int majorityCount = local.config.replicaCount() / 2 + 1;
-    long previousWallOffsetSum = wallOffsetSum;
     int majorityIndex = collectSortedOffsets(nowNanos) - majorityCount;
     if (majorityIndex < 0) {
       return;
@@ -65,8 +53,6 @@ public final class WallClockQuorum {
       targetOffset = Math.max(targetOffset, localOffset);
     }
     local.clock.setTargetOffset(targetOffset);
-    deductGainedTime(
-        majorityIndex, Math.abs(wallOffsetSum - previousWallOffsetSum) >= MIN_WALL_STEP_NANOS);
     if (stepping) {
       local.clock.raiseShardOffset(targetOffset);
       for (int index = 0; index <= majorityIndex; index++) {
@@ -81,30 +67,10 @@ public final class WallClockQuorum {
     }
   }
 
-  /**
-   * The peers follow the fastest clock, so one that NTP speeds up must keep the majority's rate.
-   */
-  private void deductGainedTime(int majorityIndex, boolean wallClockStepped) {
-    long ceilingOffset = ceilingOffsets[majorityIndex];
-    lowestCeilingOffset += Times.computeMaxDrift(UPDATE_INTERVAL_NANOS);
-    long gainNanos = lowestCeilingOffset - ceilingOffset;
-    if (wallClockStepped
-        || gainNanos > HybridClock.MAX_GAIN_NANOS
-        || lowestOffsets[majorityIndex] > lowestCeilingOffset) {
-      lowestCeilingOffset = ceilingOffset;
-    } else if (gainNanos > 0) {
-      lowestCeilingOffset = ceilingOffset;
-      local.clock.deductGainedTime(
-          Math.max(0, gainNanos - Times.computeMaxDrift(UPDATE_INTERVAL_NANOS)));
-    }
-  }
-
   /** Returns the number of replicas whose wall clock is known. */
   private int collectSortedOffsets(long nowNanos) {
     lowestOffsets[0] = local.clock.getWallOffsetNanos();
     highestOffsets[0] = lowestOffsets[0];
-    ceilingOffsets[0] = lowestOffsets[0];
-    wallOffsetSum = lowestOffsets[0];
     int knownCount = 1;
     for (Peer peer : peers) {
       PeerStatus status = peer.getStatus();
@@ -114,18 +80,11 @@ public final class WallClockQuorum {
         highestOffsets[knownCount] =
             lowestOffsets[knownCount]
                 + (peer.clock.hasOffset(nowNanos) ? peer.clock.getRoundTripNanos() : 0);
-        long report = peer.getNewestReport();
-        ceilingOffsets[knownCount] =
-            report == WindowedMaximum.EMPTY
-                ? lowestOffsets[knownCount] + peer.getRoundTripNanos()
-                : status.wallOffsetNanos() - report;
-        wallOffsetSum += status.wallOffsetNanos();
         knownCount++;
       }
     }
     Arrays.sort(lowestOffsets, 0, knownCount);
     Arrays.sort(highestOffsets, 0, knownCount);
-    Arrays.sort(ceilingOffsets, 0, knownCount);
     return knownCount;
   }
 }

@@ -17,11 +17,9 @@ public final class HybridClock {
   public static final long RESERVATION_NANOS = Times.SECOND;
 
   private static final long TICK = Versions.REPLICA_INDEX_MASK + 1;
-  private static final long FORWARD_SLEW_DIVISOR = 2_000;
-  private static final long BACKWARD_SLEW_DIVISOR = 10_000;
 
-  /** Limits what {@link #deductGainedTime} can subtract at once. */
-  public static final long MAX_GAIN_NANOS = 20 * Times.MILLISECOND;
+  /** A shard time that leads the wall clocks by less than this counts as following them. */
+  private static final long MAX_FOLLOWING_LEAD_NANOS = 20 * Times.MILLISECOND;
 
   private static final long MAX_WALL_READ_NANOS = 100_000;
   private static final long NO_TARGET = Long.MIN_VALUE;
@@ -36,7 +34,6 @@ public final class HybridClock {
   private long lastStamp;
   private long lastSlewNanos;
   private long targetOffsetNanos = NO_TARGET;
-  private long gainedNanos;
   private volatile long wallOffsetNanos;
   private volatile long wallLeadNanos;
   private volatile long wallLagNanos;
@@ -128,7 +125,8 @@ public final class HybridClock {
 
   /** Returns whether the wall clocks cannot keep the replicas' shard times together. */
   public boolean isAheadOfWallClocks() {
-    return targetOffsetNanos != NO_TARGET && causalOffsetNanos - targetOffsetNanos > MAX_GAIN_NANOS;
+    return targetOffsetNanos != NO_TARGET
+        && causalOffsetNanos - targetOffsetNanos > MAX_FOLLOWING_LEAD_NANOS;
   }
 
   public void raiseShardOffset(long offsetNanos) {
@@ -146,11 +144,6 @@ public final class HybridClock {
     targetOffsetNanos = offsetNanos;
   }
 
-  /** Takes time that the monotonic clock has gained out of the shard time, down to the target. */
-  public void deductGainedTime(long gainNanos) {
-    gainedNanos = Math.min(MAX_GAIN_NANOS, gainedNanos + gainNanos);
-  }
-
   /** Keeps separate shards near the wall clock, so that a token from one rarely delays another. */
   public void slewTowardWallClock(long nowNanos) {
     long elapsedNanos = nowNanos - lastSlewNanos;
@@ -166,13 +159,11 @@ public final class HybridClock {
     if (targetOffsetNanos == NO_TARGET) {
       return;
     }
-    long errorNanos = targetOffsetNanos - shardOffsetNanos.get();
-    long deductionNanos = Math.min(gainedNanos, 2 * Times.computeMaxSlew(elapsedNanos));
-    gainedNanos = errorNanos < 0 ? gainedNanos - deductionNanos : 0;
-    long lowestStepNanos = -elapsedNanos / BACKWARD_SLEW_DIVISOR - deductionNanos;
-    long highestStepNanos = elapsedNanos / FORWARD_SLEW_DIVISOR;
-    shardOffsetNanos.addAndGet(Math.clamp(errorNanos, lowestStepNanos, highestStepNanos));
+    // Twice the rate error of one oscillator, so that the fastest one cannot outrun the correction.
+    long maxStepNanos = Times.computeMaxDrift(elapsedNanos);
+    shardOffsetNanos.addAndGet(
+        Math.clamp(targetOffsetNanos - shardOffsetNanos.get(), -maxStepNanos, maxStepNanos));
     causalOffsetNanos +=
-        Math.clamp(targetOffsetNanos - causalOffsetNanos, lowestStepNanos, highestStepNanos);
+        Math.clamp(targetOffsetNanos - causalOffsetNanos, -maxStepNanos, maxStepNanos);
   }
 }

@@ -8,10 +8,14 @@ import java.util.function.LongBinaryOperator;
  * <p>Each packet gives a sample, send time minus receive time, which is a lower bound of the
  * offset. The peer reports its own best sample, which gives an upper bound. Their midpoint is exact
  * on a symmetric link. The true offset is constant unless a clock stops, so a measurement is
- * adopted only after both bounds and the wall clocks were stable for longer than a round trip, and
+ * adopted only after both bounds were stable, and no wall clock stepped, for over a round trip, and
  * stays in use while the link's delay changes. A bound that rises means a stopped clock or a faster
- * link, and voids the measurement, unless it is small enough for a link's usual variation. Owned by
- * the replica thread.
+ * link, and voids the measurement, unless it is small enough for a link's usual variation.
+ *
+ * <p>Wall clocks that agree give the offset too, also on an asymmetric link: it is the local wall
+ * offset (wall time minus monotonic time) minus the peer's at the same instant. The peer's value is
+ * one link delay old, and a slew changes both all the time, so the estimate covers every value that
+ * either had during the measurement. Owned by the replica thread.
  */
 public final class PeerClock {
   private static final long MAX_MEASUREMENT_AGE_NANOS = 30 * Times.SECOND;
@@ -24,17 +28,18 @@ public final class PeerClock {
    */
   private static final long MAX_SPEEDUP_NANOS = 6 * Times.MILLISECOND;
 
-  /** A rise that only a longer slew between two packets explains may also be a stop. */
-  private static final long MAX_SLEW_INTERVAL_NANOS = 30 * Times.MILLISECOND;
-
   private final long clockErrorNanos;
   private final long toleranceNanos;
   private final long periodNanos;
   private final WindowedMaximum recentSamples;
+  private final OffsetRange localWallOffsets = new OffsetRange();
+  private final OffsetRange peerWallOffsets = new OffsetRange();
+
+  /** The adopted offset according to the wall clocks. */
+  private final OffsetRange adoptedWallEstimate = new OffsetRange();
 
   private long anchorSample;
   private long anchorReport;
-  private long anchorWallClockOffset;
   private long anchorNanos = Times.DISTANT_FUTURE;
 
   private long adoptedSample;
@@ -42,31 +47,12 @@ public final class PeerClock {
   private long highestSampleSinceAdoption;
   private long latestReport;
   private long adoptedNanos = Times.DISTANT_PAST;
-  private long adoptedWallClockOffset;
-  private long wallClockOffset;
+  private long newestWallEstimate;
   private long validSincePeerNanos;
   private long reportedNanos = Times.DISTANT_PAST;
 
   /** The highest adopted sample since the last fall that counted toward {@link #gainedNanos}. */
   private long peakSample = WindowedMaximum.EMPTY;
-
-  /** The highest sample since the adoption, as far as slews of both clocks explain its rise. */
-  private long slewedSample = Times.DISTANT_FUTURE;
-
-  private long lastPacketNanos;
-
-  /** When a sample last rose faster than slews explain: after a stop, or on a faster link. */
-  private long jumpNanos = Times.DISTANT_PAST;
-
-  private long reportBeforeJump;
-
-  /** The newest echo sample, as far as slews of both clocks explain its fall. */
-  private long slewedEchoSample = Times.DISTANT_PAST;
-
-  /** The peer's time at the arrival of the newest packet that it has echoed. */
-  private long echoArrivalPeerNanos = Times.DISTANT_PAST;
-
-  private long newestSendPeerNanos = Times.DISTANT_PAST;
 
   private long gainedNanos;
   private long confirmedNanos = Times.DISTANT_PAST;
@@ -86,9 +72,7 @@ public final class PeerClock {
    */
   public long recordPacket(long sendNanos, long report, long nowNanos) {
     long sample = sendNanos - nowNanos;
-    newestSendPeerNanos = Math.max(newestSendPeerNanos, sendNanos);
     recentSamples.addSample(sample, nowNanos);
-    detectJump(sample, nowNanos);
     if (!hasOffset(nowNanos)) {
       return 0;
     }
@@ -108,10 +92,13 @@ public final class PeerClock {
   /**
    * Records the peer's newest status, and adopts the measurement if it has been stable.
    *
-   * @param wallClockOffset the offset according to the two wall clocks
+   * @param localWallOffset local wall time minus local monotonic time
+   * @param peerWallOffset the same for the peer, when it sent the status
    */
-  public void recordStatus(long report, long wallClockOffset, long nowNanos) {
-    this.wallClockOffset = wallClockOffset;
+  public void recordStatus(long report, long localWallOffset, long peerWallOffset, long nowNanos) {
+    newestWallEstimate = localWallOffset - peerWallOffset;
+    localWallOffsets.addOffset(localWallOffset);
+    peerWallOffsets.addOffset(peerWallOffset);
     latestReport = report == WindowedMaximum.EMPTY ? latestReport : report;
     long sample = recentSamples.getMaximum(nowNanos);
     if (report == WindowedMaximum.EMPTY || sample + report > toleranceNanos) {
@@ -122,7 +109,7 @@ public final class PeerClock {
         anchorNanos <= nowNanos
             && Math.abs(sample - anchorSample) <= toleranceNanos
             && Math.abs(report - anchorReport) <= toleranceNanos
-            && Math.abs(wallClockOffset - anchorWallClockOffset) <= toleranceNanos;
+            && !hasWallClockStepped(nowNanos);
     if (stable) {
       long roundTripNanos = -(sample + report);
       if (nowNanos - anchorNanos < roundTripNanos + 3 * periodNanos) {
@@ -133,17 +120,24 @@ public final class PeerClock {
         validSincePeerNanos = anchorNanos + anchorSample;
       }
       recordGain(sample);
-      adoptedWallClockOffset = wallClockOffset;
+      adoptedWallEstimate.resetRange(localWallOffsets.lowestNanos - peerWallOffsets.highestNanos);
+      adoptedWallEstimate.addOffset(localWallOffsets.highestNanos - peerWallOffsets.lowestNanos);
       adoptedSample = sample;
       highestSampleSinceAdoption = sample;
-      slewedSample = sample;
       adoptedReport = report;
       adoptedNanos = nowNanos;
     }
     anchorSample = sample;
     anchorReport = report;
-    anchorWallClockOffset = wallClockOffset;
+    localWallOffsets.resetRange(localWallOffset);
+    peerWallOffsets.resetRange(peerWallOffset);
     anchorNanos = nowNanos;
+  }
+
+  /** A measurement across a step would be correct, but much wider than the adopted one. */
+  private boolean hasWallClockStepped(long nowNanos) {
+    return Math.max(localWallOffsets.getWidthNanos(), peerWallOffsets.getWidthNanos())
+        > toleranceNanos + 2 * Times.computeMaxSlew(nowNanos - anchorNanos);
   }
 
   /**
@@ -154,19 +148,10 @@ public final class PeerClock {
   public void recordEcho(long echoNanos, long echoSample, long report, long nowNanos) {
     if (report != WindowedMaximum.EMPTY) {
       reportedNanos = Math.max(reportedNanos, echoNanos - 2 * periodNanos);
-      updateSlewedEchoSample(echoNanos - echoSample, echoSample, report);
     }
     if (matchesAdoptedReport(echoSample, nowNanos)) {
       confirmedNanos = echoNanos;
     }
-  }
-
-  /**
-   * Returns whether both directions show a stop of the local clock: a sample has jumped since
-   * {@code sinceNanos}, and {@code echoSample} is later than those before the jump.
-   */
-  public boolean showsLocalStop(long sinceNanos, long echoSample) {
-    return jumpNanos >= sinceNanos && echoSample < reportBeforeJump - 2 * toleranceNanos;
   }
 
   /** Returns a local time before which no stop of the local clock affects the offset. */
@@ -243,8 +228,8 @@ public final class PeerClock {
   }
 
   /**
-   * A rise that voids nothing is still charged: it may be a short stop of the local clock, or NTP
-   * slewing either clock far beyond the assumed drift. See journal/clocks-and-versions.md.
+   * A rise that voids nothing is still charged: it may be a short stop of the local clock, or an
+   * oscillator that exceeds the assumed drift.
    */
   public long getHighestOffset(long nowNanos) {
     long estimate = combineEstimates(Math::max, nowNanos);
@@ -266,71 +251,6 @@ public final class PeerClock {
     long unseenRiseNanos =
         adoptedReport - latestReport - (highestSampleSinceAdoption - adoptedSample);
     return getHighestOffset(nowNanos) + Math.max(0, unseenRiseNanos - getMaxShiftNanos(nowNanos));
-  }
-
-  /**
-   * Returns the highest offset at the sending of the packet that the peer measured as {@code
-   * echoSample}. A late one may follow a stop of the local clock. Needs no adopted offset.
-   */
-  public long getHighestOffsetAtEcho(long echoSample, long nowNanos) {
-    long lowestDelayNanos = hasOffset(nowNanos) ? -adoptedReport - getHighestOffset(nowNanos) : 0;
-    return -echoSample - Math.max(0, lowestDelayNanos);
-  }
-
-  /**
-   * Returns how far the peer's clock may gain beyond {@link #getHighestOffset} while it advances by
-   * {@code peerElapsedNanos}. Wall clocks that agree limit a slew to the clock error. Otherwise the
-   * link is symmetric, and its midpoint needs only half of that error.
-   */
-  public long computeUnseenSlewNanos(long peerElapsedNanos, long nowNanos) {
-    long seenGainNanos = highestSampleSinceAdoption - adoptedSample;
-    long spareNanos =
-        getHighestOffset(nowNanos)
-            - getDrift(nowNanos)
-            - seenGainNanos
-            - getMidpoint()
-            - clockErrorNanos / 2;
-    long slewNanos = Times.computeMaxGain(peerElapsedNanos);
-    return Math.max(0, slewNanos - Math.max(0, spareNanos));
-  }
-
-  /**
-   * Returns the rise of the offset beyond {@link #getHighestPromiseOffset} that a growing delay may
-   * hide in the arriving packets. The echo samples fall with it, up to two periods before the
-   * report does. They show no slew after the newest echo's arrival at the peer.
-   */
-  public long computeHiddenRiseNanos(long nowNanos) {
-    long riseNanos =
-        adoptedReport
-            - slewedEchoSample
-            + Times.computeMaxGain(newestSendPeerNanos - echoArrivalPeerNanos);
-    long chargedNanos =
-        highestSampleSinceAdoption
-            - adoptedSample
-            + getHighestPromiseOffset(nowNanos)
-            - getHighestOffset(nowNanos);
-    return Math.max(0, riseNanos - chargedNanos);
-  }
-
-  /** A faster fall is a late packet or a stop, which {@code report} covers. */
-  private void updateSlewedEchoSample(long arrivalPeerNanos, long echoSample, long report) {
-    long floorSample =
-        slewedEchoSample - 2 * Times.computeMaxSlew(arrivalPeerNanos - echoArrivalPeerNanos);
-    slewedEchoSample = Math.min(report, Math.max(echoSample, floorSample));
-    echoArrivalPeerNanos = arrivalPeerNanos;
-  }
-
-  private void detectJump(long sample, long nowNanos) {
-    long intervalNanos = Math.min(nowNanos - lastPacketNanos, MAX_SLEW_INTERVAL_NANOS);
-    long ceilingSample = slewedSample + 2 * Times.computeMaxSlew(intervalNanos);
-    lastPacketNanos = nowNanos;
-    if (sample > ceilingSample + 2 * toleranceNanos) {
-      jumpNanos = nowNanos;
-      reportBeforeJump = adoptedReport;
-      slewedSample = sample;
-    } else {
-      slewedSample = Math.max(slewedSample, Math.min(sample, ceilingSample));
-    }
   }
 
   private void recordGain(long sample) {
@@ -357,8 +277,12 @@ public final class PeerClock {
     return selector.applyAsLong(
         getMidpoint(),
         selector.applyAsLong(
-            getPlausibleOffset(adoptedWallClockOffset, nowNanos),
-            getPlausibleOffset(wallClockOffset, nowNanos)));
+            selectWallEstimate(
+                selector,
+                adoptedWallEstimate.lowestNanos,
+                adoptedWallEstimate.highestNanos,
+                nowNanos),
+            selectWallEstimate(selector, newestWallEstimate, newestWallEstimate, nowNanos)));
   }
 
   private long getMidpoint() {
@@ -366,12 +290,12 @@ public final class PeerClock {
   }
 
   /** Wall clocks that would make a packet arrive before it was sent are ignored. */
-  private long getPlausibleOffset(long wallClockOffset, long nowNanos) {
+  private long selectWallEstimate(
+      LongBinaryOperator selector, long lowestOffset, long highestOffset, long nowNanos) {
     long slackNanos = clockErrorNanos + getDrift(nowNanos);
     boolean plausible =
-        wallClockOffset >= adoptedSample - slackNanos
-            && wallClockOffset <= -adoptedReport + slackNanos;
-    return plausible ? wallClockOffset : getMidpoint();
+        highestOffset >= adoptedSample - slackNanos && lowestOffset <= -adoptedReport + slackNanos;
+    return plausible ? selector.applyAsLong(lowestOffset, highestOffset) : getMidpoint();
   }
 
   private long getDrift(long nowNanos) {

@@ -23,18 +23,19 @@ public final class Times {
     return String.format(Locale.ROOT, "%.2f", (double) nanos / MILLISECOND);
   }
 
-  /** Returns the most that NTP slews one clock in {@code elapsedNanos}: chrony's 83,333 ppm. */
+  /**
+   * Returns the most that NTP slews a wall clock or a client's clock in {@code elapsedNanos}:
+   * chrony's 83,333 ppm. It never slews a node's {@link IntervalClock}.
+   */
   public static long computeMaxSlew(long elapsedNanos) {
     return elapsedNanos / 12;
   }
 
-  /** As {@link #computeMaxSlew}, for a time that the fast clock itself has measured. */
-  public static long computeMaxGain(long measuredNanos) {
-    return measuredNanos / 13;
-  }
-
-  /** Returns the most that two monotonic clocks drift apart in {@code elapsedNanos}: 100 ppm. */
+  /**
+   * Returns the most that two monotonic clocks drift apart in {@code elapsedNanos}: 500 ppm, for
+   * two undisciplined oscillators that are each within 250 ppm of the true rate.
+   */
   public static long computeMaxDrift(long elapsedNanos) {
-    return elapsedNanos / 10_000;
+    return elapsedNanos / 2_000;
   }
 }

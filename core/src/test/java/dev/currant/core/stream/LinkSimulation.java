@@ -89,7 +89,7 @@ final class LinkSimulation {
     while (!replies.isEmpty() && replies.element().sendNanos() + DELAY_NANOS <= nowNanos) {
       Reply reply = replies.remove();
       senderClock.recordPacket(reply.sendNanos(), reply.clockReport(), nowNanos);
-      senderClock.recordStatus(reply.clockReport(), 0, nowNanos);
+      senderClock.recordStatus(reply.clockReport(), 0, 0, nowNanos);
       pacer.recordDelivery(
           reply.status(),
           senderClock.hasOffset(nowNanos) ? senderClock.getRoundTripNanos() : 2 * DELAY_NANOS,

@@ -5,6 +5,8 @@ import static dev.currant.core.time.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerClockTest {
   private static final long CLOCK_ERROR = 2 * MILLISECOND;
@@ -14,12 +16,18 @@ class PeerClockTest {
   private long trueOffset = 77 * SECOND;
   private long nowNanos = 5 * SECOND;
   private long lostNanos;
+  private long localSlewPpm;
+  private long peerSlewPpm;
 
   private void exchangeHeartbeats(long duration, long inbound, long outbound, long wallSkew) {
     for (long end = nowNanos + duration; nowNanos < end; nowNanos += HEARTBEAT) {
       long report = -trueOffset - outbound;
       lostNanos += clock.recordPacket(nowNanos + trueOffset - inbound, report, nowNanos);
-      clock.recordStatus(report, trueOffset + wallSkew, nowNanos);
+      clock.recordStatus(
+          report,
+          trueOffset + wallSkew + nowNanos * localSlewPpm / 1_000_000,
+          (nowNanos - inbound) * peerSlewPpm / 1_000_000,
+          nowNanos);
     }
   }
 
@@ -47,7 +55,7 @@ class PeerClockTest {
   @Test
   void keepsAdoptedWallClockOffsetAfterThePeersClockStops() {
     exchangeHeartbeats(SECOND, 60 * MILLISECOND, 10 * MILLISECOND, 0);
-    clock.recordStatus(WindowedMaximum.EMPTY, trueOffset - 300 * MILLISECOND, nowNanos);
+    clock.recordStatus(WindowedMaximum.EMPTY, trueOffset, 300 * MILLISECOND, nowNanos);
     assertBoundsContainTrueOffset(31 * MILLISECOND);
   }
 
@@ -62,6 +70,24 @@ class PeerClockTest {
       exchangeHeartbeats(111 * MILLISECOND, 111 * MILLISECOND, 31 * MILLISECOND, -SECOND);
       assertBoundsContainTrueOffset(45 * MILLISECOND);
     }
+  }
+
+  /** The wall clocks agree throughout, but the peer's reading is one inbound delay old. */
+  @ParameterizedTest
+  @CsvSource({"83333, 60, 150", "-83333, 150, 60"})
+  void boundsCoverACommonSlewOnAnAsymmetricLink(
+      int slewPpm, int inboundMillis, int outboundMillis) {
+    localSlewPpm = slewPpm;
+    peerSlewPpm = slewPpm;
+    exchangeHeartbeats(SECOND, inboundMillis * MILLISECOND, outboundMillis * MILLISECOND, 0);
+    assertBoundsContainTrueOffset(75 * MILLISECOND);
+  }
+
+  @Test
+  void slewOfOneWallClockDelaysNoMeasurement() {
+    peerSlewPpm = 83_333;
+    exchangeHeartbeats(SECOND / 4, 35 * MILLISECOND, 35 * MILLISECOND, 0);
+    assertBoundsContainTrueOffset(5 * MILLISECOND);
   }
 
   @Test
@@ -131,7 +157,7 @@ class PeerClockTest {
       long offsetNanos = nowNanos < 120 * Times.MILLISECOND ? 0 : shiftNanos;
       // The peer reports its best recent sample, which is from before the shift.
       shortLinkClock.recordPacket(nowNanos + offsetNanos - delayNanos, -delayNanos, nowNanos);
-      shortLinkClock.recordStatus(-delayNanos, 0, nowNanos);
+      shortLinkClock.recordStatus(-delayNanos, 0, 0, nowNanos);
     }
 
     assertThat(shortLinkClock.getHighestOffset(nowNanos)).isGreaterThanOrEqualTo(shiftNanos);

@@ -1,21 +1,19 @@
 package dev.currant.server.replica;
 
 import dev.currant.core.spi.Clock;
-import java.time.Instant;
-import java.util.concurrent.TimeUnit;
+import dev.currant.core.time.IntervalClock;
 
 /** The machine's clocks. Monotonic time starts at zero, which keeps its magnitude small. */
 public final class SystemClock implements Clock {
-  private final long originNanos = System.nanoTime();
+  private final IntervalClock clock = new IntervalClock(new LinuxClocks(), /* initialNanos= */ 0);
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime() - originNanos;
+    return clock.getMonotonicNanos();
   }
 
   @Override
   public long getWallNanos() {
-    Instant now = Instant.now();
-    return TimeUnit.SECONDS.toNanos(now.getEpochSecond()) + now.getNano();
+    return clock.getWallNanos();
   }
 }

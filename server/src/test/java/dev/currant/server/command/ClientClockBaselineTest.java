@@ -30,7 +30,7 @@ final class ClientClockBaselineTest {
     baseline.measureQueuedNanos(60 * SECOND, OFFSET + SECOND);
     baseline.measureQueuedNanos(120 * SECOND, OFFSET + 2 * SECOND);
 
-    assertThat(baseline.convertToLocalNanos(OFFSET + 10 * SECOND)).hasValue(9_999_000_000L);
+    assertThat(baseline.convertToLocalNanos(OFFSET + 10 * SECOND)).hasValue(9_995_000_000L);
     assertThat(baseline.convertToLocalNanos(OFFSET - SECOND)).isEmpty();
   }
 
@@ -69,9 +69,9 @@ final class ClientClockBaselineTest {
     assertThat(measureWithoutBacklog(60 * SECOND, OFFSET + 58 * SECOND)).isEqualTo(2 * SECOND);
   }
 
-  /** An expected failure: see journal/bug-223-slew-sheds-requests.md. */
+  /** An expected failure: see journal/bug-219-leading-wall-clock-refuses-writes.md. */
   @Test
-  void knownIssueSlewAgesWritesWithoutBefore() {
+  void knownIssueClientSlewAgesWritesWithoutBefore() {
     assertThat(measureAfterSlowRise(baseline::measureQueuedNanos)).isGreaterThan(SECOND / 2);
   }
 
@@ -80,7 +80,7 @@ final class ClientClockBaselineTest {
         arrivalNanos, clientClockNanos, Times.DISTANT_PAST);
   }
 
-  /** Returns the last measurement of 8 s in which the local clock gains a twelfth. */
+  /** Returns the last measurement of 8 s in which the client's clock loses a twelfth. */
   private static long measureAfterSlowRise(LongBinaryOperator measurement) {
     long queuedNanos = 0;
     for (long second = 0; second <= 8; second++) {

@@ -3,6 +3,9 @@ package dev.currant.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.simulation.scenario.Scenario;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,7 +38,6 @@ class RecordedScenarioTest {
     "9137308, 9137308, 1",
     "11033714, 11033714, 1",
     "11049589, 11049589, 1",
-    "14004788, 14004788, 1",
     "9129084, 9129084, 1",
     "9400981, 9400981, 1"
   })
@@ -46,5 +48,31 @@ class RecordedScenarioTest {
           .as("run seed %d", scenario.seed)
           .isEmpty();
     }
+  }
+
+  /** Bug 433: a voter and its read replica are suspended together. */
+  @Test
+  void suspendOfARegionGivesNoStaleRead() {
+    assertThat(streamRegionSuspendViolations(/* stopsEveryClock= */ false)).isEmpty();
+  }
+
+  /** An expected failure: see journal/bug-10-stopped-clock-without-clock-option.md. */
+  @Test
+  void knownIssueStopOfEveryClockInARegionGivesStaleReads() {
+    assertThat(
+            streamRegionSuspendViolations(/* stopsEveryClock= */ true)
+                .anyMatch(violation -> violation.startsWith("CERTAIN_READS: ")))
+        .isTrue();
+  }
+
+  private static Stream<String> streamRegionSuspendViolations(boolean stopsEveryClock) {
+    return LongStream.range(0, stopsEveryClock ? 100 : 3)
+        .boxed()
+        .flatMap(
+            runIndex -> {
+              Scenario scenario = RecordedScenarios.loadScenario(14004788, 14004788 + runIndex);
+              scenario.hidesSuspends = stopsEveryClock;
+              return Simulation.runScenario(scenario, null).violations().stream();
+            });
   }
 }

@@ -55,9 +55,9 @@ final class CachingClient {
     this.preferredNodeIndex = shard.drawNodeInRegion(regionIndex);
     this.clock = new MachineClock(context, 0);
     this.cache = new NearCache(CACHE_BYTES);
-    this.tracker = new VersionTracker(emptyToken, cache, clock.getMonotonicNanos());
+    this.tracker = new VersionTracker(emptyToken, cache, clock.readSlewedNanos());
     this.refreshSession = new Session(Operation.NO_SESSION, emptyToken);
-    this.clockOffsetNanos = clock.getWallNanos() - clock.getMonotonicNanos();
+    this.clockOffsetNanos = clock.getWallNanos() - clock.readSlewedNanos();
   }
 
   /** Answers from the cache, or else from a node. The session's token is its floor. */
@@ -81,7 +81,7 @@ final class CachingClient {
                 shard.getKeySpace().getKey(keyIndex),
                 tracker,
                 session.token().getHighestClock(),
-                clock.getMonotonicNanos(),
+                clock.readSlewedNanos(),
                 getWallMillis(),
                 _ -> new Read(refreshSession, keyIndex, 0, () -> {}).sendAttempt());
     if (row != null) {
@@ -129,7 +129,7 @@ final class CachingClient {
     }
     paused = true;
     if (stopsClock) {
-      clock.stopClocksUntil(context.getNowNanos() + durationNanos, false);
+      clock.suspendUntil(context.getNowNanos() + durationNanos);
     }
     context
         .events()
@@ -183,7 +183,7 @@ final class CachingClient {
       byte @Nullable [] value,
       @Nullable LeaseRequest leaseRequest) {
     boolean cacheable =
-        tracker.recordToken(token, nodeIndex, session.token(), clock.getMonotonicNanos());
+        tracker.recordToken(token, nodeIndex, session.token(), clock.readSlewedNanos());
     tracker.recordVersion(
         shard.getKeySpace().getKey(call.keyIndex),
         call.version,
@@ -234,7 +234,7 @@ final class CachingClient {
       LeasingConnection opened = openConnection(nodeIndex, keyIndex);
       if (opened != null) {
         connection = opened;
-        clientClockNanos = clock.getMonotonicNanos() + clockOffsetNanos;
+        clientClockNanos = clock.readSlewedNanos() + clockOffsetNanos;
         opened.sendRead(this);
         leaseRequest = opened.leases.getLatestRequest();
       }

@@ -32,7 +32,7 @@ final class LeasingConnection {
     EventQueue events = shard.getContext().events();
     long delayNanos =
         shard.getNetwork().drawDelayNanos(client.regionIndex, nodeIndex) + client.drawStallNanos();
-    if (leases.startRequestIfDue(client.clock.getMonotonicNanos(), client.getWallMillis())) {
+    if (leases.startRequestIfDue(client.clock.readSlewedNanos(), client.getWallMillis())) {
       connection.sendLeaseRequest(
           events,
           delayNanos,

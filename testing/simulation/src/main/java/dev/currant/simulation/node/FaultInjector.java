@@ -99,9 +99,11 @@ public final class FaultInjector {
               endNanos,
               () -> {
                 process.getScheduler().pauseAllThreadsUntil(endNanos);
-                node.getClock()
-                    .stopClocksUntil(
-                        endNanos, shard.getScenario().timingModel.allowsWallClockSkew());
+                if (shard.getScenario().stopsEveryClockInSuspend()) {
+                  node.getClock().stopClocksUntil(endNanos, /* includesWallClock= */ true);
+                } else {
+                  node.getClock().suspendUntil(endNanos);
+                }
               });
       case REPLICA_THREAD_PAUSE ->
           process.injectPause(endNanos, () -> process.getReplicaThread().pauseUntil(endNanos));

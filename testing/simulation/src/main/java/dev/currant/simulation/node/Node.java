@@ -124,7 +124,7 @@ public final class Node {
   }
 
   private long getEarliestStartNanos() {
-    return Math.max(downUntilNanos, clock.getStopEndNanos());
+    return Math.max(downUntilNanos, clock.getResumeNanos());
   }
 
   private void startProcess() {

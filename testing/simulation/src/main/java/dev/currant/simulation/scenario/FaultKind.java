@@ -22,7 +22,10 @@ public enum FaultKind {
   OVERLOADED_ROW_STORE,
   /** All threads pause, one of them inside a task. */
   FREEZE,
-  /** As {@link #FREEZE}, and the machine's clocks stop meanwhile. */
+  /**
+   * As {@link #FREEZE}, and the machine's clocks stop meanwhile. {@link
+   * Scenario#stopsEveryClockInSuspend} decides whether the kernel accounts for that time.
+   */
   FREEZE_WITH_STOPPED_CLOCK,
   REPLICA_THREAD_PAUSE,
   /**
@@ -45,7 +48,9 @@ public enum FaultKind {
   SLOW_LINK,
   /** Only the link from the node to the peer takes {@code magnitude} nanoseconds longer. */
   ONE_WAY_SLOW_LINK,
-  /** Both clocks run {@code magnitude} ppm faster, as while NTP corrects a skew without a step. */
+  /**
+   * NTP makes the wall clock run {@code magnitude} ppm faster, to correct a skew without a step.
+   */
   CLOCK_SLEW,
   /**
    * The node is a read replica, and the peer's list lacks it, as before its addition or after its

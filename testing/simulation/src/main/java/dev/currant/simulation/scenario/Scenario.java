@@ -49,6 +49,9 @@ public final class Scenario {
   public TimingModel timingModel = TimingModel.SYNCHRONIZED_WALL_CLOCKS;
   public long[] wallSkewNanos;
 
+  /** Whether a hypervisor hides suspends from the kernel, as far as the timing model allows. */
+  public boolean hidesSuspends = true;
+
   /** One-way delays, indexed by the sending node and then the receiving node. */
   public long[][] delayNanos;
 
@@ -219,17 +222,12 @@ public final class Scenario {
         .orElse(0);
   }
 
-  /** Returns whether a write must get a higher version than those that ended before it. */
-  public boolean promisesVersionOrder() {
-    return timingModel != TimingModel.UNCONSTRAINED;
-  }
-
   /**
    * Returns whether the promises about staleness apply. Without {@link #clientsSendClock}, the
    * clocks of caching clients may stop together with a node's.
    */
   public boolean isWithinTimingAssumption() {
-    return promisesVersionOrder()
+    return timingModel != TimingModel.UNCONSTRAINED
         && (clientsSendClock || cachedCallsPerSecond == 0 || !stopsNodeClock());
   }
 
@@ -237,9 +235,15 @@ public final class Scenario {
     return purgePolicy.enabled() && !purgePolicy.equals(PurgePolicy.DEFAULT);
   }
 
+  public boolean stopsEveryClockInSuspend() {
+    return hidesSuspends && timingModel.allowsWallClockSkew();
+  }
+
+  /** Returns whether every clock of some node stops, so that the node cannot measure the stop. */
   public boolean stopsNodeClock() {
-    return Stream.concat(faults.stream(), moveFaults.stream().map(MoveFault::fault))
-        .anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
+    return stopsEveryClockInSuspend()
+        && Stream.concat(faults.stream(), moveFaults.stream().map(MoveFault::fault))
+            .anyMatch(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK);
   }
 
   /** Returns the settings as text, a few to a line. */

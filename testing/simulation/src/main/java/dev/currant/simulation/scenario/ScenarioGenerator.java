@@ -114,6 +114,7 @@ public final class ScenarioGenerator {
     }
     generator.scenario.sendsTokenlessReads =
         !generator.hasCatalog && generator.choices.drawBoolean(TOKENLESS_READ_PROBABILITY);
+    generator.scenario.hidesSuspends = generator.choices.drawBoolean(0.75);
     return generator.scenario;
   }
 

@@ -109,7 +109,10 @@ final class TargetedPatterns {
     addRestart(choices.drawElement(kinds), nodeIndex, startNanos + durationNanos);
   }
 
-  /** A reader's last packets leave just as its own clock and its peers' begin to slew. */
+  /**
+   * A reader's last packets leave just as its own clock and its peers' begin to slew. Wall clocks
+   * that must agree slew together, as they do to smear a leap second.
+   */
   private void addSlewAtStall() {
     int readerIndex = drawUnusedNode();
     if (scenario.timingModel.allowsWallClockSkew()) {
@@ -117,6 +120,12 @@ final class TargetedPatterns {
         long partsPerMillion = choices.drawInt(-1, 1) * FaultGenerator.MAX_SLEW_PPM;
         scenario.faults.add(
             new Fault(FaultKind.CLOCK_SLEW, startNanos, SECOND / 4, nodeIndex, 0, partsPerMillion));
+      }
+    } else {
+      long partsPerMillion = choices.drawElement(List.of(-1, 1)) * FaultGenerator.MAX_SLEW_PPM;
+      for (int nodeIndex = 0; nodeIndex < scenario.getNodeCount(); nodeIndex++) {
+        scenario.faults.add(
+            new Fault(FaultKind.CLOCK_SLEW, 0, startNanos + SECOND, nodeIndex, 0, partsPerMillion));
       }
     }
     addStallOfRegion(readerIndex, startNanos + choices.drawLong(0, 20 * MILLISECOND));

@@ -10,7 +10,7 @@
  *       240 ms, with up to 95% of a round trip in one direction.
  *   <li>Network: Loss up to 3%, in bursts up to 10 ms; duplicates; jitter up to 10 ms; packets up
  *       to 3 s late; socket buffers from 32 packets.
- *   <li>Clocks: An arbitrary monotonic origin, drift up to 50 ppm, wall clock skew up to 100 s.
+ *   <li>Clocks: An arbitrary monotonic origin, drift up to 250 ppm, wall clock skew up to 100 s.
  *   <li>Storage: Flushes of 0.1 to 20 ms, row caches from one row, log truncation that forces
  *       snapshots, catch-up fetches that fail midway.
  *   <li>Traffic: 2 to 30,000 keys, uniform or Zipf; values from empty to 12 KB; deletes; flash
@@ -62,7 +62,7 @@
  *   <li>Replica thread stalls: The thread stops repeatedly between two steps of its poll, for up to
  *       200 ms each time.
  *   <li>Wall clock step: Up to 100 s in either direction, and back.
- *   <li>Clock slew: Both clocks of a machine run 100 to 83,333 ppm faster or slower, as under NTP.
+ *   <li>Clock slew: A machine's wall clock runs 100 to 83,333 ppm faster or slower, as under NTP.
  *   <li>Cut, partition, heavy loss, slow link: In one direction or both; up to 90% loss or 500 ms
  *       more delay.
  * </ul>

@@ -16,22 +16,6 @@ class ClockKnownIssuesTest {
     scenario.setRoundTripsMillis(12, 70, 62);
   }
 
-  /** Bug 225. */
-  @Test
-  void slewOfAnIsolatedNodeMovesTheVersions() {
-    ScriptedShard shard = startShard();
-    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount++);
-    shard.changeLinksTo(FAR_NODE, link -> link.cutCount++);
-    shard.getNode(FAR_NODE).getClock().changeSlew(83_333);
-    shard.runFor(12_000);
-    shard.getNode(FAR_NODE).getClock().changeSlew(-83_333);
-    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount--);
-    shard.changeLinksTo(FAR_NODE, link -> link.cutCount--);
-    shard.runFor(6000);
-
-    assertThat(shard.getClockLeadNanos(0)).isGreaterThan(200 * MILLISECOND);
-  }
-
   /** Bug 36. */
   @Test
   void oneWallClockThatIsSlightlyAheadMovesTheVersions() {

@@ -11,6 +11,8 @@ import dev.currant.protocol.Slots;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScheduledMove;
 import java.util.BitSet;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A source voter must not call its rows final while another can still be committed. */
@@ -20,11 +22,18 @@ class FinalRowsTest {
   @Test
   void rowsAreNotFinalBeforeAQuorumHasClosedTheSlots() {
     startMove(3);
-    shard.runUntil(() -> getSlots(0).getMovePhase() == MovePhase.CLOSED);
-    shard.changeLinksFrom(0, link -> link.cutCount++);
+    shard.runUntil(() -> findClosedVoter().isPresent());
+    int closingIndex = findClosedVoter().orElseThrow();
+    shard.changeLinksFrom(closingIndex, link -> link.cutCount++);
     shard.runFor(50);
 
-    assertThat(hasFinalRows(0)).isFalse();
+    assertThat(hasFinalRows(closingIndex)).isFalse();
+  }
+
+  private OptionalInt findClosedVoter() {
+    return IntStream.range(0, 3)
+        .filter(nodeIndex -> getSlots(nodeIndex).getMovePhase() == MovePhase.CLOSED)
+        .findFirst();
   }
 
   @Test

@@ -11,10 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/**
- * Clock faults that a second fault hides. Each expected failure asserts that a known issue of the
- * README still shows, and has a control with one fault left out.
- */
+/** Clock faults that a second fault hides. Each test has a control with one fault left out. */
 class HiddenClockFaultTest {
   private static final int FAR_NODE = 2;
   private static final int KEY_COUNT = 200;
@@ -28,10 +25,10 @@ class HiddenClockFaultTest {
     assertThat(countStaleReads(/* slewPpm= */ 0, -MAX_SLEW_PPM, MAX_SLEW_PPM)).isZero();
   }
 
-  /** An expected failure: see journal/bug-31-unseen-slew.md. */
+  /** Bug 31. */
   @Test
-  void knownIssueOppositeSlewsBehindAGrowingDelayGiveStaleReads() {
-    assertThat(countStaleReads(MAX_SLEW_PPM, -MAX_SLEW_PPM, 2 * MAX_SLEW_PPM)).isPositive();
+  void oppositeSlewsBehindAGrowingDelayGiveNoStaleRead() {
+    assertThat(countStaleReads(MAX_SLEW_PPM, -MAX_SLEW_PPM, 2 * MAX_SLEW_PPM)).isZero();
   }
 
   @Test

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.currant.core.api.PurgePolicy;
 import dev.currant.simulation.scenario.Scenario;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No fault of one node's clocks moves the shard's version clock ahead of the true time. */
 class VersionClockTest {
@@ -127,6 +129,36 @@ class VersionClockTest {
     shard.runFor(3000);
 
     assertClocksNearTrueTime(shard);
+  }
+
+  /** Bug 225. */
+  @Test
+  void slewOfAnIsolatedNodeMovesNoVersion() {
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount++);
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount++);
+    shard.getNode(FAR_NODE).getClock().changeSlew(83_333);
+    shard.runFor(12_000);
+    shard.getNode(FAR_NODE).getClock().changeSlew(-83_333);
+    shard.changeLinksFrom(FAR_NODE, link -> link.cutCount--);
+    shard.changeLinksTo(FAR_NODE, link -> link.cutCount--);
+    shard.runFor(6000);
+
+    assertClocksNearTrueTime(shard);
+  }
+
+  /** The oscillators gain or lose 30 ms meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {-250, 250})
+  void versionsFollowTheWallClocksAtTheHighestDrift(int driftPpm) {
+    ScriptedShard shard = new ScriptedShard(scenario);
+    for (int nodeIndex = 0; nodeIndex <= FAR_NODE; nodeIndex++) {
+      shard.getNode(nodeIndex).getClock().setRawDrift(driftPpm);
+    }
+    shard.runFor(120_000);
+
+    assertThat(shard.getClockLeadNanos(0)).isBetween(-2 * MILLISECOND, 2 * MILLISECOND);
   }
 
   @Test
