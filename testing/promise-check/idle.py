@@ -27,6 +27,7 @@ class IdlePeriods:
     async def end_idle_periods(self) -> None:
         """Ends each idle period with one kind of request, and the last with the whole workload."""
         self._signals.suspend.set()
+        self._signals.suspend_feed_pages.set()
         try:
             await self._wait_until_idle()
             start_ns = time.monotonic_ns()
@@ -40,6 +41,7 @@ class IdlePeriods:
             await self._wait_until_idle()
         finally:
             self._signals.suspend.clear()
+            self._signals.suspend_feed_pages.clear()
 
     async def _follow_first_write(self, is_bulk: bool, pause_s: float) -> None:
         """A paused node misses the write, and wakes with the reads in its socket."""

@@ -203,11 +203,13 @@ def check_sessions(operations: Iterable[Read | Write], index: WriteIndex) -> Ite
         for step, members in itertools.groupby(group, lambda operation: operation.request.step):
             concurrent = list(members)
             for operation in concurrent:
-                # A nil without a version may have any purge bound as its version.
+                # A nil without a version may repeat the purge bound, until a value follows that.
                 is_plain_nil = operation.value_id is None and operation.version is None
                 floor = bound if is_plain_nil else bound.merge_bound(purge_bound)
                 if is_session_violation(operation, floor, overwritten_step, index):
                     yield f"out of order after {floor}, step {overwritten_step}: {operation}"
+            if any(op.value_id is not None and op.request.outcome == OK for op in concurrent):
+                bound = bound.merge_bound(purge_bound)
             for operation in concurrent:
                 if isinstance(operation, Read) and is_purge_bound(operation):
                     purge_bound = purge_bound.merge_bound(index.get_session_bound(operation))

@@ -117,6 +117,17 @@ class PurgeCheckTest(unittest.TestCase):
             older = build_read(value_id, version, 60, session="s", step=3)
             self.assertEqual(1, count_session_violations(bound, older))
 
+    def test_plain_nil_after_a_later_value_needs_a_delete_above_the_bound(self) -> None:
+        reads = [
+            build_read(None, BOUND, 50, session="s", step=1),
+            build_read("late", None, 60, session="s", step=2),
+            build_read(None, None, 70, session="s", step=3),
+        ]
+        late_write = build_write("late", None, 15, outcome="UNKNOWN")
+        for delete_version, expected_count in ((BOUND - 7, 1), (BOUND + 9, 0)):
+            index = WriteIndex(History(writes=[late_write, build_write(None, delete_version, 20)]))
+            self.assertEqual(expected_count, len(list(safety_checks.check_sessions(reads, index))))
+
     def test_tombstone_lasts_for_the_retention(self) -> None:
         for send_ns, expected_count in ((SECOND_NS, 1), (3 * SECOND_NS, 0)):
             history = History(writes=[DELETE], reads=[build_read(None, BOUND, send_ns)])

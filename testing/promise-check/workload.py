@@ -44,11 +44,13 @@ class Signals(NamedTuple):
     # Set by the Java load. The phases wait for it.
     java_connected: Event
     suspend_backfills: Event
+    # Without this, a pass of the changes feed that has begun continues during `suspend`.
+    suspend_feed_pages: Event
 
 
 async def wait_until_resumed(signals: Signals) -> bool:
-    """Waits while the load is suspended. Returns False once it is stopped."""
-    while signals.suspend.is_set() and not signals.stop.is_set():
+    """Waits while feed pages are suspended. Returns False once the load is stopped."""
+    while signals.suspend_feed_pages.is_set() and not signals.stop.is_set():
         await asyncio.sleep(0.05)
     return not signals.stop.is_set()
 

@@ -226,6 +226,31 @@ class BulkWriterTest {
   }
 
   @Test
+  void reportsEachRowOnceAndInTheOrderOfTheFailures() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      CurrantClient client = cluster.connectClient();
+      FakeNode node = cluster.getNode(0);
+      List<String> reports = new ArrayList<>();
+      try (BulkWriter writer =
+          client.createBulkWriter(
+              (rowIndex, key, value, error) -> reports.add(rowIndex + " " + error.getCode()))) {
+        for (byte key = 0; key < 3; key++) {
+          writer.writeRow(new byte[] {key}, new byte[1]);
+        }
+        writer.writeRow(new byte[2000], new byte[1]);
+        node.takeCommand().replyItems(8, "-ERR invalid\r\n");
+        node.takeCommand().replyItems(8, "-ERR invalid\r\n", "-ERR invalid\r\n");
+        writer.flushRows();
+        client.close();
+        writer.writeRow(new byte[] {4}, new byte[1]);
+        writer.writeRow(new byte[] {5}, new byte[1]);
+      }
+      assertThat(reports)
+          .containsExactly("3 ERR", "0 ERR", "1 ERR", "2 ERR", "4 UNAVAILABLE", "5 UNAVAILABLE");
+    }
+  }
+
+  @Test
   void rejectsNullValue() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1);
         BulkWriter writer =

@@ -207,38 +207,46 @@ final class CommandsTest {
         .endsWith("node a1 does");
   }
 
-  /**
-   * Versions show the order of admission only at W=N. With a lower quorum, a write that waits for a
-   * round trip is stamped after later writes of other keys.
-   */
   @Test
-  void writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection(@TempDir Path directory)
-      throws Exception {
-    try (TestCluster fullQuorumCluster =
-            new TestCluster(directory, List.of("a", "b", "c"), 1, Map.of("write_quorum", "3"));
-        TestClient fullQuorumClient = fullQuorumCluster.startAllNodes().connectTo("a0")) {
-      checkAdmissionOrder(fullQuorumCluster, fullQuorumClient);
-    }
+  void writeOvertakesPacedBulkWritesExceptOfItsOwnKeyAndConnection() throws IOException {
+    String key = cluster.findKey("paced", 0);
+    client.sendText(encodeBulkAndOrdinaryWrites(key, 200_000));
+
+    List<String> versions = readVersionsOfBulkAndOrdinaryWrites(key);
+    assertThat(versions.get(11)).isLessThan(versions.get(10));
   }
 
-  private static void checkAdmissionOrder(TestCluster cluster, TestClient client)
-      throws IOException {
-    String key = cluster.findKey("queued", 0);
+  /** Returns 10 bulk writes, one of {@code key}, and ordinary writes of another key and of that. */
+  private StringBuilder encodeBulkAndOrdinaryWrites(String key, int bulkValueBytes) {
     StringBuilder commands = new StringBuilder();
     for (int index = 0; index < 10; index++) {
       commands.append(
           encodeCommand(
               "CSET",
               cluster.findKey("bulk" + index + ":", 0),
-              "v".repeat(1000),
+              "v".repeat(bulkValueBytes),
               "BULK",
               "DEADLINE",
               "30000"));
     }
-    commands
+    return commands
         .append(encodeCommand("CSET", key, "bulk", "BULK", "DEADLINE", "30000"))
         .append(encodeCommand("CSET", cluster.findKey("ordinary", 0), "other key"))
-        .append(encodeCommand("CSET", key, "same key"))
+        .append(encodeCommand("CSET", key, "same key"));
+  }
+
+  private List<String> readVersionsOfBulkAndOrdinaryWrites(String key) throws IOException {
+    List<String> versions =
+        client.readReplies(13).stream().map(reply -> (String) castList(reply).get(0)).toList();
+    assertThat(versions.subList(0, 11)).isSorted();
+    assertThat(client.getList("CGET", key)).startsWith("same key", versions.get(12));
+    return versions;
+  }
+
+  @Test
+  void writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection() throws IOException {
+    String key = cluster.findKey("queued", 0);
+    StringBuilder commands = encodeBulkAndOrdinaryWrites(key, 1000)
         .append(encodeCommand("TAG", "1", "ECHO", "executed"));
     // All commands fit into the initial PipelineWindow, so ECHO needs no reply of the replica.
     CompletableFuture<Void> pauseStart = new CompletableFuture<>();
@@ -262,12 +270,9 @@ final class CommandsTest {
       pauseEnd.complete(null);
     }
     assertThat(echoReply).isEqualTo(List.of("1", "executed"));
-    List<Object> replies = client.readReplies(13);
 
-    List<String> versions = replies.stream().map(reply -> (String) castList(reply).get(0)).toList();
-    assertThat(versions.subList(0, 11)).isSorted();
+    List<String> versions = readVersionsOfBulkAndOrdinaryWrites(key);
     assertThat(versions.get(11)).isLessThan(versions.get(0));
-    assertThat(client.getList("CGET", key)).startsWith("same key", versions.get(12));
   }
 
   @Test

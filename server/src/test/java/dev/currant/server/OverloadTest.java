@@ -94,7 +94,7 @@ final class OverloadTest {
       try {
         String value = "v".repeat(1 << 20);
         ReplicaInstance instance = cluster.getNode("a0").getSupervisor().getInstance();
-        // Without LOCAL, writes are forwarded once the pause has lasted for 0.5 s.
+        // After a pause of 0.5 s, only writes with LOCAL still fill the queue of this replica.
         waitUntil("the replica reports the pause", instance.replica()::isResuming);
         while (!instance.replica().isOverloadedByWrites()) {
           busyClient.sendCommand("TAG", "1", "CSET", "key", value, "DEADLINE", "60000", "LOCAL");
@@ -105,9 +105,10 @@ final class OverloadTest {
           }
         }
 
-        assertThat(busyClient.getList("TAG", "2", "CSET", "key", "v", "LOCAL").get(1))
+        assertThat(busyClient.getList("TAG", "2", "CSET", "key", "v").get(1))
             .isEqualTo("-BUSY too many writes are in progress");
-        otherClient.sendCommand("TAG", "3", "CSET", "other", "v", "DEADLINE", "60000", "LOCAL");
+        otherClient.sendCommand("TAG", "3", "CSET", "other", "v", "DEADLINE", "60000");
+        otherClient.sendCommand("TAG", "4", "CSET", "other", "v", "DEADLINE", "60000", "LOCAL");
         assertThat(otherClient.runCommand("PING").toString()).doesNotContain("BUSY");
       } finally {
         pauseEnd.complete(true);

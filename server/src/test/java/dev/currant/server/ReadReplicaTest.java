@@ -113,6 +113,8 @@ class ReadReplicaTest {
     waitUntilReady("a0.v2");
     runCommand("a0.v2", "CSET", key, "second");
     try (TestClient client = cluster.connectTo(READ_REPLICA)) {
+      assertThat(client.runCommand("READONLY")).isEqualTo("OK");
+      assertThat(client.getList(addDeadline(Stream.of("CGET", key, "LOCAL")))).startsWith("second");
       assertThat(castList(runTagged(client, "CGET", key, "LOCAL", "QUORUM"))).startsWith("second");
     }
   }

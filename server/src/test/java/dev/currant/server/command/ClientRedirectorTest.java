@@ -35,7 +35,11 @@ class ClientRedirectorTest {
   void neverRedirectsConnectionThatNamedAnotherShardsKey() {
     assertThat(redirector.findRedirect(quota, 9_000, false, 0)).isNull();
     redirector.startRedirects(new Address("host", 7409), 0);
+    long remainingNanos = redirector.getRemainingNanos(900_000_000);
     assertThat(redirector.findRedirect(quota, 7, true, 900_000_000)).isNull();
+    assertThat(redirector.getRemainingNanos(900_000_000))
+        .as("the remaining time, which such a connection must not extend")
+        .isEqualTo(remainingNanos);
     assertThat(redirector.getRemainingNanos(2_000_000_000)).isZero();
   }
 }

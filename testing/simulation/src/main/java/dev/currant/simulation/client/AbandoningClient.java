@@ -31,6 +31,9 @@ public final class AbandoningClient {
   /** A probe corrects a wrong estimate of the shard's clock within this time. */
   private static final long MAX_WRONG_ESTIMATE_NANOS = Durations.SECOND;
 
+  /** The other voters learn of a slot's opening within this time after the first. */
+  private static final long MAX_OPENING_NANOS = Durations.SECOND;
+
   private final Shard shard;
   private final Scenario scenario;
   private final SimulationContext context;
@@ -50,6 +53,9 @@ public final class AbandoningClient {
    */
   private final Map<Integer, Long> firstExpiryNanos = new HashMap<>();
 
+  private int completedMoveCount;
+  private long lastMoveNanos;
+
   public AbandoningClient(Shard shard, Clients clients, int regionIndex) {
     this.shard = shard;
     this.scenario = shard.getScenario();
@@ -66,7 +72,15 @@ public final class AbandoningClient {
     scheduleNextKey();
   }
 
+  private void observeCompletedMoves() {
+    if (completedMoveCount < shard.getCluster().getCompletedMoveCount()) {
+      completedMoveCount = shard.getCluster().getCompletedMoveCount();
+      lastMoveNanos = context.getNowNanos();
+    }
+  }
+
   private void sendProbes() {
+    observeCompletedMoves();
     long sentNanos = context.getNowNanos();
     for (Shard target : shard.getCluster().getShards()) {
       WriteFence fence = fences.get(target.getIndex());
@@ -176,13 +190,13 @@ public final class AbandoningClient {
         long reportNanos = Math.max(expiryNanos, context.getNowNanos());
         context.events().scheduleAt(reportNanos, this::abandonWrite);
       } else if (acceptReply()) {
-        // The bounds are valid for one shard only, so a write whose slot is refused is not
-        // rerouted.
-        if (message.equals(ErrorDetails.SLOT_NOT_SERVED) || isExemptFromAvailability(message)) {
-          call.errorCode = code;
+        // The bounds are valid for one shard only, so a refused slot causes no rerouting.
+        call.errorCode = code;
+        call.errorMessage = message;
+        if (isExemptFromAvailability(message)) {
           clients.finishCall(call);
         } else {
-          call.replyWithError(code, message);
+          clients.transmitReply(call);
         }
       }
     }
@@ -192,11 +206,22 @@ public final class AbandoningClient {
      * thus ahead of the clock that its AFTER came from, or one whose BEFORE missed a jump of it.
      */
     private boolean isExemptFromAvailability(String message) {
+      if (message.equals(ErrorDetails.SLOT_NOT_SERVED) && !isSentToEstablishedOwner()) {
+        return true;
+      }
       if (stallNanos == 0 && message.startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
         long firstNanos = firstExpiryNanos.merge(call.nodeIndex, context.getNowNanos(), Math::min);
         return call.sentNanos - firstNanos < MAX_WRONG_ESTIMATE_NANOS;
       }
       return stallNanos > 0 || (call.nodeIndex != regionIndex && message.endsWith("AFTER"));
+    }
+
+    /** Only the owner of a slot that is not moving, and has not just moved, must serve it. */
+    private boolean isSentToEstablishedOwner() {
+      observeCompletedMoves();
+      return shard.getCluster().getOwner(call.keyIndex).getIndex() == call.shardIndex
+          && !shard.getCluster().isMoving(call.keyIndex)
+          && (completedMoveCount == 0 || call.sentNanos - lastMoveNanos >= MAX_OPENING_NANOS);
     }
 
     private boolean acceptReply() {
