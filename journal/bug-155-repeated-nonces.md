@@ -9,6 +9,9 @@
 **Remainder.** An open TLS connection repeats its nonces too, which TLS derives from the record number. So docs/security.md keeps its rule.
 It has no expected failure: the JDK offers no way to copy an open connection, and a copy made by reflection would test only the JDK.
 
+**The peers' streams** were examined again later, by reading. The replication streams travel only in datagrams, and `DatagramSession` is the product's only use of a cipher outside TLS, so the fix covers them. Challenges are signed and not encrypted.
+Catch-up, slot copies, bulk rows and forwarding use TLS, and so fall under the remainder. No memory snapshot was taken to show that.
+
 **Test.** `SecureLinkTest.repeatedCounterDoesNotRepeatTheKeyStream`.
 
 **Cost** (reasoned). Two bytes per datagram, and one HMAC-SHA256 at its sender. Datagrams of 9bc03b84 now fail authentication.

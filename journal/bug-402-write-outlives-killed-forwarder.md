@@ -8,7 +8,7 @@
 
 **Fix.** A write with `WRITEID` is dropped once its connection's input has ended. A forwarder adds that option only if the client sent no `BEFORE`, and never half-closes.
 
-**What remains.** A forwarder whose host fails sends no FIN. That is [bug 6](bug-06-abandoned-write.md)'s delay in the network.
+**What remains.** A forwarder whose host fails sends no FIN. That is [bug 6](bug-06-abandoned-write.md)'s delay in the network. A FIN behind unsent data was [bug 681](bug-681-forwarder-fin-behind-unread-data.md).
 
 **Test.** `QueuedWriteTest.writeOfAForwarderThatEndsDirectlyAfterItIsDropped`. The tester's script now loses 0 of 6.
 

@@ -246,8 +246,9 @@ final class CommandsTest {
   @Test
   void writeOvertakesQueuedBulkWritesExceptOfItsOwnKeyAndConnection() throws IOException {
     String key = cluster.findKey("queued", 0);
-    StringBuilder commands = encodeBulkAndOrdinaryWrites(key, 1000)
-        .append(encodeCommand("TAG", "1", "ECHO", "executed"));
+    StringBuilder commands =
+        encodeBulkAndOrdinaryWrites(key, 1000)
+            .append(encodeCommand("TAG", "1", "ECHO", "executed"));
     // All commands fit into the initial PipelineWindow, so ECHO needs no reply of the replica.
     CompletableFuture<Void> pauseStart = new CompletableFuture<>();
     CompletableFuture<Void> pauseEnd = new CompletableFuture<>();

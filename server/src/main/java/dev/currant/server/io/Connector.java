@@ -1,6 +1,7 @@
 package dev.currant.server.io;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
@@ -16,7 +17,11 @@ public interface Connector {
 
         @Override
         public Channel createChannel() {
-          return Transport.createSocketChannel();
+          Channel channel = Transport.createSocketChannel();
+          // The target drops this node's writes when the connection ends. A reset tells it at once,
+          // also if this process is killed, whereas a FIN waits behind all unsent data.
+          channel.config().setOption(ChannelOption.SO_LINGER, 0);
+          return channel;
         }
       };
 
