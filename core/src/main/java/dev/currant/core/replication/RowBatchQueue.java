@@ -8,6 +8,7 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.time.Times;
 import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class RowBatchQueue {
   private final ArrayDeque<WriteRequest> unsentBatches = new ArrayDeque<>();
   private final ArrayDeque<WriteRequest> sentBatches = new ArrayDeque<>();
   private long sentBytes;
+  private long latestStagingEndNanos = Times.DISTANT_PAST;
   private int timeoutCount;
   private long suspensionEndNanos = Times.DISTANT_PAST;
 
@@ -49,7 +51,18 @@ final class RowBatchQueue {
     boolean hasTime = 2 * peers.getLongestRoundTripNanos(nowNanos) < maxWaitNanos;
     write.stagingId = local.environment.random().nextLong();
     write.stagingEndNanos = write.submitNanos + (hasTime ? maxWaitNanos : 0);
+    limitStaging(write.submitNanos + maxWaitNanos);
     unsentBatches.add(write);
+  }
+
+  /** Batches leave in order, so none may wait for the peers longer than a later one can. */
+  private void limitStaging(long endNanos) {
+    if (endNanos < latestStagingEndNanos - ANNOUNCEMENT_MARGIN_NANOS) {
+      Stream.concat(sentBatches.stream(), unsentBatches.stream())
+          .forEach(batch -> batch.stagingEndNanos = Math.min(batch.stagingEndNanos, endNanos));
+      latestStagingEndNanos = endNanos;
+    }
+    latestStagingEndNanos = Math.max(latestStagingEndNanos, endNanos);
   }
 
   /** Sends as many rows ahead as {@code bytesPerSecond} will need. */
