@@ -1,5 +1,10 @@
 package dev.currant.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.currant.client.ScanPage;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.ClientConfig;
@@ -21,10 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens files that commit 72d2396 wrote; {@code create-fixture.sh} says how. */
+/** Opens files that earlier releases wrote; {@code create-fixture.sh} says how. */
 @Timeout(400)
-class FirstReleaseEndToEndTest {
-  private static final Path ARCHIVE = Path.of("src/test/resources/first-release/files.zip");
+class EarlierReleaseEndToEndTest {
+  private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/earlier-releases");
   private static final RequestOptions OPTIONS =
       RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(30));
   private static final List<String> EXPECTED_ROWS =
@@ -35,9 +40,8 @@ class FirstReleaseEndToEndTest {
 
   @TempDir private Path directory;
 
-  @BeforeEach
-  void extractArchive() throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE);
+  private void extractArchive(String commit) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(commit + ".zip"));
         Stream<Path> paths = Files.walk(archive.getPath("/"))) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         Path target = Path.of(directory.toString(), file.toString());
@@ -47,15 +51,23 @@ class FirstReleaseEndToEndTest {
     }
   }
 
-  @Test
-  void dataDirectoriesAndTokenWorkBeforeAndAfterReshard() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52"})
+  void dataTokenAndCursorsWorkWithoutInit(String commit) throws IOException {
+ extractArchive(commit);
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
       cluster
           .startCluster(
-              "--set=warm_up=false", "--set=cache_size_mb=64", "--set=purge_tombstones=false")
+              "--set=warm_up=false", "--set=cache_size_mb=64", "--set=purge_tombstones=false", "--set=tombstone_retention_s=31536000")
           .assertSuccess();
       checkRows(cluster);
       checkToken(cluster);
+      checkScanCursor(cluster);
+      if (!commit.equals("72d2396")) {
+        checkChangeCursor(cluster);
+      }
+      assertThat(cluster.attachCluster().getStatus())
+          .allMatch(status -> status.info().get("generation").startsWith("0000000000000001-"));
 
       cluster.runCommand("reshard", "--shards=1").assertSuccess();
       checkRows(cluster);
@@ -65,6 +77,7 @@ class FirstReleaseEndToEndTest {
 
   @Test
   void tombstonesArePurged() throws IOException {
+ extractArchive("72d2396");
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
       cluster
           .startCluster(
@@ -84,8 +97,10 @@ class FirstReleaseEndToEndTest {
     }
   }
 
-  @Test
-  void backupRestores() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52"})
+  void backupRestores(String commit) throws IOException {
+ extractArchive(commit);
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("new"))) {
       cluster
           .startCluster("--regions=1", "--set=warm_up=false", "--set=cache_size_mb=64")
@@ -105,6 +120,33 @@ class FirstReleaseEndToEndTest {
     assertThat(Files.readAllLines(file).stream().skip(1))
         .containsExactlyInAnyOrderElementsOf(EXPECTED_ROWS);
     Files.delete(file);
+  }
+
+  /** The file has the cursor, and then the keys of the scan's first page. */
+  private void checkScanCursor(TestCluster cluster) throws IOException {
+    List<String> keys = new ArrayList<>(Files.readAllLines(directory.resolve("scan-cursor")));
+    long cursor = Long.parseLong(keys.removeFirst());
+    assertThat(cursor).isNotZero();
+    try (CurrantClient client = CurrantClient.connect(cluster.getAddress("a"))) {
+      while (cursor != 0) {
+        ScanPage page = client.scanAsync(cursor, 1000, OPTIONS).join();
+        page.keys().forEach(key -> keys.add(new String(key, UTF_8)));
+        cursor = page.nextCursor();
+      }
+    }
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(EXPECTED_ROWS.stream().map(EarlierReleaseEndToEndTest::getKey).toList());
+  }
+
+  private void checkChangeCursor(TestCluster cluster) throws IOException {
+    Path file = directory.resolve("changes.csv");
+    String cursor = Files.readString(directory.resolve("change-cursor")).strip();
+    CommandResult.runCommand("export", file, "--since", cursor, "--address", cluster.getAddress("a")).assertSuccess();
+    assertThat(Files.readAllLines(file).stream().map(EarlierReleaseEndToEndTest::getKey))
+        .containsAll(IntStream.range(0, 40).mapToObj(index -> "key" + index).toList());
+  }
+
+  private static String getKey(String csvRow) {
+    return csvRow.substring(0, csvRow.indexOf(','));
   }
 
   private void checkToken(TestCluster cluster) throws IOException {
