@@ -6,7 +6,7 @@
 
 **Cause.** No copy knew of the source's `LossRecord`, so rows from before and after it were merged. The source also reuses its attempt numbers, so an old final copy counted for a new commit.
 
-**Fix.** A copy's mark, each request for rows and the commit carry the source's loss sequence.
+**First fix.** A copy's mark, each request for rows and the commit carry the source's loss sequence.
 
 - A donor with another sequence replies with its own. The member then deletes its copy, and starts again.
 - A copy from before the commit's sequence is incomplete. So a member that was away deletes it at the opening.
@@ -17,9 +17,18 @@ The writes that the recovery gave up are deleted, as at a [read replica](bug-30-
 
 **Rejected.** Keeping every final copy: the voters still disagree, or no W copies ever match.
 
-**Limit,** from reading. If a lost commit and a new one both reach the destination, or no peer with the old commit's rows answers, a copy from after the loss counts for the old commit. A voter that kept the old rows then differs until anti-entropy repairs the others. Requiring equal sequences could instead delete the only complete copies at the opening.
-Scripts in which both commits arrive found [bug 371](bug-371-lost-commit-replaces-an-opening.md), but no such difference. The case without an answering peer was not scripted.
+**The remainder.** A copy from after the loss still counted for a commit from before it. A script showed it: voter a logs the lost commit and goes down, b and c copy again from the recovered source, and a returns before the new commit. The old one then opened, with a's rows at a and the new ones at b.
 
-**Tests.** `SourceLossTest.destinationVotersAgree`, `MissedMoveTest.destinationVotersAgreeAfterTheirSourceLostAWrite`, two cases of `SlotCopiesTest`, and `reproductions/destination_keeps_lost_writes.py`.
+**Second fix.** A copy counts only for a commit of its own loss sequence. That had been rejected, since the opening could delete the only complete copies. Three rules now let only a commit with W matching copies open:
 
-**Cost** (reasoned). After such a recovery the whole copy is repeated; if the source is fenced, its moving keys fail for that long. Manifests and control rows have an optional trailing field. A first fetch takes one more round trip.
+- A voter with final rows of a later sequence keeps them, and withholds its vote. It gives them up once the earlier step is committed, or once so many peers hold that step's rows that no later commit is possible. So at most one of the two commits becomes readable.
+- A source that has kept its commit repeats it under its new sequence once W voters have such copies.
+- A destination replaces an uncommitted `READABLE` by that of the later commit.
+
+This removed the adoption of a peer's sequence ([208](bug-208-refused-peer-copy.md)) and copies with mixed sequences ([345](bug-345-partial-copies-lose-rows.md)).
+
+**Wrong turns.** The first version stalled: each voter's `ControlWriter` waited for its write of the earlier step, which could no longer commit. The script also found [bug 581](bug-581-restarted-source-loses-its-fence.md).
+
+**Tests.** `SourceLossTest` (`destinationVotersAgree`, `newerCopiesDoNotCountForALostCommit`, `destinationVotersAgreeAfterRandomCrashes`), `MissedMoveTest.destinationVotersAgreeAfterTheirSourceLostAWrite`, two cases of `SlotCopiesTest`, and `reproductions/destination_keeps_lost_writes.py`.
+
+**Cost** (reasoned). After such a recovery the whole copy is repeated; if the source is fenced, its moving keys fail for that long. Manifests and control rows have an optional trailing field. While one voter has each copy and the third is down, the move waits for it. A first fetch takes one more round trip.

@@ -14,3 +14,5 @@
 **Tests.** `SourceLossTest.votersTakeAPeersCopyFromAfterTheLossForAnEarlierProposal` and `SlotCopiesTest.copyFromAfterALossStaysCompleteAtTheOpeningOfAHigherAttempt`. A first test only killed the absent voter, and passed without the fix: a complete disk votes without the rows.
 
 **Cost** (reasoned). In this case the rows are transferred twice.
+
+**Later.** The second fix of [bug 199](bug-199-destination-keeps-lost-writes.md) replaced this one: a copy now counts only for a commit of its own sequence.

@@ -13,3 +13,5 @@
 **Test.** `PartialCopiesTest`.
 
 **Cost** (reasoned). In this case, slots can date from both sides of the source's forced recovery.
+
+**Later.** The second fix of [bug 199](bug-199-destination-keeps-lost-writes.md) replaced this one: a copy now counts only for a commit of its own sequence.

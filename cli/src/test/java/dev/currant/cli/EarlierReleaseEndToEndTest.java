@@ -1,15 +1,12 @@
 package dev.currant.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.currant.client.ScanPage;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.ClientConfig;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.RequestOptions;
+import dev.currant.client.ScanPage;
 import dev.currant.client.Session;
 import dev.currant.cluster.process.Polling;
 import java.io.IOException;
@@ -18,13 +15,15 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens files that earlier releases wrote; {@code create-fixture.sh} says how. */
 @Timeout(400)
@@ -41,7 +40,8 @@ class EarlierReleaseEndToEndTest {
   @TempDir private Path directory;
 
   private void extractArchive(String commit) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(commit + ".zip"));
+    try (FileSystem archive =
+            FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(commit + ".zip"));
         Stream<Path> paths = Files.walk(archive.getPath("/"))) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         Path target = Path.of(directory.toString(), file.toString());
@@ -54,11 +54,14 @@ class EarlierReleaseEndToEndTest {
   @ParameterizedTest
   @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52"})
   void dataTokenAndCursorsWorkWithoutInit(String commit) throws IOException {
- extractArchive(commit);
+    extractArchive(commit);
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
       cluster
           .startCluster(
-              "--set=warm_up=false", "--set=cache_size_mb=64", "--set=purge_tombstones=false", "--set=tombstone_retention_s=31536000")
+              "--set=warm_up=false",
+              "--set=cache_size_mb=64",
+              "--set=purge_tombstones=false",
+              "--set=tombstone_retention_s=31536000")
           .assertSuccess();
       checkRows(cluster);
       checkToken(cluster);
@@ -77,7 +80,7 @@ class EarlierReleaseEndToEndTest {
 
   @Test
   void tombstonesArePurged() throws IOException {
- extractArchive("72d2396");
+    extractArchive("72d2396");
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("cluster"))) {
       cluster
           .startCluster(
@@ -100,7 +103,7 @@ class EarlierReleaseEndToEndTest {
   @ParameterizedTest
   @ValueSource(strings = {"72d2396", "9bc03b84", "e6180f52"})
   void backupRestores(String commit) throws IOException {
- extractArchive(commit);
+    extractArchive(commit);
     try (TestCluster cluster = TestCluster.createWithReshardPorts(directory.resolve("new"))) {
       cluster
           .startCluster("--regions=1", "--set=warm_up=false", "--set=cache_size_mb=64")
@@ -134,13 +137,17 @@ class EarlierReleaseEndToEndTest {
         cursor = page.nextCursor();
       }
     }
-    assertThat(keys).containsExactlyInAnyOrderElementsOf(EXPECTED_ROWS.stream().map(EarlierReleaseEndToEndTest::getKey).toList());
+    assertThat(keys)
+        .containsExactlyInAnyOrderElementsOf(
+            EXPECTED_ROWS.stream().map(EarlierReleaseEndToEndTest::getKey).toList());
   }
 
   private void checkChangeCursor(TestCluster cluster) throws IOException {
     Path file = directory.resolve("changes.csv");
     String cursor = Files.readString(directory.resolve("change-cursor")).strip();
-    CommandResult.runCommand("export", file, "--since", cursor, "--address", cluster.getAddress("a")).assertSuccess();
+    CommandResult.runCommand(
+            "export", file, "--since", cursor, "--address", cluster.getAddress("a"))
+        .assertSuccess();
     assertThat(Files.readAllLines(file).stream().map(EarlierReleaseEndToEndTest::getKey))
         .containsAll(IntStream.range(0, 40).mapToObj(index -> "key" + index).toList());
   }

@@ -104,6 +104,11 @@ final class ControlWriter {
                 | local.config.replicaIndex());
   }
 
+  /** Lets the next step start although the last write may never be confirmed. */
+  void abandonWrite() {
+    lastWrite = null;
+  }
+
   long getBallot() {
     return ballot;
   }

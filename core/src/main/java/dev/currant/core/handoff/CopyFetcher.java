@@ -3,7 +3,6 @@ package dev.currant.core.handoff;
 import dev.currant.core.move.MovePhase;
 import dev.currant.core.move.MoveTransport;
 import dev.currant.core.move.SlotManifest;
-import dev.currant.core.move.SlotMove;
 import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
@@ -50,16 +49,11 @@ final class CopyFetcher {
   private @Nullable SourceCopy sourceCopy;
   private @Nullable ActiveFetch activeFetch;
 
-  /** The last fetch, if its peer has complete copies that this disk did not accept. */
-  private @Nullable RefusedCopy refusedCopy;
-
   private long keepDonorUntilNanos;
   private long retryNanos = Times.DISTANT_PAST;
   private int failureCount;
   private long donorVisibleThrough;
   private long donorProgressNanos = Times.DISTANT_FUTURE;
-
-  private record RefusedCopy(int donorIndex, SlotManifest manifest) {}
 
   CopyFetcher(
       LocalReplica local,
@@ -91,12 +85,6 @@ final class CopyFetcher {
             : nowNanos < neededCopy.getNextFetchNanos())) {
       return;
     }
-    RefusedCopy refused = refusedCopy;
-    refusedCopy = null;
-    if (refused != null && mayAskPeers && tryAdoptLossSequence(refused.manifest())) {
-      startFetch(new ActiveFetch(null, refused.donorIndex()), nowNanos);
-      return;
-    }
     if (neededCopy != null) {
       neededCopy.prepareFetch();
     } else {
@@ -116,31 +104,6 @@ final class CopyFetcher {
             ? fetch.copy.startFetch(fetch.donorIndex, fetch, nowNanos)
             : local.slots.transport.fetchPeerCopy(
                 (BitSet) local.slots.getView().incompleteSlots.clone(), fetch.donorIndex, fetch);
-  }
-
-  /**
-   * Restarts incomplete slots under the loss sequence of a peer's complete copy of them. No copy
-   * with the commit's sequence may be left. The other slots are kept, since the peer may lack them.
-   */
-  private boolean tryAdoptLossSequence(SlotManifest peerManifest) {
-    local.slots.refreshView();
-    SlotView view = local.slots.getView();
-    SlotMove move = view.known.move().selectSlots(view.selectSlotsAvailableFrom(peerManifest));
-    if (Math.max(view.committed.getSettledEpoch(), peerManifest.getSettledEpoch()) >= move.epoch()
-        || move.slots().isEmpty()) {
-      return false;
-    }
-    SlotMove part = peerManifest.selectUniformPart(move);
-    int sequence = peerManifest.getLossSequence(part);
-    if (sequence == local.slots.copies.getManifest().getLossSequence(part)) {
-      return false;
-    }
-    if (sourceCopy != null) {
-      return sourceCopy.tryChangeLossSequence(part.slots(), sequence);
-    }
-    local.slots.copies.beginCopy(part, sequence);
-    local.slots.refreshView();
-    return true;
   }
 
   /**
@@ -275,6 +238,10 @@ final class CopyFetcher {
             if (!local.slots.hasAllCopies()
                 && donorFinalAttempt < local.slots.getView().known.attempt()) {
               recordFailure("its copy is incomplete too");
+            } else if (!local.slots.hasAllCopies()
+                && copy != null
+                && copy.awaitsLaterCommit(local.slots.getView().known.lossSequence())) {
+              recordFailure("its rows are of a later generation than the commit");
             } else if (isDonorStalled) {
               recordFailure("its log does not advance");
             }
@@ -289,8 +256,8 @@ final class CopyFetcher {
     private void recordPeerCopy() {
       if (local.slots.getView().selectSlotsAvailableFrom(peerManifest).isEmpty()) {
         lostCopies.recordPeerCopy(donorIndex, startNanos);
-      } else {
-        refusedCopy = new RefusedCopy(donorIndex, peerManifest);
+      } else if (sourceCopy != null) {
+        sourceCopy.recordCompletePeer(donorIndex);
       }
     }
 

@@ -20,6 +20,7 @@ final class DestinationRole implements MoveRole {
   private final StatusSender sender;
   private @Nullable MoveState committedState;
   private long releaseClock;
+  private int highestLossSequence;
 
   DestinationRole(SlotMove move, LocalReplica local, PeerSet peers, ControlEntries entries) {
     this.move = move;
@@ -52,6 +53,16 @@ final class DestinationRole implements MoveRole {
 
   @Override
   public void advanceMove(long nowNanos) {
+    MoveState known = local.slots.getView().known;
+    int lossSequence =
+        Math.max(
+            known.getEpoch() == move.epoch() ? known.lossSequence() : 0,
+            committedState == null ? 0 : committedState.lossSequence());
+    // The voters with rows of a later commit withhold their votes for an earlier one.
+    if (lossSequence > highestLossSequence) {
+      highestLossSequence = lossSequence;
+      writer.abandonWrite();
+    }
     writer.takeDueStep(this::findStep, nowNanos);
     SlotView view = local.slots.getView();
     MoveMessage status =
@@ -80,6 +91,11 @@ final class DestinationRole implements MoveRole {
     }
     if (state.phase() != MovePhase.READABLE) {
       return null;
+    }
+    if (committedState != null
+        && committedState.lossSequence() > state.lossSequence()
+        && local.slots.getView().committed.getEpoch() < move.epoch()) {
+      return state.acceptSlots(committedState);
     }
     if (releaseClock != 0) {
       return state.openSlots(releaseClock);

@@ -29,9 +29,6 @@ final class SourceCopy {
   private final long startNanos;
   private final BitSet missingSlots = new BitSet();
 
-  /** All of the move, unless the disk keeps complete slots of another loss sequence. */
-  private SlotMove copiedPart;
-
   /** The imported slots have every entry that the source had committed by this clock. */
   private long sinceClock = Long.MAX_VALUE;
 
@@ -48,9 +45,11 @@ final class SourceCopy {
 
   private int refusedDonorCount;
 
+  /** One bit per peer that has shown a complete copy for that commit. */
+  private int completePeerMask;
+
   SourceCopy(SlotMove move, LocalReplica local, PeerSet peers) {
     this.move = move;
-    this.copiedPart = move;
     this.local = local;
     this.peers = peers;
     this.startNanos = local.getNowNanos();
@@ -62,7 +61,7 @@ final class SourceCopy {
     hadFinalRows = hasFinalRows();
     finalAttempt = 0;
     missingSlots.clear();
-    missingSlots.or(copiedPart.slots());
+    missingSlots.or(move.slots());
     sinceClock = Long.MAX_VALUE;
   }
 
@@ -103,7 +102,7 @@ final class SourceCopy {
     if (missingSlots.isEmpty()) {
       return transport.fetchChanges(move, lossSequence, sinceClock, donorIndex, listener);
     }
-    local.slots.copies.beginCopy(copiedPart, lossSequence);
+    local.slots.copies.beginCopy(move, lossSequence);
     return transport.fetchSnapshot(
         move, lossSequence, (BitSet) missingSlots.clone(), donorIndex, listener);
   }
@@ -113,6 +112,7 @@ final class SourceCopy {
     if (state.lossSequence() > committedLossSequence) {
       committedLossSequence = state.lossSequence();
       refusedDonorCount = 0;
+      completePeerMask = 0;
     }
   }
 
@@ -124,32 +124,15 @@ final class SourceCopy {
     MoveState known = local.slots.getView().known;
     if (known.getEpoch() == move.epoch()) {
       recordCommit(known);
-      if (requiresCommittedRows()) {
-        local.slots.refreshView();
-        tryChangeLossSequence(local.slots.getView().incompleteSlots, committedLossSequence);
+      if (requiresCommittedRows() && !awaitsLaterCommit(committedLossSequence)) {
+        tryChangeLossSequence(committedLossSequence);
       }
-    }
-    updateCopiedPart();
-  }
-
-  /** The source may release at any time, so a complete slot can be the only copy. */
-  private void updateCopiedPart() {
-    local.slots.refreshView();
-    SlotMove part = move.selectSlots(local.slots.getView().incompleteSlots);
-    if (part.slots().isEmpty()
-        || local.slots.copies.getManifest().getLossSequence(move)
-            != SlotManifest.MIXED_LOSS_SEQUENCE) {
-      part = move;
-    }
-    if (!part.equals(copiedPart)) {
-      copiedPart = part;
-      resetProgress();
     }
   }
 
   /** Returns whether a changed row of the source belongs to the slots that are being copied. */
   boolean acceptsRow(Entry row) {
-    return row.hasRowIn(copiedPart.slots());
+    return row.hasRowIn(move.slots());
   }
 
   /**
@@ -164,7 +147,28 @@ final class SourceCopy {
       refusedDonorCount += local.slots.hasAllCopies() ? 0 : 1;
       return false;
     }
-    return tryChangeLossSequence(move.slots(), donorSequence);
+    return tryChangeLossSequence(donorSequence);
+  }
+
+  /** Notes that a peer has the rows of the known commit, which this disk did not accept. */
+  void recordCompletePeer(int peerIndex) {
+    completePeerMask |= 1 << peerIndex;
+    refusedDonorCount = 0;
+  }
+
+  /**
+   * Returns whether the source can count this voter's final rows toward a commit that replaces the
+   * one with {@code sequence}. It must then not vote for that one, or both could become readable.
+   */
+  boolean awaitsLaterCommit(int sequence) {
+    SlotView view = local.slots.getView();
+    return !local.config.isReadReplica()
+        && getCompleteAttempt() > 0
+        && getLossSequence() > sequence
+        && view.committed.getEpoch() < move.epoch()
+        && view.known.getSettledEpoch() < move.epoch()
+        && local.config.replicaCount() - Integer.bitCount(completePeerMask)
+            >= local.config.writeQuorum();
   }
 
   /**
@@ -176,21 +180,14 @@ final class SourceCopy {
         || (committedLossSequence >= 0 && refusedDonorCount <= local.config.replicaCount());
   }
 
-  /**
-   * Deletes the copy of {@code slots} and starts again under {@code sequence}. Call it between
-   * fetches.
-   */
-  boolean tryChangeLossSequence(BitSet slots, int sequence) {
+  /** Deletes the copy and starts again under {@code sequence}. Call it between fetches. */
+  private boolean tryChangeLossSequence(int sequence) {
     local.slots.refreshView();
-    SlotMove part = move.selectSlots(slots);
-    if (flushing
-        || !isNeeded()
-        || part.slots().isEmpty()
-        || sequence == local.slots.copies.getManifest().getLossSequence(part)) {
+    if (flushing || !isNeeded() || sequence == getLossSequence()) {
       return false;
     }
     resetProgress();
-    local.slots.copies.beginCopy(part, sequence);
+    local.slots.copies.beginCopy(move, sequence);
     local.slots.refreshView();
     return true;
   }
@@ -202,8 +199,7 @@ final class SourceCopy {
   }
 
   int getLossSequence() {
-    SlotManifest manifest = local.slots.copies.getManifest();
-    return manifest.getLossSequence(manifest.selectUniformPart(copiedPart));
+    return local.slots.copies.getManifest().getLossSequence(move);
   }
 
   void recordImport(BitSet slots, long visibleThrough) {
@@ -225,7 +221,7 @@ final class SourceCopy {
       flushing = true;
       local.slots.copies.completeCopiesAsync(
           SlotManifest.describeSource(move, getLossSequence(), finalAttempt),
-          copiedPart.slots(),
+          move.slots(),
           () -> local.executeUnlessStopped(this::finishFlush));
     }
   }

@@ -1,11 +1,11 @@
 package dev.currant.core.handoff;
 
 import dev.currant.core.move.MoveMessage;
+import dev.currant.core.move.MoveState;
 import dev.currant.core.move.SlotMove;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.LossRecord;
 import java.util.BitSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceFence {
   private final LocalReplica local;
   private final long startClock;
-  private @Nullable SlotMove outgoingMove;
+  private @Nullable SlotMove activeMove;
   private @Nullable SlotMove fencedMove;
   private int lossSequence;
 
@@ -29,10 +29,7 @@ final class SourceFence {
   }
 
   void setActiveMove(@Nullable SlotMove move) {
-    outgoingMove = move != null && move.sourceShard() == local.slots.shardIndex ? move : null;
-    if (fencedMove != null && !Objects.equals(fencedMove, outgoingMove)) {
-      setFencedMove(null);
-    }
+    activeMove = move;
     updateFence();
   }
 
@@ -40,6 +37,10 @@ final class SourceFence {
    * A record on the disk may be newer than the move, unless it is that of an empty shard's start.
    */
   void updateFence() {
+    SlotMove outgoingMove = findOutgoingMove();
+    if (fencedMove != null && !fencedMove.equals(outgoingMove)) {
+      setFencedMove(null);
+    }
     LossRecord loss = local.purgeBound.getState().loss();
     if (loss.sequence() != lossSequence) {
       lossSequence = loss.sequence();
@@ -69,6 +70,16 @@ final class SourceFence {
 
   boolean isActive() {
     return fencedMove != null;
+  }
+
+  /** The topology can lag behind the control rows. */
+  private @Nullable SlotMove findOutgoingMove() {
+    MoveState known = local.slots.getView().known;
+    SlotMove move =
+        activeMove == null && known.getSettledEpoch() < known.getEpoch()
+            ? known.move()
+            : activeMove;
+    return move != null && move.sourceShard() == local.slots.shardIndex ? move : null;
   }
 
   private void setFencedMove(@Nullable SlotMove move) {

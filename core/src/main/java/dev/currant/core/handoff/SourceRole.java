@@ -117,11 +117,20 @@ final class SourceRole implements MoveRole {
           writer.isChosen(state)
               ? state.applyOutcome()
               : proposeOutcome(state, state.handoffClock(), nowNanos);
-      case COMMITTED -> destination.isReadable() ? state.releaseSlots() : null;
+      case COMMITTED -> destination.isReadable() ? state.releaseSlots() : findLaterCommit();
       case RELEASED ->
           writer.hasWritten(state) || move.equals(local.slots.findCompletedMove()) ? null : state;
       case READABLE, OPEN -> null;
     };
+  }
+
+  /** After a loss, the destination may have replaced the copies that the commit counted. */
+  private @Nullable ControlValue findLaterCommit() {
+    int lossSequence = local.slots.getLossSequence();
+    return lossSequence > state.lossSequence()
+            && destination.hasCompleteQuorum(state.attempt(), lossSequence)
+        ? state.replaceLossSequence(lossSequence)
+        : null;
   }
 
   private boolean isReadyToSeal(long nowNanos) {

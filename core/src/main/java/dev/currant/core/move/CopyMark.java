@@ -21,14 +21,14 @@ record CopyMark(int epoch, boolean settled, int attempt, int lossSequence) {
   /** The attempt of a move whose rows a forced recovery gave up, so that no disk lacks any. */
   static final int LOST = Integer.MAX_VALUE;
 
-  /** A source reuses its attempt numbers after a loss. Those attempts follow all earlier ones. */
+  /**
+   * A source reuses its attempt numbers after a loss. A copy of another loss sequence has other
+   * rows.
+   */
   boolean isCompleteFor(SlotOwnership ownership) {
-    if (epoch != ownership.epoch()) {
-      return false;
-    }
-    return (settled || lossSequence == ownership.lossSequence())
-        ? attempt >= ownership.attempt()
-        : lossSequence > ownership.lossSequence() && attempt > INCOMPLETE;
+    return epoch == ownership.epoch()
+        && (settled || lossSequence == ownership.lossSequence())
+        && attempt >= ownership.attempt();
   }
 
   boolean isSupersededBy(CopyMark newCopy) {

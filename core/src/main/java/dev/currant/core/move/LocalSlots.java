@@ -102,7 +102,9 @@ public final class LocalSlots implements SlotAccess {
       return ControlValue.decodeRow(row) instanceof MoveState state
           && state.phase() == MovePhase.READABLE
           && state.isAfter(current.committed)
-          && current.incompleteSlots.intersects(state.move().slots());
+          && (current.incompleteSlots.intersects(state.move().slots())
+              || (current.known.phase() == MovePhase.READABLE
+                  && state.lossSequence() < current.known.lossSequence()));
     }
     return payload.hasRowIn(current.closedSlots);
   }

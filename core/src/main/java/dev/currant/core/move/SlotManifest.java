@@ -20,9 +20,6 @@ public final class SlotManifest {
   public static final SlotManifest EMPTY =
       new SlotManifest(SlotRangeMap.createUniform(CopyMark.NEVER_MOVED), List.of());
 
-  /** Stands for a copy whose slots have different loss sequences. */
-  public static final int MIXED_LOSS_SEQUENCE = -1;
-
   final SlotRangeMap<CopyMark> marks;
   final @Nullable MoveState state;
   private final long ballot;
@@ -134,22 +131,9 @@ public final class SlotManifest {
         : 0;
   }
 
-  /**
-   * Returns the source's loss sequence of the copy of {@code move}, 0 if there is no copy, or
-   * {@link #MIXED_LOSS_SEQUENCE}.
-   */
+  /** Returns the source's loss sequence of the copy of {@code move}, or 0 if there is no copy. */
   public int getLossSequence(SlotMove move) {
-    SlotMove part = selectUniformPart(move);
-    return part.equals(move)
-        ? marks.getValue(move.slots().nextSetBit(0)).getLossSequence(move.epoch())
-        : MIXED_LOSS_SEQUENCE;
-  }
-
-  /** Returns the part of {@code move} that has the loss sequence of its first slot. */
-  public SlotMove selectUniformPart(SlotMove move) {
-    int sequence = marks.getValue(move.slots().nextSetBit(0)).getLossSequence(move.epoch());
-    return move.selectSlots(
-        marks.selectSlots(mark -> mark.getLossSequence(move.epoch()) == sequence));
+    return marks.getValue(move.slots().nextSetBit(0)).getLossSequence(move.epoch());
   }
 
   /** Returns the owned slots of which this disk lacks rows that a move brought. */

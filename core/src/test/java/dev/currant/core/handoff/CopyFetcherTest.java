@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CopyFetcherTest {
   private static final SlotMove MOVE = new SlotMove(1, 1, 0, BitSet.valueOf(new long[] {1}));
 
-  /** Voter 2's copy is from another loss sequence, and complete if its attempt is 1. */
+  /** Voter 2's copy is not imported, and is complete if its attempt is 1. */
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 0"})
   void forcedRecoveryKeepsRowsThatARefusedCopyHas(int peerAttempt, int expectedLossSequence) {
@@ -33,7 +33,7 @@ class CopyFetcherTest {
             List.of(
                 SlotManifest.EMPTY,
                 SlotManifest.EMPTY,
-                SlotManifest.describeSource(MOVE, 1, peerAttempt)));
+                SlotManifest.describeSource(MOVE, 0, peerAttempt)));
     SlotCopies copies = new SlotCopies(SlotManifest.EMPTY, null, _ -> {});
     LocalReplica local =
         new LocalReplica(

@@ -110,7 +110,10 @@ class SlotCopiesTest {
     assertThat(storedManifest.getLossSequence(returnMove)).isEqualTo(7);
     assertThat(deletionCount).isEqualTo(2);
 
-    installState(reopened);
+    installState(
+        released
+            .acceptSlots(commitMove(returnMove, RETURN_CLOCK).replaceLossSequence(7))
+            .openSlots(RETURN_CLOCK));
     copies.beginCopy(returnMove, 8);
     diskTasks.forEach(Runnable::run);
 
@@ -118,21 +121,21 @@ class SlotCopiesTest {
   }
 
   @Test
-  void copyFromAfterALossStaysCompleteAtTheOpeningOfAHigherAttempt() throws IOException {
+  void copyFromAfterALossDoesNotCountForAnEarlierCommit() throws IOException {
     MoveState committed =
         commitMove(returnMove, RETURN_CLOCK)
-            .beginAttempt(returnMove, 3)
+            .beginAttempt(returnMove, 1)
             .proposeOutcome(1, RETURN_CLOCK)
             .applyOutcome();
     MoveState opened = released.acceptSlots(committed).openSlots(RETURN_CLOCK);
     installState(released);
     copies.beginCopy(returnMove, 7);
     copies.importRows(SlotManifest.describeSource(returnMove, 7, 1), slots, () -> {});
-    assertThat(copies.getManifest().selectIncompleteSlots(opened.ownership()).stream()).isEmpty();
+    assertThat(copies.getManifest().selectIncompleteSlots(opened.ownership())).isEqualTo(slots);
 
     installState(opened);
 
-    assertThat(copies.getManifest().selectIncompleteSlots(opened.ownership()).stream()).isEmpty();
+    assertThat(copies.getManifest().selectIncompleteSlots(opened.ownership())).isEqualTo(slots);
   }
 
   @Test

@@ -75,8 +75,8 @@ class PartialCopiesTest {
   }
 
   /**
-   * From {@code sourcePhase} on, destination voters 0 and 1 each keep only the slot of one key,
-   * under different loss sequences, as after interrupted fetches. Voter 2 is down for 3 s.
+   * From {@code sourcePhase} on, destination voters 0 and 1 each keep only the slot of one key, as
+   * after interrupted fetches. Voter 2 is down for 3 s.
    */
   private void createPartialCopies(MovePhase sourcePhase) throws IOException {
     source.writeKey(0, VALUE);
@@ -90,9 +90,11 @@ class PartialCopiesTest {
       slots.set(destination.getKeySpace().getSlot(index));
       List<Entry> rows = storage.getRowStore().getVisibleRows().listRows(slots);
       SlotCopies copies = storage.getSlotCopies();
-      copies.beginCopy(move, index + 1);
+      // A change of the loss sequence deletes the copy.
+      copies.beginCopy(move, 1);
+      copies.beginCopy(move, 0);
       copies.importRows(
-          SlotManifest.describeSource(move, index + 1, 1), slots, () -> storage.importRows(rows));
+          SlotManifest.describeSource(move, 0, 1), slots, () -> storage.importRows(rows));
     }
     destination.getVoters().forEach(Node::killProcess);
     assertThat(List.of(countHolders(0), countHolders(1))).containsOnly(2L);

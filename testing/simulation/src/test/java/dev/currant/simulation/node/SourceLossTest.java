@@ -15,6 +15,7 @@ import dev.currant.simulation.storage.Disk;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +138,74 @@ class SourceLossTest {
     assertMoveHasEnded();
   }
 
+  /**
+   * The commit that the source lost arrives when the other voters have final rows of its successor.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "1, 12000", "2, 12000"})
+  void newerCopiesDoNotCountForALostCommit(int finalCopyCount, int lastDownMillis) {
+    setSurvivorCutCount(1);
+    source.writeKey(LOST_KEY, VALUE);
+    runUntilPhase(MovePhase.PROPOSED);
+    // Exceeds the longest delay of a message with the commit.
+    killDestinationVoter(1, 3500);
+    killDestinationVoter(2, 3500);
+    source.runFor(150);
+    assertThat(getDestinationReplica(0).describeStatus()).containsEntry("move_phase", "readable");
+    killDestinationVoter(0, 8000);
+    recoverFromSurvivor();
+    source.runUntil(() -> countNewerFinalCopies() >= finalCopyCount);
+    IntStream.of(0, 1).forEach(index -> source.killNode(index, 8000));
+    killDestinationVoter(2, lastDownMillis);
+
+    source.runFor(12_000);
+    source.runUntil(() -> source.getCluster().getCompletedMoveCount() == 1);
+    source.runFor(2000);
+
+    assertMoveHasEnded();
+  }
+
+  static IntStream listScheduleSeeds() {
+    return IntStream.range(0, Integer.getInteger("scheduleCount", 8));
+  }
+
+  /** The loss comes during the handoff, and nodes of both shards then crash at random steps. */
+  @ParameterizedTest
+  @MethodSource("listScheduleSeeds")
+  void destinationVotersAgreeAfterRandomCrashes(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    setSurvivorCutCount(1);
+    source.writeKey(LOST_KEY, VALUE);
+    setSurvivorCutCount(random.nextInt(4) == 0 ? 0 : 1);
+    runUntilPhase(random.nextBoolean() ? MovePhase.CLOSED : MovePhase.PROPOSED);
+    int informedIndex = random.nextInt(3);
+    IntStream.range(0, 3)
+        .filter(index -> index != informedIndex)
+        .forEach(index -> killDestinationVoter(index, random.nextInt(5000)));
+    source.runFor(random.nextInt(150));
+    killDestinationVoter(informedIndex, random.nextInt(10_000));
+    recoverFromSurvivor();
+    source.runUntil(source.getNode(0)::isServing);
+    for (int count = random.nextInt(5); count > 0; count--) {
+      long finalCopyCount = countNewerFinalCopies();
+      for (int millis = random.nextInt(6000);
+          millis > 0 && countNewerFinalCopies() == finalCopyCount;
+          millis--) {
+        source.runFor(1);
+      }
+      source.runFor(random.nextInt(40));
+      if (random.nextBoolean()) {
+        source.killNode(random.nextInt(2), random.nextInt(5000));
+      }
+      killDestinationVoter(random.nextInt(3), random.nextInt(-2000, 5000));
+    }
+
+    source.runUntil(() -> source.getCluster().getCompletedMoveCount() == 1);
+    source.runFor(7000);
+
+    assertMoveHasEnded();
+  }
+
   @Test
   void writeFromBeforeTheLossIsNotAcknowledgedAfterTheRelease() {
     RequestOptions options = new RequestOptions();
@@ -175,6 +244,15 @@ class SourceLossTest {
     assertThat(destination.getVoters()).allMatch(Node::isServing);
     assertThat(listHolders(KEPT_KEY)).hasSize(3);
     assertThat(source.getCluster().getCompletedMoveCount()).isEqualTo(1);
+  }
+
+  private long countNewerFinalCopies() {
+    SlotMove move = scenario.moves.getFirst().move();
+    return destination.getVoters().stream()
+        .map(node -> node.getDisk().getManifest())
+        .filter(
+            manifest -> manifest.getLossSequence(move) > 0 && manifest.getCompleteAttempt(move) > 0)
+        .count();
   }
 
   private void assertMoveHasEnded() {
