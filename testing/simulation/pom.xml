@@ -8,12 +8,16 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>currant-simulation</artifactId>
-  <description>The seeded fault simulation of the core.</description>
+  <description>The seeded fault simulation of the replica and the server.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.currant</groupId>
       <artifactId>currant-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.currant</groupId>
+      <artifactId>currant-server</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.currant</groupId>

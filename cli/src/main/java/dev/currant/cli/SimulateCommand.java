@@ -1,8 +1,8 @@
 package dev.currant.cli;
 
+import dev.currant.simulation.SeedResult;
 import dev.currant.simulation.SeedRunner;
 import dev.currant.simulation.SeedSummary;
-import dev.currant.simulation.SimulationResult;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -75,7 +75,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   private boolean traceSeed(long seed) {
     PrintWriter output = specification.commandLine().getOut();
-    SimulationResult result = SeedRunner.runSeed(seed, line -> output.print(line + "\n"));
+    SeedResult result = SeedRunner.runSeed(seed, line -> output.print(line + "\n"));
     boolean hasPassed = result.violations().isEmpty();
     output.println(hasPassed ? "seed " + seed + " passed" : SeedRunner.formatFailure(result));
     return hasPassed;
@@ -93,7 +93,7 @@ final class SimulateCommand implements Callable<Integer> {
     return summary.getFailedSeedCount() == 0;
   }
 
-  private void reportResult(SimulationResult result) {
+  private void reportResult(SeedResult result) {
     if (!result.violations().isEmpty()) {
       specification.commandLine().getOut().println(SeedRunner.formatFailure(result));
     }
@@ -104,5 +104,6 @@ final class SimulateCommand implements Callable<Integer> {
 
   static void silenceReplicaLogs() {
     System.setProperty("org.slf4j.simpleLogger.log.dev.currant.core", "off");
+    System.setProperty("org.slf4j.simpleLogger.log.dev.currant.server", "off");
   }
 }

@@ -44,7 +44,8 @@ class ArchitectureTest {
           Map.entry("history", Set.of("protocol")),
           Map.entry("transfer", Set.of("protocol", "client")),
           Map.entry("cluster", Set.of("protocol", "core", "server", "client")),
-          Map.entry("simulation", Set.of("protocol", "core", "client", "history")),
+          Map.entry(
+              "simulation", Set.of("protocol", "core", "storage", "server", "client", "history")),
           Map.entry("bench", Set.of("protocol", "server", "client", "history", "cluster")),
           Map.entry(
               "cli",
@@ -87,6 +88,29 @@ class ArchitectureTest {
               "java\\.lang\\.(System\\.getLogger|Thread\\.(currentThread|interrupt))",
               "java\\.net\\.InetSocketAddress\\.(?!<init>).*",
               "java\\.nio\\.channels\\.\\w*ByteChannel\\..*"));
+
+  /** Members that code on injected event loops must not use either. */
+  private static final Pattern SYSTEM_TIME_MEMBERS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)",
+              "java\\.time\\.(\\w+\\.now|(Clock|InstantSource)\\..*)",
+              "java\\.lang\\.Thread\\.sleep",
+              "java\\.util\\.concurrent\\.TimeUnit\\.sleep",
+              "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Timeout|delayedExecutor)",
+              "dev\\.currant\\..*\\.SystemClock\\..*"));
+
+  private static final ArchRule INJECTED_TIME_RULE =
+      noClasses()
+          .should()
+          .accessTargetWhere(
+              describe(
+                  "it is a real clock or timer",
+                  access ->
+                      SYSTEM_TIME_MEMBERS
+                          .matcher(access.getTargetOwner().getName() + "." + access.getName())
+                          .matches()));
 
   private static final ArchRule DETERMINISM_RULE =
       noClasses()
@@ -159,6 +183,23 @@ class ArchitectureTest {
     DETERMINISM_RULE.check(
         PRODUCT_CLASSES.that(
             describe("core", type -> List.of("core", "protocol").contains(getModule(type)))));
+  }
+
+  @Test
+  void requestPathUsesOnlyTheInjectedClock() {
+    INJECTED_TIME_RULE.check(
+        PRODUCT_CLASSES.that(
+            describe(
+                "the request path",
+                type ->
+                    type.getName()
+                        .matches(
+                            "dev\\.currant\\.server\\.((io|command|request|resp|forward|membership|metrics)\\.|RequestServer|\\w+Monitor).*"))));
+    assertThat(
+            INJECTED_TIME_RULE
+                .evaluate(new ClassFileImporter().importClasses(ClockUser.class))
+                .hasViolation())
+        .isTrue();
   }
 
   @ParameterizedTest

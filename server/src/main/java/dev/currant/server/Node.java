@@ -66,7 +66,7 @@ public final class Node implements AutoCloseable {
   }
 
   Node(NodeConfig config, Credentials credentials) throws IOException {
-    membership = new Membership(config);
+    membership = new Membership(config, clock);
     resources =
         new ClientResources(
             clock,
@@ -141,8 +141,16 @@ public final class Node implements AutoCloseable {
     if (tls != null) {
       topologySync =
           new TopologySync(
-              membership, tls, supervisor::takeSilentPeerMask, server::takeOutdatedTopologyFlag);
-      closeSteps.push(topologySync::close);
+              membership,
+              new SystemSyncEnvironment(
+                  tls, membership.getConfig().getStorageOptions().dataDirectory()),
+              clock,
+              new SplittableRandom(),
+              supervisor::takeSilentPeerMask,
+              server::takeOutdatedTopologyFlag);
+      Thread thread =
+          Thread.ofPlatform().name("currant-topology").daemon().start(topologySync::runExchanges);
+      closeSteps.push(thread::interrupt);
     }
   }
 

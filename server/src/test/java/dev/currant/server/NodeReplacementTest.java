@@ -9,6 +9,7 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.membership.Membership;
 import dev.currant.server.membership.TopologyExchange;
 import dev.currant.server.replica.ReplicaSupervisor;
+import dev.currant.server.replica.SystemClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,7 +113,7 @@ final class NodeReplacementTest {
     NodeConfig config = cluster.createConfig("c0");
     Topology firstReplacement = cluster.replaceNode("c0", "c0.v8");
     Topology.Node otherNode = cluster.replaceNode("a0", "a0.v9").getNode("a0.v9");
-    Membership membership = new Membership(config);
+    Membership membership = new Membership(config, new SystemClock());
     membership.mergeTopology(firstReplacement);
     membership.mergeTopology(config.getTopology().putNode(otherNode));
 

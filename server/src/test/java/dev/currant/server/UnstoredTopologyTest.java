@@ -11,6 +11,7 @@ import dev.currant.server.config.ReshardStep;
 import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.server.membership.Membership;
+import dev.currant.server.replica.SystemClock;
 import dev.currant.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,9 @@ final class UnstoredTopologyTest {
   void damagedCopyOfTheTopologyFailsAStartOnlyWithoutAnIntactOne() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 1, Map.of())) {
       NodeConfig initial = cluster.createConfig("a0");
-      Topology changed = new Membership(initial).mergeTopology(cluster.replaceNode("b0", "b0.v2"));
+      Topology changed =
+          new Membership(initial, new SystemClock())
+              .mergeTopology(cluster.replaceNode("b0", "b0.v2"));
       Path copy = Files.writeString(directory.resolve(".a0.started.json"), "{ x");
 
       assertThat(Membership.recoverConfig(initial).getTopology()).isEqualTo(changed);
@@ -52,7 +55,9 @@ final class UnstoredTopologyTest {
   void storedTopologyWithAChangedDigitFailsTheStart() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 1, Map.of())) {
       NodeConfig initial = cluster.createConfig("a0");
-      Topology changed = new Membership(initial).mergeTopology(cluster.replaceNode("b0", "b0.v2"));
+      Topology changed =
+          new Membership(initial, new SystemClock())
+              .mergeTopology(cluster.replaceNode("b0", "b0.v2"));
       Path file = directory.resolve("a0/members.json");
       TopologyFile.writeTopology(changed, file);
       assertThat(Membership.recoverConfig(initial).getTopology()).isEqualTo(changed);
@@ -87,7 +92,7 @@ final class UnstoredTopologyTest {
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void hungDiskDefersOwnMembersButNotOtherShards() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 2, Map.of())) {
-      Membership membership = new Membership(cluster.createConfig("a0"));
+      Membership membership = new Membership(cluster.createConfig("a0"), new SystemClock());
       cluster.replaceNode("b1", "b1.v2");
       Topology changed = cluster.replaceNode("b0", "b0.v3");
       Path pipe =
@@ -116,7 +121,7 @@ final class UnstoredTopologyTest {
   void unwritableDirectoryDefersOwnMembersButNotTheSlotMap() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, List.of("a", "b"), 2, Map.of())) {
       Topology initial = cluster.getTopology();
-      Membership membership = new Membership(cluster.createConfig("a0"));
+      Membership membership = new Membership(cluster.createConfig("a0"), new SystemClock());
       List<NodeConfig> adoptedConfigs = new ArrayList<>();
       membership.addListener(adoptedConfigs::add);
       SlotMove move =

@@ -2,6 +2,7 @@ package dev.currant.server.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.server.config.ConfigException;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.ReshardState;
@@ -37,16 +38,20 @@ public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final int WRITE_TIMEOUT_SECONDS = 5;
 
-  /** Stores a node's topology durably, in the background. */
+  /** Stores a node's topology durably. */
   public interface TopologyWriter {
-    /** The result completes with {@code topology}. */
+    /** Does not block. The result completes with {@code topology}. */
     Future<Topology> startWrite(Topology topology);
+
+    /** Stores the topology with which the node started, unless the disk has it or needs none. */
+    void writeInitialTopology(Topology topology) throws IOException;
   }
 
   private record TopologyWrite(Future<Topology> task, long deadlineNanos) {}
 
   private final List<Consumer<NodeConfig>> listeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<IOException> retirement = new CompletableFuture<>();
+  private final Clock clock;
   private final TopologyWriter writer;
   private volatile NodeConfig config;
 
@@ -63,11 +68,12 @@ public final class Membership {
   private @Nullable TopologyWrite pendingWrite;
 
   /** Stores changes in the data directory. */
-  public Membership(NodeConfig config) {
-    this(config, topology -> startFileWrite(topology, config));
+  public Membership(NodeConfig config, Clock clock) {
+    this(config, clock, new DirectoryWriter(config));
   }
 
-  public Membership(NodeConfig config, TopologyWriter writer) {
+  public Membership(NodeConfig config, Clock clock, TopologyWriter writer) {
+    this.clock = clock;
     this.writer = writer;
     this.config = config;
     this.storedTopology = config.getTopology();
@@ -168,7 +174,7 @@ public final class Membership {
     pendingWrite =
         new TopologyWrite(
             writer.startWrite(topology),
-            System.nanoTime() + TimeUnit.SECONDS.toNanos(WRITE_TIMEOUT_SECONDS));
+            clock.getMonotonicNanos() + TimeUnit.SECONDS.toNanos(WRITE_TIMEOUT_SECONDS));
   }
 
   /** A write that has timed out stays pending, so that no two writes of the file overlap. */
@@ -179,7 +185,7 @@ public final class Membership {
     try {
       storedTopology =
           pendingWrite.task.get(
-              pendingWrite.deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+              pendingWrite.deadlineNanos - clock.getMonotonicNanos(), TimeUnit.NANOSECONDS);
       pendingWrite = null;
     } catch (ExecutionException exception) {
       pendingWrite = null;
@@ -199,7 +205,7 @@ public final class Membership {
       if (!latestTopology.equals(storedTopology)) {
         mergeTopology(latestTopology);
       } else if (!isInitialTopologyStored) {
-        storeInitialTopology(storedTopology, config);
+        writer.writeInitialTopology(storedTopology);
         isInitialTopologyStored = true;
       }
     } catch (IOException | ConfigException exception) {
@@ -278,5 +284,17 @@ public final class Membership {
 
   private static Path getTopologyFile(NodeConfig config) {
     return config.getStorageOptions().dataDirectory().resolve(NodeStorage.MEMBERSHIP_FILE_NAME);
+  }
+
+  private record DirectoryWriter(NodeConfig config) implements TopologyWriter {
+    @Override
+    public Future<Topology> startWrite(Topology topology) {
+      return startFileWrite(topology, config);
+    }
+
+    @Override
+    public void writeInitialTopology(Topology topology) throws IOException {
+      storeInitialTopology(topology, config);
+    }
   }
 }

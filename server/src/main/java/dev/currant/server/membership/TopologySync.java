@@ -1,14 +1,11 @@
 package dev.currant.server.membership;
 
+import dev.currant.core.spi.Clock;
 import dev.currant.server.config.Address;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.config.Topology;
-import dev.currant.server.security.PeerTls;
-import dev.currant.storage.InitMarker;
-import dev.currant.storage.NodeStorage;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,9 +22,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Exchanges the topology with other nodes, so that one that missed a change learns of it. A new
  * member silences the link of every node that does not know it, so exchanges are frequent only
- * while a peer is silent. Its own thread owns all state.
+ * while a peer is silent. The thread of {@link #runExchanges} owns all state.
  */
-public final class TopologySync implements AutoCloseable {
+public final class TopologySync {
   private static final Logger LOG = LoggerFactory.getLogger(TopologySync.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
@@ -34,15 +32,28 @@ public final class TopologySync implements AutoCloseable {
   private static final int MAX_SILENT_CHECK_COUNT = 8;
   private static final int IDLE_CHECK_COUNT = 60;
   private static final int OTHER_SHARD_BIT = 1 << 31;
-  private static final int TIMEOUT_MILLIS = 2_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private static final String UNCONFIRMED_TOPOLOGY =
       "the data directory is new; waiting for 'cluster init', a serving majority of this shard, or half of shard 0, to confirm the topology";
 
+  /** The blocking calls of the exchanges. */
+  public interface Environment {
+    /** Returns a connected socket. {@code timeout} applies to the connection and to each read. */
+    Socket connectToNode(String nodeId, Address address, Duration timeout) throws IOException;
+
+    void sleepFor(Duration duration) throws InterruptedException;
+
+    /** Returns whether the data directory is new, and {@code cluster init} has not marked it. */
+    boolean isDirectoryUnconfirmed();
+  }
+
   private final Membership membership;
-  private final PeerTls tls;
+  private final Environment environment;
+  private final Clock clock;
+  private final RandomGenerator random;
   private final IntSupplier silentPeerMasks;
-  private final Thread thread;
+
   private volatile @Nullable String waitReason;
 
   /**
@@ -52,20 +63,22 @@ public final class TopologySync implements AutoCloseable {
    */
   public TopologySync(
       Membership membership,
-      PeerTls tls,
+      Environment environment,
+      Clock clock,
+      RandomGenerator random,
       IntSupplier silentPeerMasks,
       BooleanSupplier unreachableFlags) {
     this.membership = membership;
-    this.tls = tls;
+    this.environment = environment;
+    this.clock = clock;
+    this.random = random;
     this.silentPeerMasks =
         () -> silentPeerMasks.getAsInt() | (unreachableFlags.getAsBoolean() ? OTHER_SHARD_BIT : 0);
     NodeConfig config = membership.getConfig();
     // Shard 0 is never removed.
-    if (config.getNode().shard() != 0
-        && NodeStorage.isNewDirectory(config.getStorageOptions().dataDirectory())) {
+    if (config.getNode().shard() != 0 && environment.isDirectoryUnconfirmed()) {
       waitReason = UNCONFIRMED_TOPOLOGY;
     }
-    this.thread = Thread.ofPlatform().name("currant-topology").daemon().start(this::runExchanges);
   }
 
   /**
@@ -74,11 +87,6 @@ public final class TopologySync implements AutoCloseable {
    */
   public @Nullable String findWaitReason() {
     return waitReason;
-  }
-
-  @Override
-  public void close() {
-    thread.interrupt();
   }
 
   /** Without a password, nodes listen only on loopback. */
@@ -106,12 +114,11 @@ public final class TopologySync implements AutoCloseable {
   private void confirmTopology() throws InterruptedException {
     NodeConfig config = membership.getConfig();
     int voterCount = config.getTopology().regions().size();
-    InitMarker initMarker = new InitMarker(config.getStorageOptions().dataDirectory());
-    while (!initMarker.isPresent()
+    while (environment.isDirectoryUnconfirmed()
         && !exchangeWithServingVoters(config.getNode().shard(), voterCount / 2 + 1)
         && !exchangeWithServingVoters(0, Math.ceilDiv(voterCount, 2))) {
       selectTargets(false).forEach(this::exchangeTopology);
-      Thread.sleep(CONFIRMATION_INTERVAL);
+      environment.sleepFor(CONFIRMATION_INTERVAL);
     }
     if (!membership.getRetirement().isDone()) {
       waitReason = null;
@@ -128,7 +135,8 @@ public final class TopologySync implements AutoCloseable {
         == requiredCount;
   }
 
-  private void runExchanges() {
+  /** Runs until the thread is interrupted. */
+  public void runExchanges() {
     int lastMask = 0;
     int checkCount = 0;
     int silentCheckLimit = 1;
@@ -143,11 +151,11 @@ public final class TopologySync implements AutoCloseable {
         if (node.shard() == 1 && !node.isReadReplica() && maySpanHosts()) {
           exchangeWithCounterpart();
         }
-        long sleepStartNanos = System.nanoTime();
-        Thread.sleep(CHECK_INTERVAL);
+        long sleepStartNanos = clock.getMonotonicNanos();
+        environment.sleepFor(CHECK_INTERVAL);
         int mask = silentPeerMasks.getAsInt();
         // A change that was published during a pause or a cut has not reached this node.
-        if (System.nanoTime() - sleepStartNanos > 2 * CHECK_INTERVAL.toNanos()
+        if (clock.getMonotonicNanos() - sleepStartNanos > 2 * CHECK_INTERVAL.toNanos()
             || (lastMask & ~mask & ~OTHER_SHARD_BIT) != 0) {
           selectTargets(true).forEach(this::exchangeTopology);
         }
@@ -169,7 +177,7 @@ public final class TopologySync implements AutoCloseable {
     NodeConfig config = membership.getConfig();
     List<Topology.Node> others = new ArrayList<>(config.getTopology().listAllNodes());
     others.remove(config.getNode());
-    Collections.shuffle(others);
+    Collections.shuffle(others, random);
     Stream<Topology.Node> peers =
         others.stream().filter(node -> includesPeers && node.shard() == config.getNode().shard());
     return Stream.concat(peers, others.stream().limit(1)).distinct().toList();
@@ -179,9 +187,7 @@ public final class TopologySync implements AutoCloseable {
   private boolean exchangeTopology(Topology.Node target) {
     NodeConfig config = membership.getConfig();
     Address address = target.getAddress(config.getNode().region());
-    try (Socket socket = tls.createForwardingSocket(target.id())) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
+    try (Socket socket = environment.connectToNode(target.id(), address, TIMEOUT)) {
       String health = TopologyExchange.requestHealth(socket, config.getTopology().clusterId());
       if (!TopologyExchange.hasSameChanges(socket, config.getTopology())) {
         membership.mergeTopology(

@@ -2,6 +2,7 @@ package dev.currant.simulation;
 
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScenarioGenerator;
+import dev.currant.simulation.scenario.ServerScenarioGenerator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds on several threads. Each run stays on one thread. */
 public final class SeedRunner {
+  /** A run with servers takes about as long as the other runs of a seed. */
+  private static final int SERVER_SEED_INTERVAL = 2;
+
   private final long firstSeed;
   private final long seedCount;
   private final long maxFailureCount;
-  private final Consumer<SimulationResult> resultListener;
+  private final Consumer<SeedResult> resultListener;
   private final AtomicLong startedSeedCount = new AtomicLong();
 
   /** Guarded by this runner's monitor. */
@@ -27,10 +31,7 @@ public final class SeedRunner {
    * @param resultListener gets each result, on any thread, one at a time
    */
   public SeedRunner(
-      long firstSeed,
-      long seedCount,
-      long maxFailureCount,
-      Consumer<SimulationResult> resultListener) {
+      long firstSeed, long seedCount, long maxFailureCount, Consumer<SeedResult> resultListener) {
     this.firstSeed = firstSeed;
     this.seedCount = seedCount;
     this.maxFailureCount = maxFailureCount;
@@ -38,14 +39,24 @@ public final class SeedRunner {
   }
 
   /** Returns the text that reports a failed seed and how to replay it. */
-  public static String formatFailure(SimulationResult result) {
-    long seed = result.scenario().seed;
+  public static String formatFailure(SeedResult result) {
+    long seed = result.getSeed();
     return "seed %d failed: %s%n  replay: ./currant simulate --seed %d --trace"
         .formatted(seed, String.join("\n  ", result.violations()), seed);
   }
 
-  /** Runs the seed's scenarios, and returns the first failed result, or else the first. */
-  public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceConsumer) {
+  /** Runs the seed's scenarios of the replicas alone, and then any with servers. */
+  public static SeedResult runSeed(long seed, @Nullable Consumer<String> traceConsumer) {
+    return new SeedResult(
+        runReplicaScenarios(seed, traceConsumer),
+        seed % SERVER_SEED_INTERVAL == 0
+            ? ServerSimulation.runScenario(
+                ServerScenarioGenerator.generateScenario(seed), traceConsumer)
+            : ServerSimulation.Result.NONE);
+  }
+
+  private static SimulationResult runReplicaScenarios(
+      long seed, @Nullable Consumer<String> traceConsumer) {
     List<SimulationResult> results = new ArrayList<>();
     for (Scenario scenario : ScenarioGenerator.generateScenarios(seed)) {
       results.add(Simulation.runScenario(scenario, traceConsumer));
@@ -70,7 +81,7 @@ public final class SeedRunner {
   private void runNextSeeds() {
     long seedIndex;
     while ((seedIndex = startedSeedCount.getAndIncrement()) < seedCount) {
-      SimulationResult result = runSeed(firstSeed + seedIndex, null);
+      SeedResult result = runSeed(firstSeed + seedIndex, null);
       synchronized (this) {
         summary.addResult(result);
         resultListener.accept(result);

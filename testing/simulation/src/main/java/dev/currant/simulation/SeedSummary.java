@@ -23,19 +23,22 @@ public final class SeedSummary {
   private long wholeWindowSeedCount;
   private long simulatedNanos;
   private long writeCount;
+  private long serverRequestCount;
   private long eligibleRequestCount;
   private long eligibleFailureCount;
   private double worstBudgetShare;
 
-  void addResult(SimulationResult result) {
+  void addResult(SeedResult seedResult) {
+    SimulationResult result = seedResult.replicaRun();
+    serverRequestCount += seedResult.serverRun().requestCount();
     seedCount++;
-    failedSeedCount += result.violations().isEmpty() ? 0 : 1;
+    failedSeedCount += seedResult.violations().isEmpty() ? 0 : 1;
     timingSeedCount += result.scenario().isWithinTimingAssumption() ? 1 : 0;
     readReplicaSeedCount +=
         result.scenario().getNodeCount() > result.scenario().replicaCount ? 1 : 0;
     wholeWindowSeedCount += result.fillsWindowWithAllPaths() ? 1 : 0;
     moveSeedCount += result.scenario().moves.isEmpty() ? 0 : 1;
-    simulatedNanos += result.simulatedNanos();
+    simulatedNanos += result.simulatedNanos() + seedResult.serverRun().simulatedNanos();
     writeCount += result.acknowledgedWriteCount();
     eligibleRequestCount += result.eligibleRequestCount();
     eligibleFailureCount += result.eligibleFailureCount();
@@ -68,6 +71,7 @@ public final class SeedSummary {
     lines.add(formatLine("  with slot moves", moveSeedCount));
     seedCountsByQuorum.forEach((quorum, count) -> lines.add(formatLine("  " + quorum, count)));
     lines.add(formatLine("simulated seconds", simulatedNanos / Durations.SECOND));
+    lines.add(formatLine("requests through servers", serverRequestCount));
     lines.add(formatLine("acknowledged writes", writeCount));
     readCounts.forEach(
         (path, count) -> lines.add(formatLine("reads by " + path.getWireName(), count)));

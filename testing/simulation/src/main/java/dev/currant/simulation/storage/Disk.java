@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The durable contents of one data directory: what a power loss leaves. */
@@ -35,6 +36,8 @@ public final class Disk {
 
   private LogBatch lastBatch = new LogBatch(0, 0, 0, false, List.of(), List.of());
   private long replayFloor;
+  private long truncatedThrough;
+  private long installedThrough;
   private SlotManifest manifest = SlotManifest.EMPTY;
 
   /** The logged control rows, which recovery installs on top of the manifest. */
@@ -57,6 +60,8 @@ public final class Disk {
     this.pendingEntries.putAll(original.pendingEntries);
     this.lastBatch = original.lastBatch;
     this.replayFloor = original.replayFloor;
+    this.truncatedThrough = original.truncatedThrough;
+    this.installedThrough = original.installedThrough;
     this.manifest = original.manifest;
     this.controlRows.addAll(original.controlRows);
     this.purgeState = original.purgeState;
@@ -97,6 +102,7 @@ public final class Disk {
     if (!batch.committedEntries().isEmpty()) {
       batchesWithCommittedEntries.add(batch);
     }
+    installedThrough = lastBatch.visibleThrough();
     lastBatch = batch;
     purgeState = purgeState.mergeState(batch.purgeState());
     provenComplete = batch.diskComplete();
@@ -111,6 +117,7 @@ public final class Disk {
   /** Deletes as much of the log as the contract of the replay floor allows. */
   public void truncateLog() {
     raiseReplayFloor(Math.min(getVisibleThrough(), lastBatch.oldestPendingClock() - 1));
+    truncatedThrough = replayFloor;
     while (!batchesWithCommittedEntries.isEmpty()
         && batchesWithCommittedEntries.getFirst().clock() <= replayFloor) {
       batchesWithCommittedEntries.removeFirst();
@@ -141,6 +148,25 @@ public final class Disk {
       }
     }
     return entries;
+  }
+
+  /** Returns the last batch and those with committed entries, from {@code firstClock} on. */
+  public List<LogBatch> listBatchesFrom(long firstClock) {
+    return Stream.concat(
+            batchesWithCommittedEntries.stream(),
+            Stream.of(lastBatch).filter(batch -> batch.committedEntries().isEmpty()))
+        .filter(batch -> batch.clock() >= firstClock)
+        .toList();
+  }
+
+  /** Returns the clock up to which the retention has deleted the log. */
+  public long getTruncatedThrough() {
+    return truncatedThrough;
+  }
+
+  /** Returns a durable {@code visibleThrough} all of whose rows are installed. */
+  public long getInstalledThrough() {
+    return installedThrough;
   }
 
   /** Returns whether recovery would find this version, or a higher one that is committed. */

@@ -1,0 +1,68 @@
+package dev.currant.simulation.resp;
+
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.server.ServerMachine;
+import java.util.List;
+
+/**
+ * Reacts to a reply at once, with a command on the same key at another node. Random arrivals would
+ * rarely fall into the few milliseconds in which two copies disagree.
+ */
+final class FollowUps {
+  private static final double READ_PROBABILITY = 0.3;
+
+  private final History history;
+  private final SimulationContext context;
+  private final NodeConnections connections;
+
+  FollowUps(History history) {
+    this.history = history;
+    this.context = history.context;
+    this.connections = new NodeConnections(history, /* sendsClock= */ true);
+  }
+
+  void observeReply(Command answered, int keyIndex) {
+    if (context.getNowNanos() >= history.cluster.getScenario().trafficEndNanos) {
+      return;
+    }
+    String errorName = answered.reply.getErrorName();
+    if (errorName.isEmpty() && context.drawBoolean(READ_PROBABILITY)) {
+      context.events().scheduleAfter(0, () -> sendCommand(drawRead(answered), answered, keyIndex));
+    } else if (answered.isWrite() && (errorName.equals("UNKNOWN") || errorName.equals("CLOSED"))) {
+      long delayNanos = errorName.equals("CLOSED") ? OrderRule.CLOSE_DELAY_NANOS : 0;
+      context
+          .events()
+          .scheduleAfter(delayNanos, () -> sendCommand(new Command("CSET"), answered, keyIndex));
+    }
+  }
+
+  private Command drawRead(Command answered) {
+    if (answered.session == null
+        && context.drawBoolean(history.cluster.getScenario().replicas.deleteProbability / 2)) {
+      return new Command("DEL");
+    }
+    Command read = new Command(context.drawBoolean(0.2) ? "CSCAN" : "CGET");
+    read.session = answered.session;
+    read.zeroConfidence = read.session != null && read.name.equals("CGET");
+    return read;
+  }
+
+  private void sendCommand(Command command, Command answered, int keyIndex) {
+    ServerMachine node = history.cluster.drawMachine();
+    if (context.drawBoolean(0.5)) {
+      while (node.getRegionIndex() != answered.getConnection().node.getRegionIndex()) {
+        node = history.cluster.drawMachine();
+      }
+    }
+    RecordedConnection connection = connections.getConnection(node);
+    // An untagged command could wait behind the earlier ones.
+    command.tagged = command.takesOptions() && !connection.isIdle();
+    command.monotonic = command.tagged && !command.isWrite() && command.session == null;
+    if (command.name.equals("CSCAN")) {
+      connection.addScan(command, history.keyPositions.get(keyIndex), 1, () -> {});
+    } else {
+      connection.addKeyCommand(command, List.of(keyIndex), () -> {});
+    }
+    connection.flushCommands(PipelineClient.DEFAULT_TIMEOUT_NANOS);
+  }
+}

@@ -1,0 +1,161 @@
+package dev.currant.simulation.resp;
+
+import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Slots;
+import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.resp.KeyAccess.Outcome;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.server.ServerCluster;
+import dev.currant.simulation.server.ServerFaultInjector;
+import dev.currant.simulation.server.ServerMachine;
+import dev.currant.simulation.tcp.TcpHost;
+import dev.currant.simulation.tcp.TcpSocket;
+import dev.currant.storage.rows.RowCodec;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** All commands of a run. It checks each reply as it arrives, and the order of all at the end. */
+public final class History {
+  final ServerCluster cluster;
+  final SimulationContext context;
+  final CommitLog commits;
+
+  /** By key index, with one character per byte. */
+  final List<String> keys = new ArrayList<>();
+
+  /** By key index, the position that a scan's cursor is compared with. */
+  final List<Long> keyPositions = new ArrayList<>();
+
+  private final ReplyCheck replyCheck;
+  private final List<TcpHost> hostsByRegion = new ArrayList<>();
+  private final Map<Integer, List<KeyAccess>> accessesByKey = new TreeMap<>();
+  private final long[] acknowledgedVersions;
+  private long commandCount;
+  private long answeredCount;
+
+  private int connectionCount;
+  private int valueCount;
+
+  public History(ServerCluster cluster, ServerFaultInjector faults, CommitLog commits) {
+    this.cluster = cluster;
+    this.context = cluster.getContext();
+    this.commits = commits;
+    this.replyCheck = new ReplyCheck(cluster.getScenario(), faults);
+    Scenario scenario = cluster.getScenario().replicas;
+    this.acknowledgedVersions = new long[scenario.keyCount];
+    for (int keyIndex = 0; keyIndex < scenario.keyCount; keyIndex++) {
+      byte[] key = cluster.getReplicas().getShard(0).getKeySpace().getKey(keyIndex);
+      keys.add(new String(key, StandardCharsets.ISO_8859_1));
+      keyPositions.add(RowCodec.computePosition(Slots.computeSlot(key), key, 0, key.length));
+    }
+    for (int regionIndex = 0; regionIndex < scenario.replicaCount; regionIndex++) {
+      hostsByRegion.add(cluster.getTcpNetwork().addHost(regionIndex));
+    }
+  }
+
+  /** Connects from the region of {@code node}. */
+  RecordedConnection openConnection(ServerMachine node) {
+    TcpSocket socket = hostsByRegion.get(node.getRegionIndex()).connect(node.getAddress());
+    return new RecordedConnection(this, node, new RespConnection(socket), ++connectionCount);
+  }
+
+  SessionToken createSession() {
+    return new SessionToken(ServerCluster.CLUSTER_ID, hostsByRegion.size());
+  }
+
+  /** Returns a value that no other write has. One in five is padded. */
+  String createValue() {
+    int paddingBytes =
+        context.drawBoolean(0.2)
+            ? (int) context.drawUpTo(cluster.getScenario().replicas.maxValueBytes)
+            : 0;
+    return "v" + ++valueCount + " ".repeat(paddingBytes);
+  }
+
+  int getSlot(int keyIndex) {
+    return RowCodec.getSlot(keyPositions.get(keyIndex));
+  }
+
+  void recordSend(Command command) {
+    command.sequence = ++commandCount;
+    command.sentNanos = context.getNowNanos();
+  }
+
+  void recordReply(Command command, RespValue reply) {
+    answeredCount++;
+    command.reply = reply;
+    command.receivedNanos = context.getNowNanos();
+    if (context.trace().isLogging()) {
+      context.trace().logLine(command.toString());
+    }
+    replyCheck.checkReply(command);
+  }
+
+  void addAccess(KeyAccess access) {
+    accessesByKey.computeIfAbsent(access.keyIndex, _ -> new ArrayList<>()).add(access);
+    if (access.outcome == Outcome.ACKNOWLEDGED) {
+
+      long version =
+          access.value == null
+              ? access.reportedVersion
+              : commits.findVersion(access.keyIndex, access.value);
+      acknowledgedVersions[access.keyIndex] =
+          Math.max(acknowledgedVersions[access.keyIndex], version);
+    }
+  }
+
+  /** Returns, by key index, the highest version that is known to be acknowledged, or 0. */
+  long[] copyAcknowledgedVersions() {
+    return acknowledgedVersions.clone();
+  }
+
+  /** Returns the keys that have had a value ever since {@code versions} were acknowledged. */
+  BitSet findKeysPresentSince(long[] versions) {
+    BitSet presentKeys = new BitSet();
+    for (int keyIndex = 0; keyIndex < versions.length; keyIndex++) {
+      presentKeys.set(
+          keyIndex,
+          versions[keyIndex]
+              > commits.findHighestVersion(keyIndex, commit -> commit.value() == null));
+    }
+    return presentKeys;
+  }
+
+  public long getCommandCount() {
+    return commandCount;
+  }
+
+  public long getUnansweredCount() {
+    return commandCount - answeredCount;
+  }
+
+  /** Throws a {@link Violation} for the first broken promise. Call it after the run. */
+  public void checkHistory() {
+    List<OrderRule> rules = OrderPromises.listRules(cluster);
+    accessesByKey.forEach(
+        (keyIndex, accesses) -> {
+          accesses.sort(Comparator.comparingLong(access -> access.command.sequence));
+          // The higher indexes stand for the key counts of the shards.
+          if (keyIndex < keys.size()) {
+            new VersionResolver(commits).resolveVersions(accesses);
+          }
+          accesses.removeIf(access -> access.minVersion == KeyAccess.NO_VERSION);
+          accesses.forEach(History::checkUnreadWrite);
+          rules.forEach(rule -> rule.checkOrder(accesses));
+        });
+  }
+
+  private static void checkUnreadWrite(KeyAccess access) {
+    if (access.outcome == Outcome.UNANSWERED
+        && access.command.getConnection().timedOutBeforeRead(access.command)) {
+      throw new Violation(
+          "ABANDONED_WRITE", "the node read it after the close, and committed the " + access);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.currant.simulation.resp;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+
+import dev.currant.server.config.Topology;
+import dev.currant.server.config.TopologyFile;
+import dev.currant.simulation.runtime.Durations;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.server.ServerMachine;
+
+/** Sends each topology to every node with {@code MERGETOPOLOGY}, as the reshard command does. */
+final class Operator {
+  private final History history;
+  private final SimulationContext context;
+
+  Operator(History history) {
+    this.history = history;
+    this.context = history.context;
+  }
+
+  void publishTopology() {
+    Topology topology = history.cluster.getTopology();
+    String text = TopologyFile.formatTopology(topology);
+    history.cluster.listMachines().forEach(node -> scheduleAttempt(node, topology, text));
+  }
+
+  private void scheduleAttempt(ServerMachine node, Topology topology, String text) {
+    Runnable attempt =
+        () -> {
+          RecordedConnection connection = history.openConnection(node);
+          connection.addCommand(
+              new Command("MERGETOPOLOGY").addArguments(text),
+              reply -> {
+                connection.closeConnection();
+                if (reply.isError() && topology.equals(history.cluster.getTopology())) {
+                  scheduleAttempt(node, topology, text);
+                }
+              });
+          connection.flushCommands(PipelineClient.DEFAULT_TIMEOUT_NANOS);
+        };
+    context
+        .events()
+        .scheduleAfter(
+            Durations.drawLogUniform(context.random(), MILLISECOND, 500 * MILLISECOND), attempt);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.currant.simulation.resp;
+
+import dev.currant.simulation.scenario.ServerScenario;
+import dev.currant.simulation.server.ServerCluster;
+import dev.currant.simulation.server.ServerFaultInjector;
+import dev.currant.simulation.server.ServerWorkload;
+import java.util.Optional;
+
+/** All clients of a run with servers. */
+public final class RespWorkload implements ServerWorkload {
+  private final History history;
+  private final FeedReader feedReader;
+
+  public RespWorkload(ServerCluster cluster, ServerFaultInjector faults) {
+    CommitLog commits =
+        new CommitLog(cluster.getContext(), cluster.getScenario().replicas.keyCount);
+    cluster.setInstallListener(commits::recordInstall);
+    this.history = new History(cluster, faults, commits);
+    this.feedReader = new FeedReader(history);
+  }
+
+  @Override
+  public void scheduleTraffic() {
+    ServerScenario scenario = history.cluster.getScenario();
+    Operator operator = new Operator(history);
+    history.cluster.setTopologyListener(operator::publishTopology);
+    if (scenario.layout == ServerScenario.Layout.ADDED_SHARD) {
+      operator.publishTopology();
+    }
+    FollowUps followUps = new FollowUps(history);
+    for (int count = 0; count < scenario.clientCount; count++) {
+      new PipelineClient(history, followUps).scheduleTraffic();
+    }
+    for (int count = scenario.replicas.moves.isEmpty() ? 1 : 2; count > 0; count--) {
+      new LocalWriter(history).scheduleTraffic();
+    }
+    new ShardScanner(history).scheduleTraffic();
+    feedReader.startPass();
+  }
+
+  @Override
+  public void startFinalRequests() {
+    feedReader.requestStop();
+  }
+
+  @Override
+  public Optional<String> findUnfinishedWork() {
+    if (!feedReader.isFinished()) {
+      return Optional.of("the changes feed does not catch up");
+    }
+    long count = history.getUnansweredCount();
+    return count == 0 ? Optional.empty() : Optional.of(count + " commands have no reply");
+  }
+
+  @Override
+  public void checkHistory() {
+    history.checkHistory();
+  }
+
+  @Override
+  public long getRequestCount() {
+    return history.getCommandCount();
+  }
+}

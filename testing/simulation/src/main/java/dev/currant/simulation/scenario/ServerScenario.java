@@ -1,0 +1,104 @@
+package dev.currant.simulation.scenario;
+
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Defines a run in which clients reach the replicas through the real servers. */
+public final class ServerScenario {
+  /** How shard 1 comes to be. */
+  public enum Layout {
+    ONE_SHARD,
+
+    /** Each shard starts with half of the slots. */
+    TWO_SHARDS,
+
+    /** The first step of a reshard adds shard 1, without slots. The moves' epochs start at 2. */
+    ADDED_SHARD
+  }
+
+  /** The replicas, their links and moves, and the faults of shard 0. Its traffic is unused. */
+  public final Scenario replicas;
+
+  public Layout layout = Layout.TWO_SHARDS;
+  public final List<Fault> secondShardFaults = new ArrayList<>();
+  public final List<ServerFault> serverFaults = new ArrayList<>();
+
+  public int ioThreadCount = 2;
+  public boolean holdsTokenlessReads = true;
+  public int tcpWindowBytes = 1 << 20;
+  public int maxSegmentBytes = 64 << 10;
+
+  public long trafficEndNanos;
+  public int clientCount = 8;
+
+  /** The mean time between the pipelines of one client. */
+  public long pipelineIntervalNanos = 50 * MILLISECOND;
+
+  public int maxPipelineLength = 8;
+
+  /** No client sends in this interval, so that forwarding links become idle. */
+  public long idleStartNanos;
+
+  public long idleEndNanos;
+
+  public ServerScenario(Scenario replicas) {
+    this.replicas = replicas;
+  }
+
+  public int getShardCount() {
+    return layout == Layout.ONE_SHARD ? 1 : 2;
+  }
+
+  /** Returns {@code timeNanos}, or as long after the idle interval as it is after its start. */
+  public long skipIdleInterval(long timeNanos) {
+    return timeNanos >= idleStartNanos && timeNanos < idleEndNanos
+        ? timeNanos + idleEndNanos - idleStartNanos
+        : timeNanos;
+  }
+
+  /** Returns the faults of all shards. The times of those tied to a move are relative. */
+  public Stream<Fault> streamReplicaFaults() {
+    return Stream.of(
+            replicas.faults,
+            secondShardFaults,
+            replicas.moveFaults.stream().map(MoveFault::fault).toList())
+        .flatMap(List::stream);
+  }
+
+  public boolean hasFault(FaultKind... kinds) {
+    return streamReplicaFaults().map(Fault::kind).anyMatch(List.of(kinds)::contains);
+  }
+
+  public boolean hasFault(ServerFault.Kind kind) {
+    return serverFaults.stream().anyMatch(fault -> fault.kind() == kind);
+  }
+
+  public boolean pausesIoThreads() {
+    return hasFault(FaultKind.FREEZE, FaultKind.FREEZE_WITH_STOPPED_CLOCK)
+        || hasFault(ServerFault.Kind.IO_THREAD_PAUSE);
+  }
+
+  /** Returns the settings as text, a few to a line. */
+  public List<String> describeScenario() {
+    List<String> lines = new ArrayList<>(replicas.describeScenario());
+    lines.add(
+        "%s, ioThreadCount=%d, holdsTokenlessReads=%b, tcpWindowBytes=%d, maxSegmentBytes=%d"
+            .formatted(
+                layout, ioThreadCount, holdsTokenlessReads, tcpWindowBytes, maxSegmentBytes));
+    lines.add(
+        "trafficEndNanos=%d, clientCount=%d, pipelineIntervalNanos=%d, maxPipelineLength=%d, idle from %d to %d"
+            .formatted(
+                trafficEndNanos,
+                clientCount,
+                pipelineIntervalNanos,
+                maxPipelineLength,
+                idleStartNanos,
+                idleEndNanos));
+    secondShardFaults.forEach(fault -> lines.add(fault + " in shard 1"));
+    serverFaults.forEach(fault -> lines.add(fault.toString()));
+    return lines;
+  }
+}
