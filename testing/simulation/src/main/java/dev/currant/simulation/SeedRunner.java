@@ -1,5 +1,6 @@
 package dev.currant.simulation;
 
+import dev.currant.simulation.scenario.JavaClientScenarioGenerator;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ScenarioGenerator;
 import dev.currant.simulation.scenario.ServerScenarioGenerator;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class SeedRunner {
   /** A run with servers takes about as long as the other runs of a seed. */
   private static final int SERVER_SEED_INTERVAL = 2;
+
+  private static final int JAVA_CLIENT_SEED_INTERVAL = 4;
 
   private final long firstSeed;
   private final long seedCount;
@@ -48,11 +51,19 @@ public final class SeedRunner {
   /** Runs the seed's scenarios of the replicas alone, and then any with servers. */
   public static SeedResult runSeed(long seed, @Nullable Consumer<String> traceConsumer) {
     return new SeedResult(
-        runReplicaScenarios(seed, traceConsumer),
-        seed % SERVER_SEED_INTERVAL == 0
-            ? ServerSimulation.runScenario(
-                ServerScenarioGenerator.generateScenario(seed), traceConsumer)
-            : ServerSimulation.Result.NONE);
+        runReplicaScenarios(seed, traceConsumer), runServerScenario(seed, traceConsumer));
+  }
+
+  private static ServerSimulation.Result runServerScenario(
+      long seed, @Nullable Consumer<String> traceConsumer) {
+    if (seed % SERVER_SEED_INTERVAL == 0) {
+      return ServerSimulation.runScenario(
+          ServerScenarioGenerator.generateScenario(seed), traceConsumer);
+    }
+    return seed % JAVA_CLIENT_SEED_INTERVAL == 1
+        ? ServerSimulation.runScenario(
+            JavaClientScenarioGenerator.generateScenario(seed), traceConsumer)
+        : ServerSimulation.Result.NONE;
   }
 
   private static SimulationResult runReplicaScenarios(

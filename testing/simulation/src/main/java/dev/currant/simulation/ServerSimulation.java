@@ -4,10 +4,12 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
 import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.javaclient.JavaClientWorkload;
 import dev.currant.simulation.resp.RespWorkload;
 import dev.currant.simulation.runtime.EventQueue;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.runtime.Trace;
+import dev.currant.simulation.scenario.JavaClientScenario;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerFaultInjector;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -46,7 +49,10 @@ public final class ServerSimulation {
   private final ServerFaultInjector faults;
   private final ServerWorkload workload;
 
-  private ServerSimulation(ServerScenario scenario, @Nullable Consumer<String> traceConsumer) {
+  private ServerSimulation(
+      ServerScenario scenario,
+      BiFunction<ServerCluster, ServerFaultInjector, ServerWorkload> workloadFactory,
+      @Nullable Consumer<String> traceConsumer) {
     this.scenario = scenario;
     trace = new Trace(events, traceConsumer);
     SimulationContext context =
@@ -54,13 +60,23 @@ public final class ServerSimulation {
 
     cluster = new ServerCluster(context, scenario);
     faults = new ServerFaultInjector(cluster);
-    workload = new RespWorkload(cluster, faults);
+    workload = workloadFactory.apply(cluster, faults);
   }
 
   /** A non-null {@code traceConsumer} gets a line for each fault, state change and command. */
   public static Result runScenario(
       ServerScenario scenario, @Nullable Consumer<String> traceConsumer) {
-    return new ServerSimulation(scenario, traceConsumer).runAndCheck();
+    return new ServerSimulation(scenario, RespWorkload::new, traceConsumer).runAndCheck();
+  }
+
+  /** As above, with the real Java client in place of the RESP clients. */
+  public static Result runScenario(
+      JavaClientScenario scenario, @Nullable Consumer<String> traceConsumer) {
+    return new ServerSimulation(
+            scenario.servers,
+            (cluster, faults) -> new JavaClientWorkload(cluster, scenario, faults),
+            traceConsumer)
+        .runAndCheck();
   }
 
   private Result runAndCheck() {

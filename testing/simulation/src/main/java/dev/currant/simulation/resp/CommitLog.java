@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Every row that any replica has installed. It gives the checks the versions of plain writes. */
 public final class CommitLog {
   /** {@code value} is null for a delete. {@code installedNanos} is that of the first replica. */
-  record Commit(long version, @Nullable String value, long installedNanos) {}
+  public record Commit(long version, @Nullable String value, long installedNanos) {}
 
   private final SimulationContext context;
   private final List<TreeMap<Long, Commit>> commitsByKey;
@@ -43,14 +43,14 @@ public final class CommitLog {
   }
 
   /** Returns {@link KeyAccess#NO_VERSION} unless {@code value} was committed under that key. */
-  long findVersion(int keyIndex, String value) {
+  public long findVersion(int keyIndex, String value) {
     long version = versionsByValue.getOrDefault(value, KeyAccess.NO_VERSION);
     Commit commit = commitsByKey.get(keyIndex).get(version);
     return commit != null && value.equals(commit.value) ? version : KeyAccess.NO_VERSION;
   }
 
   /** Returns 0 if no commit of the key passes {@code filter}. */
-  long findHighestVersion(int keyIndex, Predicate<Commit> filter) {
+  public long findHighestVersion(int keyIndex, Predicate<Commit> filter) {
     return findFirstVersion(commitsByKey.get(keyIndex).descendingMap().values(), filter);
   }
 

@@ -6,10 +6,13 @@ import dev.currant.server.config.Topology;
 import dev.currant.server.config.TopologyFile;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.ServerScenario;
+import dev.currant.simulation.server.ServerCluster;
+import dev.currant.simulation.server.ServerFaultInjector;
 import dev.currant.simulation.server.ServerMachine;
 
 /** Sends each topology to every node with {@code MERGETOPOLOGY}, as the reshard command does. */
-final class Operator {
+public final class Operator {
   private final History history;
   private final SimulationContext context;
 
@@ -18,7 +21,20 @@ final class Operator {
     this.context = history.context;
   }
 
-  void publishTopology() {
+  /** Sends each topology of a run whose workload has no {@link History}. */
+  public static void startOperator(
+      ServerCluster cluster, ServerFaultInjector faults, CommitLog commits) {
+    new Operator(new History(cluster, faults, commits)).followTopologies();
+  }
+
+  void followTopologies() {
+    history.cluster.setTopologyListener(this::publishTopology);
+    if (history.cluster.getScenario().layout == ServerScenario.Layout.ADDED_SHARD) {
+      publishTopology();
+    }
+  }
+
+  private void publishTopology() {
     Topology topology = history.cluster.getTopology();
     String text = TopologyFile.formatTopology(topology);
     history.cluster.listMachines().forEach(node -> scheduleAttempt(node, topology, text));

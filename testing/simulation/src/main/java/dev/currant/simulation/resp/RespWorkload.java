@@ -22,11 +22,7 @@ public final class RespWorkload implements ServerWorkload {
   @Override
   public void scheduleTraffic() {
     ServerScenario scenario = history.cluster.getScenario();
-    Operator operator = new Operator(history);
-    history.cluster.setTopologyListener(operator::publishTopology);
-    if (scenario.layout == ServerScenario.Layout.ADDED_SHARD) {
-      operator.publishTopology();
-    }
+    new Operator(history).followTopologies();
     FollowUps followUps = new FollowUps(history);
     for (int count = 0; count < scenario.clientCount; count++) {
       new PipelineClient(history, followUps).scheduleTraffic();

@@ -1,5 +1,6 @@
 package dev.currant.simulation.runtime;
 
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** The time, randomness and trace that all parts of one run share. */
@@ -16,5 +17,9 @@ public record SimulationContext(EventQueue events, SplittableRandom random, Trac
   /** Returns a uniformly distributed value from 0 to {@code maximum}, inclusive. */
   public long drawUpTo(long maximum) {
     return (long) (random.nextDouble() * (maximum + 1));
+  }
+
+  public <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
   }
 }

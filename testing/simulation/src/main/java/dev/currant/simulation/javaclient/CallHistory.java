@@ -1,0 +1,149 @@
+package dev.currant.simulation.javaclient;
+
+import dev.currant.history.HistoryChecker;
+import dev.currant.history.OperationBuffer;
+import dev.currant.history.ReadRecord;
+import dev.currant.history.Verdict;
+import dev.currant.history.WriteRecord;
+import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.resp.CommitLog;
+import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.server.ServerCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The reads and writes of all Java clients of a run. */
+final class CallHistory {
+  private static final double PADDING_PROBABILITY = 0.2;
+
+  final ServerCluster cluster;
+  final SimulationContext context;
+  final Scenario scenario;
+  final CommitLog commits;
+
+  private final OperationBuffer operations = new OperationBuffer();
+  private final List<Write> writes = new ArrayList<>();
+  private final long[] acknowledgedVersions;
+
+  private Consumer<Write> writeListener = _ -> {};
+  private int sessionCount;
+
+  CallHistory(ServerCluster cluster, CommitLog commits) {
+    this.cluster = cluster;
+    this.context = cluster.getContext();
+    this.scenario = cluster.getScenario().replicas;
+    this.commits = commits;
+    this.acknowledgedVersions = new long[scenario.keyCount];
+  }
+
+  byte[] getKey(int keyIndex) {
+    return cluster.getReplicas().getShard(0).getKeySpace().getKey(keyIndex);
+  }
+
+  int createSessionId() {
+    return sessionCount++;
+  }
+
+  /** {@code listener} gets each write when its application has learned the outcome. */
+  void setWriteListener(Consumer<Write> listener) {
+    writeListener = listener;
+  }
+
+  /**
+   * Draws a write that starts now. {@link #startWrite} must follow in the same event, unless it is
+   * discarded.
+   */
+  Write drawWrite(int sessionId, int keyIndex, boolean isDelete) {
+    int paddingBytes =
+        context.drawBoolean(PADDING_PROBABILITY)
+            ? (int) context.drawUpTo(scenario.maxValueBytes)
+            : 0;
+    return new Write(
+        writes.size(),
+        keyIndex,
+        sessionId,
+        context.getNowNanos(),
+        isDelete ? null : writes.size() + " ".repeat(paddingBytes));
+  }
+
+  void startWrite(Write write) {
+    writes.add(write);
+  }
+
+  /** {@code version} is 0 unless the write was acknowledged. */
+  void finishWrite(Write write, WriteRecord.Outcome outcome, long version) {
+    write.receivedNanos = context.getNowNanos();
+    write.outcome = outcome;
+    write.version = version;
+    acknowledgedVersions[write.keyIndex] = Math.max(acknowledgedVersions[write.keyIndex], version);
+    operations.addWrite(
+        new WriteRecord(
+            write.sentNanos,
+            write.receivedNanos,
+            write.keyIndex,
+            write.sessionId,
+            write.writeId,
+            write.value == null,
+            outcome,
+            version));
+    traceOperation(write, version);
+    writeListener.accept(write);
+  }
+
+  void recordRead(ReadRecord read) {
+    operations.addRead(read);
+
+    traceOperation(read, read.version());
+  }
+
+  /** Returns the {@link ReadRecord#writeId} of a value that a read returned. */
+  int identifyValue(@Nullable String value) {
+    if (value == null) {
+      return ReadRecord.MISSING_VALUE;
+    }
+    int writeId = Integer.parseInt(value.strip());
+    return value.equals(writes.get(writeId).value) ? writeId : ReadRecord.CORRUPT_VALUE;
+  }
+
+  /** Returns 0 unless {@code value} was committed under that key. */
+  long findCommittedVersion(int keyIndex, String value) {
+    return Math.max(0, commits.findVersion(keyIndex, value));
+  }
+
+  /** Returns, by key index, the highest acknowledged version, or 0. */
+  long[] copyAcknowledgedVersions() {
+    return acknowledgedVersions.clone();
+  }
+
+  /** Throws a {@link Violation} for the first broken promise. Call it after the run. */
+  void checkHistory() {
+    for (Write write : writes) {
+      if (write.version == 0 && write.value != null) {
+        write.version = findCommittedVersion(write.keyIndex, write.value);
+      }
+    }
+    writes.stream()
+        .collect(Collectors.groupingBy(write -> write.keyIndex))
+        .values()
+        .forEach(WriteOrderCheck::checkWrites);
+    HistoryChecker checker = new HistoryChecker(_ -> false);
+    checker.addOperations(operations);
+    List<Verdict> verdicts =
+        checker.finishCheck(/* maxUnverifiedKeyCount= */ 0).findBrokenVerdicts();
+    if (!verdicts.isEmpty()) {
+      throw new Violation(
+          verdicts.getFirst().promise().name(), verdicts.getFirst().examples().getFirst());
+    }
+  }
+
+  private void traceOperation(Object operation, long version) {
+    context.trace().recordValue(version);
+    if (context.trace().isLogging()) {
+      context.trace().logLine(operation.toString());
+    }
+  }
+}
