@@ -1,6 +1,6 @@
 # Bug 35: reads without a token went backwards
 
-**Found by** the developers, and shown on real processes by a model tester. **Fixed in part.**
+**Found by** the developers, and shown on real processes by a model tester. **Fixed.** [Due times](due-times.md) later replaced the wait of step 1 for most rows.
 
 **How it showed.** A client alternates between two regions, or between two copies after `READONLY`, and passes no token. 14,108 of 60,576 reads went backwards at 9bc03b84.
 
@@ -34,17 +34,23 @@ The model tester of the fix found five faults in it, and the simulation two more
 | A pipelined read took the unsettled row of an earlier read with a token. | It starts once that read has its row. Waiting for its reply instead made the holds add up, to 5 s in a second tester's run. |
 | A scan waited for an entry that a stalled disk kept from committing. | Check scans again at later watermarks, as reads of keys are. |
 
-## What remains
+## The remainder
 
-- **Estimates and confidence 0.** Such a read is allowed to miss an acknowledged write. The node receives the same bytes whether or not its client has seen that write, so only giving up estimates and ungated reads would prevent it. Both are promised.
-- **A cut where W exceeds N-W+1.** The coordinator's write may have committed elsewhere. It can return the old row, or fail that key until the cut heals. Reads are promised to go on there, so it returns the row once it has missed a voter for 0.5 s.
-  The model tester of recorded histories showed that with four regions split two and two, in 5 of 5 trials.
+The first fix left two ways to go backwards, and each was a choice between two promises.
+
+- **Estimates.** An estimate is allowed to miss an acknowledged write, and so a write that another copy has returned. `GET`, `MGET`, `EXISTS`, `STRLEN` and `TYPE` can carry neither a token nor a confidence, so they now read at confidence 1.
+  Refusing estimates to `CGET` without a token too was rejected: its `CONFIDENCE` would then mean nothing.
+- **A cut where W exceeds N-W+1.** The coordinator's write may have committed elsewhere. It returned the old row once it had missed a voter for 0.5 s, so that its reads went on.
+  The model tester of recorded histories showed that with four regions split two and two, in 5 of 5 trials. A read without a token of that one key now gets `DEADLINE` until the cut heals. Other keys, and reads with a token, go on.
+
+## Limits
+
 - From reading: a hold that grows while every path from its voter is cut; an own entry that two peers commit from a quorum reply while the local disk and their streams stall; `CHANGES` and purge bounds, which do not wait.
 
 ## Test
 
 `TokenlessReadTest` reads one key at all replicas under each hold policy, with cut links. `TokenlessCommandTest` covers forwarding and scans. `reproductions/reads_without_token_go_backwards.py` passes.
-`knownIssueCoordinatorThatIsCutOffReturnsAnOlderRow` is the expected failure of the remainder.
+`coordinatorThatIsCutOffFailsAReadOfItsUnconfirmedWrite` covers the cut.
 
 ## Cost
 

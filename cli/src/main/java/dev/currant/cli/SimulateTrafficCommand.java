@@ -82,6 +82,11 @@ final class SimulateTrafficCommand implements Callable<Integer> {
       ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS / Durations.MILLISECOND;
 
   @Option(
+      names = "--plain-reads",
+      description = "Reads as GET does: without a token, a clock or estimates.")
+  private boolean tokenless;
+
+  @Option(
       names = "--seed",
       paramLabel = "S",
       description = "The seed of the first run; each further run takes the next (default: 0).")
@@ -163,6 +168,7 @@ final class SimulateTrafficCommand implements Callable<Integer> {
                   ? warmUpSeconds
                   : TrafficSettings.getDefaultWarmUpSeconds(ackHold),
               maxEstimateGapMillis * Durations.MILLISECOND,
+              tokenless,
               firstSeed + runs.size()));
     }
   }

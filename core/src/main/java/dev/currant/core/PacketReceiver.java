@@ -201,7 +201,7 @@ final class PacketReceiver {
         peer.recordStatus(header, status, nowNanos);
         wallClockLead.updateLead(nowNanos);
       }
-      case HoldReport report -> local.recentInstalls.receiveReport(report, nowNanos);
+      case HoldReport report -> peer.recordHoldReport(report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);
       case StreamAck ack -> receiveAck(peer, ack);
       case Watermark watermark -> receiveWatermark(peer, watermark);

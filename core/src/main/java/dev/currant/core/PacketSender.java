@@ -108,7 +108,13 @@ final class PacketSender {
         parts.hold.announcePromise(
             peer, promisedExtensionNanos[peer.index] + predictBacklogNanos(peer), nowNanos);
     // Ahead of the votes, so that it covers every promise that precedes them.
-    local.recentInstalls.createReport(nowNanos).writeTo(peer.writer);
+    local
+        .recentInstalls
+        .createReport(
+            HoldMargin.computeExcessNanos(local.config, parts.estimator.getReadsPerSecond()),
+            local.recentVersions.hasTokenlessReads(nowNanos),
+            nowNanos)
+        .writeTo(peer.writer);
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
       sender.sealSegment();

@@ -94,9 +94,7 @@ final class ReplicaParts {
     purgeGossip = new PurgeGossip(local, peers, replicator);
     quorumReads = new QuorumReads(local, peers, table, replicator);
     quorumResponder = new QuorumResponder(local, peers, table);
-    reads =
-        new ReadCoordinator(
-            local, peers, table, gate, quorumReads, pauseRecovery, this::requiresDiskFailover);
+    reads = new ReadCoordinator(local, peers, table, gate, quorumReads, this::requiresDiskFailover);
     readers = new ReaderFactory(local, table, gate, reads, estimator);
     bulkPacer = new BulkPacer(local, peers, commit, readers::getTotalAnswerCount);
     writes =

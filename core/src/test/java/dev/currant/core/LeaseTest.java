@@ -48,8 +48,7 @@ class LeaseTest {
     long usualNanos = measureWriteNanos();
     startLeasing();
 
-    assertThat(measureWriteNanos())
-        .isBetween(usualNanos + 1, 4 * ONE_WAY_MILLIS * Times.MILLISECOND + 29 * Times.MILLISECOND);
+    assertThat(measureWriteNanos()).isBetween(usualNanos + 1, usualNanos + 16 * Times.MILLISECOND);
     for (int count = 0; count < 20; count++) {
       measureWriteNanos();
     }

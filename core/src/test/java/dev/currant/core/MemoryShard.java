@@ -132,6 +132,7 @@ final class MemoryShard implements Clock {
         base.idlePolicy(),
         base.holdMarginNanos(),
         base.busyHoldMarginNanos(),
+        base.busyReadsPerSecond(),
         maxHoldNanos,
         base.maxEstimateGapNanos(),
         base.streamBufferBytes(),

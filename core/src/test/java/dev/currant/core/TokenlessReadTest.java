@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReadResult;
-import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
-import dev.currant.core.peer.RecentInstalls;
-import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
-import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -61,7 +57,7 @@ class TokenlessReadTest {
     shard.runSteps(12); // Time for the heartbeat that the third voter echoes.
     shard.isLinkCut = (sender, receiver) -> sender == 1 || receiver == 2;
     shard.runUntilPendingAt(0);
-    shard.runSteps(30);
+    shard.runSteps(100); // Past the due time.
     startRead(shard.hosts.get(1));
     shard.runUntil(() -> answerCount == 1);
     assertThat(highestVersion).isPositive();
@@ -88,14 +84,13 @@ class TokenlessReadTest {
   }
 
   @Test
-  void writeThatLacksVotersDoesNotBlockTheKey() {
+  void writeThatLacksVotersDoesNotBlockReadsWithAToken() {
     MemoryShard shard = startShard(3, AckHold.ALWAYS);
-    shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
-    shard.runUntilPendingAt(0);
+    startUnconfirmedWrite(shard);
     shard.isLinkCut = (sender, receiver) -> sender == 2 || receiver == 2;
     shard.runSteps(100);
 
-    startRead(shard.hosts.getFirst());
+    startRead(shard.hosts.getFirst(), new RequestOptions());
     shard.runUntil(() -> answerCount == 1);
 
     assertThat(highestVersion).isZero();
@@ -125,19 +120,6 @@ class TokenlessReadTest {
     shard.runUntil(() -> endedIndexes.size() == 10);
 
     assertThat(endedIndexes).isSorted();
-  }
-
-  @Test
-  void backfilledRowDelaysNoReadOfAnOrdinaryOne() {
-    RecentInstalls installs =
-        new RecentInstalls(ReplicaConfig.createDefault(0, AckHold.ALWAYS), () -> 0);
-    Entry backfilled = new Entry(KEY, KEY, 1000);
-
-    installs.recordInstallation(backfilled, Times.SECOND);
-
-    assertThat(installs.findInstallNanos(backfilled.getSlot(), 1000)).isEqualTo(Times.SECOND);
-    assertThat(installs.findInstallNanos(backfilled.getSlot(), Versions.FIRST_LIVE_VERSION))
-        .isEqualTo(Times.DISTANT_PAST);
   }
 
   @Test
@@ -180,21 +162,53 @@ class TokenlessReadTest {
     assertThat(backwardCount).isZero();
   }
 
-  /** An expected failure of bug 35: {@code backwardCount} should be 0. */
+  /** Bug 35. The peers have committed the write, and the coordinator cannot learn that. */
   @Test
-  void knownIssueCoordinatorThatIsCutOffReturnsAnOlderRow() {
+  void coordinatorThatIsCutOffFailsAReadOfItsUnconfirmedWrite() {
     MemoryShard shard = startShard(3, AckHold.ALWAYS);
-    shard.hosts.getFirst().startWrite(KEY, KEY, _ -> {});
-    shard.runUntilPendingAt(0);
+    startUnconfirmedWrite(shard);
     shard.isLinkCut = (_, receiver) -> receiver == 0;
     shard.runSteps(100);
     startRead(shard.hosts.get(1));
     shard.runUntil(() -> answerCount == 1);
+    assertThat(highestVersion).isPositive();
 
-    startRead(shard.hosts.getFirst());
-    shard.runUntil(() -> answerCount == 2);
+    RequestOptions options = new RequestOptions();
+    options.tokenless = true;
+    List<Object> outcomes = new ArrayList<>();
+    shard.hosts.getFirst().reader.beginPipeline();
+    shard
+        .hosts
+        .getFirst()
+        .reader
+        .readAsync(KEY, Slots.computeSlot(KEY), options, collectOutcome(outcomes));
+    shard.runUntil(() -> !outcomes.isEmpty());
 
-    assertThat(backwardCount).isOne();
+    assertThat(outcomes).containsExactly(ErrorCode.DEADLINE);
+  }
+
+  /** Returns once the first voter has stamped a write, which may then fail. */
+  private static void startUnconfirmedWrite(MemoryShard shard) {
+    shard
+        .hosts
+        .getFirst()
+        .replica
+        .submitWrite(KEY, KEY, new RequestOptions(), collectOutcome(new ArrayList<>()));
+    shard.runUntilPendingAt(0);
+  }
+
+  private static <T> RequestCallback<T> collectOutcome(List<Object> outcomes) {
+    return new RequestCallback<>() {
+      @Override
+      public void onSuccess(T result) {
+        outcomes.add(result);
+      }
+
+      @Override
+      public void onFailure(ErrorCode code, String message) {
+        outcomes.add(code);
+      }
+    };
   }
 
   private MemoryShard startShard(int writeQuorum, AckHold ackHold) {

@@ -16,7 +16,7 @@ class WriteStampingTest {
   private static final int WRITE_COUNT = 300;
 
   private final MemoryShard shard =
-      new MemoryShard(2, AckHold.ALWAYS, ROUND_TRIP_MILLIS / 2, new SplittableRandom(1));
+      new MemoryShard(2, AckHold.OFF, ROUND_TRIP_MILLIS / 2, new SplittableRandom(1));
   private final long[] versions = new long[WRITE_COUNT];
   private final long[] latencyMillis = new long[WRITE_COUNT];
 

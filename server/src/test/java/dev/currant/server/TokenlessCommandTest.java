@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** All votes arrive at once, so a write is acknowledged long before its hold ends. */
+/**
+ * Region a gives its writes no due times. All votes arrive at once, so such a write is acknowledged
+ * long before the other regions' hold ends.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class TokenlessCommandTest {
   private static final Duration HOLD = Duration.ofMillis(300);
@@ -25,13 +29,17 @@ final class TokenlessCommandTest {
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
-    cluster =
-        new TestCluster(
-                directory,
-                List.of("a", "b", "c"),
-                2,
-                Map.of("hold_margin_ms", Long.toString(HOLD.toMillis())))
-            .startAllNodes();
+    Map<String, String> settings = new HashMap<>();
+    settings.put("hold_margin_ms", Long.toString(HOLD.toMillis()));
+    cluster = new TestCluster(directory, List.of("a", "b", "c"), 2, settings);
+    List<String> nodeIds = List.of("a0", "a1", "b0", "b1", "c0", "c1");
+    for (String nodeId : nodeIds) {
+      settings.put("ack_hold", nodeId.startsWith("a") ? "off" : "always");
+      cluster.startNode(nodeId);
+    }
+    for (String nodeId : nodeIds) {
+      cluster.waitUntilWritable(nodeId);
+    }
     // The first forwarded request also opens the links.
     try (TestClient client = cluster.connectTo("b1")) {
       client.getList("CGET", cluster.findKey("held", 0), "DEADLINE", "20000");

@@ -13,4 +13,7 @@ public final class ReadResult {
 
   /** Whether the gate refused the first answer, so that the read waited for another replica. */
   public boolean refused;
+
+  /** The reason of the read's longest wait. Set by {@link ReplicaReader#readAsync} only. */
+  public WaitReason waitReason = WaitReason.NONE;
 }

@@ -17,6 +17,7 @@ import dev.currant.protocol.Limits;
  * @param idlePolicy how that interval grows without requests
  * @param holdMarginNanos added to the usual propagation delay to give the hold
  * @param busyHoldMarginNanos the most that a high read rate adds to {@code holdMarginNanos}
+ * @param busyReadsPerSecond the read rate at which that begins; it is complete at three times this
  * @param maxHoldNanos the upper limit of the hold
  * @param maxEstimateGapNanos no read is estimated behind a longer gap; 0 disables the estimator
  * @param streamBufferBytes unacknowledged stream bytes per peer; past it the peer must catch up
@@ -35,6 +36,7 @@ public record ReplicaConfig(
     IdlePolicy idlePolicy,
     long holdMarginNanos,
     long busyHoldMarginNanos,
+    double busyReadsPerSecond,
     long maxHoldNanos,
     long maxEstimateGapNanos,
     int streamBufferBytes,
@@ -44,6 +46,7 @@ public record ReplicaConfig(
   public static final long DEFAULT_HEARTBEAT_NANOS = 2_000_000;
   public static final long DEFAULT_HOLD_MARGIN_NANOS = 2_000_000;
   public static final long DEFAULT_BUSY_HOLD_MARGIN_NANOS = 60_000_000;
+  public static final double DEFAULT_BUSY_READS_PER_SECOND = 150_000;
   public static final long DEFAULT_MAX_HOLD_NANOS = 400_000_000;
   public static final long DEFAULT_MAX_ESTIMATE_GAP_NANOS = 128_000_000;
   public static final int DEFAULT_STREAM_BUFFER_BYTES = 64 << 20;
@@ -81,6 +84,7 @@ public record ReplicaConfig(
         IdlePolicy.DEFAULT,
         DEFAULT_HOLD_MARGIN_NANOS,
         DEFAULT_BUSY_HOLD_MARGIN_NANOS,
+        DEFAULT_BUSY_READS_PER_SECOND,
         DEFAULT_MAX_HOLD_NANOS,
         DEFAULT_MAX_ESTIMATE_GAP_NANOS,
         DEFAULT_STREAM_BUFFER_BYTES,
@@ -90,6 +94,11 @@ public record ReplicaConfig(
   /** Returns by how much an idle shard's heartbeat interval exceeds the usual one. */
   public long getIdleExtensionNanos() {
     return Math.max(0, idlePolicy.heartbeatNanos() - heartbeatNanos);
+  }
+
+  /** Returns whether writes get due times. With W = 1, a row is visible before any vote has one. */
+  public boolean usesDueTimes() {
+    return ackHold == AckHold.ALWAYS && writeQuorum > 1;
   }
 
   /** Returns whether this member follows the voters' streams, and never votes. */

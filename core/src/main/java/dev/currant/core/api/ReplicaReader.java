@@ -1,5 +1,6 @@
 package dev.currant.core.api;
 
+import dev.currant.core.spi.Row;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import java.util.SequencedMap;
@@ -50,6 +51,20 @@ public interface ReplicaReader {
   void awaitSettledRows(
       int firstSlot,
       int endSlot,
+      long timeoutNanos,
+      Runnable onSettled,
+      BiConsumer<ErrorCode, String> onFailure);
+
+  /**
+   * Serves a {@link RequestOptions#tokenless} client that reads {@code row} again, after an answer
+   * with {@code minVersion} omitted the value. At once replaces {@code row} by the lowest version
+   * from {@code minVersion} on that is still available, and then waits until that is settled.
+   */
+  void awaitSettledRow(
+      byte[] key,
+      int slot,
+      Row row,
+      long minVersion,
       long timeoutNanos,
       Runnable onSettled,
       BiConsumer<ErrorCode, String> onFailure);

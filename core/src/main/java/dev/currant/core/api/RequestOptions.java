@@ -51,6 +51,12 @@ public final class RequestOptions {
   /** The highest clock in the session token among the regions other than this replica's, or 0. */
   public long sessionClock;
 
+  /**
+   * A {@link #tokenless} read includes every visible row that is stamped up to this clock, even if
+   * it is not due yet, because an earlier read of the session may have returned it.
+   */
+  public long seenClock;
+
   /** How much time the local clock may have lost, or 0 without a client clock. */
   public long lostNanos;
 
@@ -93,6 +99,7 @@ public final class RequestOptions {
     copy.backfill = backfill;
     copy.timeoutNanos = timeoutNanos;
     copy.sessionClock = sessionClock;
+    copy.seenClock = seenClock;
     copy.lostNanos = lostNanos;
     copy.provenByEcho = provenByEcho;
     copy.afterClock = afterClock;

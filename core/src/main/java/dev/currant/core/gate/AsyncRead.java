@@ -4,11 +4,14 @@ import dev.currant.core.api.ReadFanOut;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.api.WaitReason;
+import dev.currant.core.due.VersionSelector;
 import dev.currant.core.spi.Row;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.ReadPath;
+import org.jspecify.annotations.Nullable;
 
 /** One read that needs the disk or more replicas. Every method runs on the reader's thread. */
 final class AsyncRead implements RequestCallback<ReadResult> {
@@ -16,11 +19,21 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   private final byte[] key;
   private final RequestOptions options;
   private final GateCheck check;
+
+  /** Null for a read with a token. */
+  private final @Nullable VersionSelector selector;
+
   private final long arrivalNanos;
   private final RequestCallback<ReadResult> callback;
   private final ReadResult result = new ReadResult();
   private boolean awaitsPurgeBound;
-  private long installNanos;
+
+  /** The highest {@link WaitingRead.Permit#minVersion} so far. */
+  private long minVersion;
+
+  private WaitReason waitReason = WaitReason.DISK;
+  private long waitStartNanos;
+  private long longestWaitNanos = -1;
 
   AsyncRead(
       ReaderContext context,
@@ -34,6 +47,9 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     this.check = check;
     this.arrivalNanos = check.nowNanos;
     this.callback = callback;
+    this.waitStartNanos = arrivalNanos;
+    this.selector =
+        options.tokenless ? new VersionSelector(context.shared.local.recentVersions) : null;
     result.row.maxValueBytes = options.maxValueBytes;
     result.row.clientId = options.clientId;
     context.asyncReadCount++;
@@ -43,7 +59,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     if (context.shared.local.config.readFanOut() == ReadFanOut.EAGER && check.gapNanos <= 0) {
       awaitPermit(0);
     } else if (check.mayAnswer()) {
-      context.readRow(key, result.row, this::scoreFirstAnswer, this);
+      readRow(this::scoreFirstAnswer);
     } else {
       awaitPermit(getInitialToleratedGap());
     }
@@ -56,6 +72,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   @Override
   public void onSuccess(ReadResult answer) {
     context.asyncReadCount--;
+    beginWait(WaitReason.NONE);
     callback.onSuccess(answer);
   }
 
@@ -80,8 +97,8 @@ final class AsyncRead implements RequestCallback<ReadResult> {
     }
   }
 
-  private void scoreFirstAnswer(Row row) {
-    recordRow(row);
+  private void scoreFirstAnswer() {
+    Row row = result.row;
     if (!check.isSlotServed(row)) {
       retryOrRefuseSlot();
     } else if (check.awaitsPurgeBound(row)) {
@@ -95,6 +112,7 @@ final class AsyncRead implements RequestCallback<ReadResult> {
 
   private void awaitPermit(long toleratedGapNanos) {
     result.refused = !options.quorum;
+    beginWait(awaitsPurgeBound ? WaitReason.PURGE_BOUND : check.findWaitReason(options));
     context.awaitPermit(
         key,
         options,
@@ -111,35 +129,85 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   }
 
   private void usePermit(WaitingRead.Permit permit) {
+    minVersion = Math.max(minVersion, permit.minVersion());
+    beginWait(WaitReason.DISK);
+    check.gapNanos = permit.gapNanos();
     check.beginRowRead();
-    context.readRow(key, result.row, row -> scoreAgain(row, permit), this);
+    readRow(() -> scoreAgain(permit));
   }
 
-  private void recordRow(Row row) {
-    result.row = row;
-    if (options.tokenless) {
-      installNanos = context.shared.local.recentInstalls.findInstallNanos(check.slot, row.version);
+  /** Ends the current wait, and reports its reason if no earlier wait was longer. */
+  private void beginWait(WaitReason nextReason) {
+    long nowNanos = context.shared.local.getNowNanos();
+    if (nowNanos - waitStartNanos > longestWaitNanos) {
+      longestWaitNanos = nowNanos - waitStartNanos;
+      result.waitReason = waitReason;
     }
+    waitReason = nextReason;
+    waitStartNanos = nowNanos;
+  }
+
+  /** Puts the version that this read may return into {@link #result}, and runs {@code onRead}. */
+  private void readRow(Runnable onRead) {
+    context.readRow(
+        key,
+        result.row,
+        row -> {
+          result.row = row;
+          if (selector == null) {
+            onRead.run();
+          } else {
+            selectVersion(selector, onRead);
+          }
+        },
+        this);
+  }
+
+  private void selectVersion(VersionSelector selector, Runnable onSelected) {
+    selector.findVersions(key, 0, key.length, check.slot, result.row.version);
+    check.selectVersion(selector, options, minVersion);
+    if (!selector.needsReplacedRow()) {
+      selector.copySelectedRow(result.row);
+      onSelected.run();
+      return;
+    }
+    context.rowStore.loadWrittenRow(
+        key,
+        options.clientId,
+        writtenRow ->
+            context.executor.execute(
+                () -> {
+                  if (writtenRow != null) {
+                    selector.addWrittenRow(writtenRow);
+                    check.selectVersion(selector, options, minVersion);
+                  }
+                  selector.copySelectedRow(result.row);
+                  onSelected.run();
+                }));
   }
 
   /** The answer is accepted before this wait, or each purge during it would restart the read. */
   private void answerOnceSettled() {
-    if (options.tokenless) {
+    if (selector != null) {
+      beginWait(selector.getWaitReason());
       context.unsettledReads.addRead(
-          installNanos,
+          selector::computeSettleNanos,
           arrivalNanos + options.timeoutNanos,
-          () -> onSuccess(result),
+          () -> {
+            selector.recordAnswer();
+            onSuccess(result);
+          },
           this::onFailure);
     } else {
       onSuccess(result);
     }
   }
 
-  private void scoreAgain(Row row, WaitingRead.Permit permit) {
-    recordRow(row);
+  private void scoreAgain(WaitingRead.Permit permit) {
+    Row row = result.row;
     check.nowNanos = context.shared.local.getNowNanos();
     check.snapshot = context.shared.gate.getSnapshot();
-    check.gapNanos = permit.gapNanos();
+
     if (!check.isSlotServed(row)) {
       retryOrRefuseSlot();
     } else if (check.awaitsPurgeBound(row)) {

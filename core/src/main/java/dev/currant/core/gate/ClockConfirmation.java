@@ -1,6 +1,7 @@
 package dev.currant.core.gate;
 
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.due.DueClock;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.ReadReplicaGates;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 final class ClockConfirmation {
   private final PeerSet peers;
   private final ReadReplicaGates readReplicaGates;
+  private final DueClock dueClock;
   private final long toleranceNanos;
 
   /** By replica index. The horizon keeps a watermark's effect after its peer is reset. */
@@ -28,7 +30,9 @@ final class ClockConfirmation {
   private long confirmedNanos;
   private long gainedNanos;
 
-  ClockConfirmation(PeerSet peers, ReadReplicaGates readReplicaGates, ReplicaConfig config) {
+  ClockConfirmation(
+      PeerSet peers, ReadReplicaGates readReplicaGates, DueClock dueClock, ReplicaConfig config) {
+    this.dueClock = dueClock;
     this.peers = peers;
     this.readReplicaGates = readReplicaGates;
     this.toleranceNanos = config.clockErrorNanos() / 2;
@@ -91,6 +95,7 @@ final class ClockConfirmation {
               && peer.getHeldSafeUntilNanos(holdSequence, nowNanos) + toleranceNanos
                   >= latestSafeUntilNanos[peer.index];
       if (!areEarlierPromisesProven) {
+        expiryNanos = Math.max(expiryNanos, dueClock.getLatestBoundNanos());
         expiryNanos = Math.max(expiryNanos, readReplicaGates.getLatestFirmNanos(peer.index));
         // Its vote may have joined one that any other peer cast before stopping too.
         for (long safeUntilNanos : latestSafeUntilNanos) {

@@ -31,8 +31,10 @@ public final class Gate {
   private final LongUnaryOperator roundTripSource;
   private final ClockConfirmation clockConfirmation;
   private final SessionBound sessionBound;
+  private final DueClockUpdater dueClockUpdater;
   final HeldKeys heldKeys;
   private long horizonNanos = DISTANT_PAST;
+  private long baseHorizonNanos = DISTANT_PAST;
   private long streamClock;
   private long holdSequence;
   private volatile GateSnapshot snapshot;
@@ -44,8 +46,12 @@ public final class Gate {
     this.table = table;
     this.estimator = estimator;
     this.roundTripSource = peers::getLiveRoundTripNanos;
-    this.clockConfirmation = new ClockConfirmation(peers, table.readReplicaGates, local.config);
+    this.clockConfirmation =
+        new ClockConfirmation(
+            peers, table.readReplicaGates, local.recentVersions.clock, local.config);
     this.sessionBound = new SessionBound(local, peers, table);
+    this.dueClockUpdater =
+        new DueClockUpdater(local.recentVersions.clock, peers, local.config.replicaCount());
     this.heldKeys = heldKeys;
     this.snapshot = createSnapshot(local.getNowNanos());
   }
@@ -76,9 +82,11 @@ public final class Gate {
   /** Withdraws every claim in local time, after the local clock may have stopped. */
   public void discardHorizon() {
     peers.forEach(peer -> peer.clock.discardOffset());
+    dueClockUpdater.recordClockStop();
 
     horizonNanos = DISTANT_PAST;
-    table.setUnvotedGateNanos(DISTANT_PAST);
+    baseHorizonNanos = DISTANT_PAST;
+    table.setUnvotedGateNanos(DISTANT_PAST, DISTANT_PAST);
     peers.forEach(peer -> table.setSafeUntilNanos(peer.index, DISTANT_PAST));
     if (local.config.isReadReplica()) {
       table.readReplicaGates.withdrawGates();
@@ -90,6 +98,11 @@ public final class Gate {
 
   /** An earlier snapshot stays right, so the time of this call affects only how many reads wait. */
   public void publishSnapshot(long nowNanos) {
+    local.recentVersions.removeSettledVersions(nowNanos);
+    if (local.config.usesDueTimes()) {
+      dueClockUpdater.updateClock(nowNanos);
+      table.updateEarliestDueTime(local.recentVersions.clock.convertToContinuous(nowNanos));
+    }
 
     if (local.config.isReadReplica()) {
       table.readReplicaGates.updateGates(peers, nowNanos);
@@ -99,6 +112,10 @@ public final class Gate {
           Math.max(
               horizonNanos,
               peers.getQuorumValue(peer -> peer.getSafeUntilNanos(nowNanos), DISTANT_FUTURE));
+      baseHorizonNanos =
+          Math.max(
+              baseHorizonNanos,
+              peers.getQuorumValue(peer -> peer.getBaseSafeUntilNanos(nowNanos), DISTANT_FUTURE));
       streamClock = Math.max(streamClock, peers.getStreamClock());
       // At W = N the stream clock is the local one, and this disk can return after a wipe.
       long lastingClock =
@@ -121,15 +138,17 @@ public final class Gate {
 
   private void updateUnvotedGates(long nowNanos) {
     long earliestNanos = DISTANT_FUTURE;
+    long earliestBaseNanos = DISTANT_FUTURE;
     for (Peer peer : peers) {
-      long safeUntilNanos = peer.getSafeUntilNanos(nowNanos);
-      table.setSafeUntilNanos(peer.index, safeUntilNanos);
-      earliestNanos = Math.min(earliestNanos, safeUntilNanos);
+      long baseNanos = peer.getBaseSafeUntilNanos(nowNanos);
+      table.setSafeUntilNanos(peer.index, baseNanos);
+      earliestBaseNanos = Math.min(earliestBaseNanos, baseNanos);
+      earliestNanos = Math.min(earliestNanos, peer.getSafeUntilNanos(nowNanos));
     }
     if (!local.config.isReadReplica()) {
       table.setSafeUntilNanos(local.config.replicaIndex(), DISTANT_FUTURE);
     }
-    table.setUnvotedGateNanos(earliestNanos);
+    table.setUnvotedGateNanos(earliestNanos, earliestBaseNanos);
   }
 
   /** Waits for every live peer, so that held keys keep all their streams to rely on. */
@@ -169,6 +188,7 @@ public final class Gate {
 
     return new GateSnapshot(
         horizonNanos,
+        local.config.usesDueTimes() ? baseHorizonNanos : DISTANT_FUTURE,
         computeHeldHorizon(nowNanos),
         heldKeys.isWholeShardHeld(holdSequence),
         table.getEarliestGateNanos(),

@@ -2,6 +2,9 @@ package dev.currant.core.gate;
 
 import dev.currant.core.api.DeferredAnswers;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.api.WaitReason;
+import dev.currant.core.due.DueClock;
+import dev.currant.core.due.VersionSelector;
 import dev.currant.core.move.LocalSlots;
 import dev.currant.core.move.SlotView;
 import dev.currant.core.peer.LocalReplica;
@@ -58,6 +61,7 @@ final class GateCheck {
 
   private final PurgeBound purgeBound;
   private final LocalSlots slots;
+  private final DueClock dueClock;
   private final Gate gate;
   private final EntryTable table;
   private final boolean holdsAdaptive;
@@ -66,6 +70,7 @@ final class GateCheck {
     this.purgeBound = local.purgeBound;
     this.slots = local.slots;
     this.slotView = slots.getView();
+    this.dueClock = local.recentVersions.clock;
     this.gate = gate;
     this.table = table;
     this.holdsAdaptive = gate.heldKeys.isEnabled();
@@ -93,8 +98,11 @@ final class GateCheck {
     this.refusedForBudget = false;
     beginRowRead();
     this.startNanos = batchNanos + options.lostNanos;
-    gapNanos = startNanos - snapshot.horizonNanos();
-    if (gapNanos > 0 && options.provenByEcho) {
+    boolean usesBaseHorizon =
+        options.includesSettledRows() && snapshot.baseHorizonNanos() < snapshot.horizonNanos();
+    gapNanos =
+        startNanos - (usesBaseHorizon ? snapshot.baseHorizonNanos() : snapshot.horizonNanos());
+    if (gapNanos > 0 && options.provenByEcho && !usesBaseHorizon) {
       gapNanos = 0;
     } else if (gapNanos > 0) {
       // Only the audit of an estimate needs the key, and storing a reference costs a GC barrier.
@@ -111,10 +119,19 @@ final class GateCheck {
     }
     if (options.quorum || !isSessionCovered(options, snapshot)) {
       gapNanos = BLOCKED;
-    } else if (awaitsPendingEntry(table, snapshot, startNanos, slot)
-        || (options.includesSettledRows() && table.mayHaveSettledEntry(slot, startNanos))) {
+    } else if (options.includesSettledRows()
+        ? awaitsSettledEntry()
+        : awaitsPendingEntry(table, snapshot, startNanos, slot)) {
       gapNanos = confidence == 0 ? Times.DISTANT_FUTURE : BLOCKED;
     }
+  }
+
+  /** Returns whether an entry pending in the slot may have taken effect before the start. */
+  private boolean awaitsSettledEntry() {
+    return (dueClock.mayHavePassed(table.getEarliestDueNanos(), startNanos)
+            || slotView.isClosed(slot))
+        && (awaitsPendingEntry(table, snapshot, startNanos, slot)
+            || table.mayHaveSettledEntry(slot, startNanos));
   }
 
   /** Returns whether an entry pending in the slot may have been acknowledged before the start. */
@@ -157,6 +174,31 @@ final class GateCheck {
         && slotView.canRead(slot)
         && !(row.valueLength == Row.NO_VALUE
             && slotView.awaitsOpening(slot, row.version, committedPurgeBound));
+  }
+
+  /**
+   * Selects the version for a read without a token. An estimate's audit expects the newest version,
+   * and the destination of a closed slot knows no due time. A key without a value reports the purge
+   * bound, so no version up to that may be left out.
+   */
+  void selectVersion(VersionSelector selector, RequestOptions options, long minVersion) {
+    selector.selectVersion(
+        startNanos,
+        Math.max(Math.max(options.sessionClock, options.seenClock), purgeBound.getKnownBound()),
+        gapNanos > 0 || slotView.isClosed(slot) ? VersionSelector.NEWEST_VERSION : minVersion);
+  }
+
+  /** Returns why a read that the gate has refused must wait. */
+  WaitReason findWaitReason(RequestOptions options) {
+    if (options.quorum) {
+      return WaitReason.QUORUM;
+    } else if (!isSessionCovered(options, snapshot)) {
+      return WaitReason.SESSION;
+    }
+    return gapNanos == BLOCKED
+            && startNanos <= snapshot.getHorizonNanos(keyHeld, options.includesSettledRows())
+        ? WaitReason.PENDING_WRITE
+        : WaitReason.WATERMARK;
   }
 
   /** Returns whether the row must be read again once the highest purge bound is committed. */

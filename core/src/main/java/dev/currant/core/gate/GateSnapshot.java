@@ -7,7 +7,10 @@ import dev.currant.core.lease.LeaseSnapshot;
  * What reader threads need to gate a read. Times are on the local monotonic clock.
  *
  * @param horizonNanos every write acknowledged before this time is visible or pending here
- * @param heldHorizonNanos the same, for the keys that the peers hold at this replica's request
+ * @param baseHorizonNanos the same for every write that took effect by its due time, or the distant
+ *     future without due times
+ * @param heldHorizonNanos as {@code horizonNanos}, for the keys that the peers hold at this
+ *     replica's request
  * @param wholeShardHeld whether {@code heldHorizonNanos} covers every key
  * @param pendingGateNanos no pending entry can have been acknowledged before this time
  * @param expectedHorizonNanos as {@code horizonNanos}, if the peers acknowledge no faster than they
@@ -19,6 +22,7 @@ import dev.currant.core.lease.LeaseSnapshot;
  */
 record GateSnapshot(
     long horizonNanos,
+    long baseHorizonNanos,
     long heldHorizonNanos,
     boolean wholeShardHeld,
     long pendingGateNanos,
@@ -33,5 +37,11 @@ record GateSnapshot(
 
   long getHorizonNanos(boolean keyHeld) {
     return keyHeld || wholeShardHeld ? heldHorizonNanos : horizonNanos;
+  }
+
+  /** Returns the horizon of a read that must also include the rows settled at other copies. */
+  long getHorizonNanos(boolean keyHeld, boolean includesSettledRows) {
+    long keyHorizonNanos = getHorizonNanos(keyHeld);
+    return includesSettledRows ? Math.min(keyHorizonNanos, baseHorizonNanos) : keyHorizonNanos;
   }
 }

@@ -10,8 +10,11 @@ import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.api.WaitReason;
+import dev.currant.core.due.VersionSelector;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Row;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.LeaseGrant;
 import java.util.SequencedMap;
@@ -27,16 +30,19 @@ final class GatedReader implements ReplicaReader {
   private final ReaderContext context;
   private final LocalReplica local;
   private final GateCheck check;
+  private final VersionSelector selector;
   private final boolean lazy;
 
   private long batchNanos;
   private boolean serving;
+  private boolean hasTokenlessReads;
   private GateSnapshot snapshot;
 
   GatedReader(ReaderContext context) {
     this.context = context;
     this.local = context.shared.local;
     this.check = context.createCheck();
+    this.selector = new VersionSelector(local.recentVersions);
     this.lazy = local.config.readFanOut() == ReadFanOut.LAZY;
     this.snapshot = check.snapshot;
   }
@@ -47,6 +53,10 @@ final class GatedReader implements ReplicaReader {
     serving = local.getState() == ReplicaState.SERVING;
     snapshot = context.shared.gate.getSnapshot();
     context.scorer.audit.verifyEstimates(snapshot);
+    if (hasTokenlessReads) {
+      hasTokenlessReads = false;
+      local.recentVersions.recordTokenlessRead(batchNanos);
+    }
   }
 
   @Override
@@ -58,18 +68,30 @@ final class GatedReader implements ReplicaReader {
       RequestOptions options,
       ReadResult result) {
     check.measureGap(keyBuffer, keyOffset, keyLength, slot, options, batchNanos, snapshot);
+    hasTokenlessReads |= options.tokenless;
     return serving
         && lazy
         && check.mayAnswer()
         && context.rowStore.readCachedRow(keyBuffer, keyOffset, keyLength, result.row)
+        && (!options.tokenless
+            || trySelectSettledRow(keyBuffer, keyOffset, keyLength, options, result.row))
         && check.isSlotServed(result.row)
-        && (!options.tokenless || isRowSettled(slot, result.row.version))
         && context.scorer.tryAccept(result, check);
   }
 
-  private boolean isRowSettled(int slot, long version) {
-    long installNanos = local.recentInstalls.findInstallNanos(slot, version);
-    return local.recentInstalls.computeSettleNanos(installNanos) <= batchNanos;
+  private boolean trySelectSettledRow(
+      byte[] keyBuffer, int keyOffset, int keyLength, RequestOptions options, Row row) {
+    if (!local.recentInstalls.mayBeUnsettled(row.version, batchNanos)) {
+      return true;
+    }
+    selector.findVersions(keyBuffer, keyOffset, keyLength, check.slot, row.version);
+    check.selectVersion(selector, options, /* minVersion= */ 0);
+    if (selector.computeSettleNanos() > batchNanos) {
+      return false;
+    }
+    selector.copySelectedRow(row);
+    selector.recordAnswer();
+    return true;
   }
 
   @Override
@@ -80,15 +102,39 @@ final class GatedReader implements ReplicaReader {
       Runnable onSettled,
       BiConsumer<ErrorCode, String> onFailure) {
     context.unsettledReads.addRead(
-        local.recentInstalls.findLastInstallNanos(firstSlot, endSlot),
+        local.recentVersions.trackSettleTime(firstSlot, endSlot),
         local.getNowNanos() + timeoutNanos,
         () -> context.executor.execute(onSettled),
         onFailure);
   }
 
   @Override
+  public void awaitSettledRow(
+      byte[] key,
+      int slot,
+      Row row,
+      long minVersion,
+      long timeoutNanos,
+      Runnable onSettled,
+      BiConsumer<ErrorCode, String> onFailure) {
+    VersionSelector rowSelector = new VersionSelector(local.recentVersions);
+    rowSelector.findVersions(key, 0, key.length, slot, row.version);
+    rowSelector.selectVersion(Times.DISTANT_PAST, /* seenClock= */ 0, minVersion);
+    rowSelector.copySelectedRow(row);
+    context.unsettledReads.addRead(
+        rowSelector::computeSettleNanos,
+        local.getNowNanos() + timeoutNanos,
+        () -> {
+          rowSelector.recordAnswer();
+          context.executor.execute(onSettled);
+        },
+        onFailure);
+  }
+
+  @Override
   public void readAsync(
       byte[] key, int slot, RequestOptions options, RequestCallback<ReadResult> callback) {
+    hasTokenlessReads |= options.tokenless;
     AsyncRead read = new AsyncRead(context, key, options, checkGate(key, slot, options), callback);
     if (!serving) {
       context.executor.execute(() -> read.onFailure(ErrorCode.UNAVAILABLE, NOT_SERVING_MESSAGE));
@@ -125,21 +171,16 @@ final class GatedReader implements ReplicaReader {
       return;
     }
     GateCheck readCheck = checkGate(key, slot, options);
-    boolean sessionCovered = readCheck.isSessionCovered(options, readCheck.snapshot);
-    boolean quorum = options.quorum;
+    RequestOptions readOptions = options.copyOptions();
+    WaitReason gateReason = readCheck.findWaitReason(options);
     context.readRow(
         key,
         new Row(),
-        row ->
-            context.executor.execute(
-                () ->
-                    callback.onSuccess(
-                        ReadExplanation.explainRead(
-                            row,
-                            readCheck,
-                            context.shared.estimator.getErrorBudget(),
-                            sessionCovered,
-                            quorum))),
+        row -> {
+          ReadExplanation explanation = new ReadExplanation(context, readCheck, gateReason);
+          SequencedMap<String, String> fields = explanation.explainRead(key, row, readOptions);
+          context.executor.execute(() -> callback.onSuccess(fields));
+        },
         callback);
   }
 

@@ -22,7 +22,6 @@ public final class PauseRecovery {
   private final Gate gate;
   private volatile long lastPollNanos;
   private volatile long resumingUntilNanos = Times.DISTANT_PAST;
-  private long pauseEndNanos = Times.DISTANT_PAST;
 
   public PauseRecovery(LocalReplica local, PeerSet peers, Gate gate) {
     this.local = local;
@@ -37,20 +36,7 @@ public final class PauseRecovery {
     return nowNanos - lastPollNanos > PAUSE_NANOS || nowNanos < resumingUntilNanos;
   }
 
-  /** Returns whether a peer may seem silent only because this thread has not read its packets. */
-  boolean hasRecentPause(long nowNanos) {
-    return isPollOverdue(nowNanos) || nowNanos - pauseEndNanos < PAUSE_NANOS;
-  }
-
-  private boolean isPollOverdue(long nowNanos) {
-    return nowNanos - lastPollNanos
-        > PAUSE_NANOS / 2 + local.config.heartbeatNanos() + local.config.getIdleExtensionNanos();
-  }
-
   public void recordPoll(long nowNanos) {
-    if (isPollOverdue(nowNanos)) {
-      pauseEndNanos = nowNanos;
-    }
     long lagNanos = measureStreamLagNanos(nowNanos);
     long heartbeatNanos = local.config.heartbeatNanos() + local.config.getIdleExtensionNanos();
     // An echo waits for a heartbeat in each direction.

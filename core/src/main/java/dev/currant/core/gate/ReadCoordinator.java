@@ -3,6 +3,7 @@ package dev.currant.core.gate;
 import static dev.currant.core.time.Times.DISTANT_FUTURE;
 
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.due.VersionSelector;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.peer.RequestInbox;
@@ -15,7 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ public final class ReadCoordinator {
   private final Gate gate;
   private final QuorumReads quorumReads;
   private final LongPredicate diskFailoverCheck;
-  private final PauseRecovery pauseRecovery;
+
   private final RowLookup rowLookup;
   private final RequestInbox<Runnable> inbox;
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -45,7 +46,6 @@ public final class ReadCoordinator {
       EntryTable table,
       Gate gate,
       QuorumReads quorumReads,
-      PauseRecovery pauseRecovery,
       LongPredicate diskFailoverCheck) {
     this.local = local;
     this.peers = peers;
@@ -53,7 +53,7 @@ public final class ReadCoordinator {
     this.gate = gate;
     this.quorumReads = quorumReads;
     this.diskFailoverCheck = diskFailoverCheck;
-    this.pauseRecovery = pauseRecovery;
+
     this.rowLookup = new RowLookup(local);
     this.inbox =
         new RequestInbox<>(
@@ -123,6 +123,7 @@ public final class ReadCoordinator {
     GateSnapshot current = gate.getSnapshot();
     return local.getState() != ReplicaState.SERVING
         || current.horizonNanos() > earlier.horizonNanos()
+        || current.baseHorizonNanos() > earlier.baseHorizonNanos()
         || current.heldHorizonNanos() > earlier.heldHorizonNanos()
         || current.causalHorizonNanos() > earlier.causalHorizonNanos()
         || current.streamClock() > earlier.streamClock();
@@ -142,10 +143,14 @@ public final class ReadCoordinator {
             peer ->
                 (answeredPeerMask & (1 << peer.index)) != 0
                     ? DISTANT_FUTURE
-                    : peer.getSafeUntilNanos(nowNanos),
+                    : read.tokenless
+                        ? peer.getBaseSafeUntilNanos(nowNanos)
+                        : peer.getSafeUntilNanos(nowNanos),
             DISTANT_FUTURE);
     if (read.isCovered(horizonNanos, gate.getStreamClock()) && read.tryClaim()) {
-      releaseRead(read, read.createPermit(horizonNanos));
+      // A reply names only its sender's highest version, so lower ones may be missing here.
+      releaseRead(
+          read, read.createPermit(horizonNanos).requireVersion(VersionSelector.NEWEST_VERSION));
     }
   }
 
@@ -158,47 +163,39 @@ public final class ReadCoordinator {
     if (local.getState() != ReplicaState.SERVING) {
       failRead(read);
     } else {
-      awaitEntries(read, permit, listAwaitedEntries(read, permit.cutoffNanos()));
+      awaitEntries(read, permit, listRequiredEntries(read, permit));
     }
     recheckLater(read, permit, local.config.heartbeatNanos());
   }
 
-  private List<InFlightEntry> listAwaitedEntries(WaitingRead read, long cutoffNanos) {
+  /** Returns pending entries whose versions cover all that the read must include. */
+  private List<InFlightEntry> listRequiredEntries(WaitingRead read, WaitingRead.Permit permit) {
+    Predicate<InFlightEntry> dueFilter =
+        read.tokenless && !permit.quorum() && !readsClosedSlot(read)
+            ? inFlight -> inFlight.mayHaveTakenEffect(read.startNanos)
+            : _ -> true;
+    List<InFlightEntry> entries = new ArrayList<>();
     if (read.key == null) {
-      return addSettledEntries(read, table.listRequiredPending(cutoffNanos, read.sessionClock));
+      entries.addAll(table.listRequiredPending(permit.cutoffNanos(), read.sessionClock, dueFilter));
+    } else {
+      long maxStamp =
+          read.sessionClock <= gate.getSnapshot().visibleThrough() ? 0 : read.sessionClock;
+      InFlightEntry highest =
+          table.findHighestPending(read.key, permit.cutoffNanos(), maxStamp, dueFilter);
+      if (highest != null) {
+        entries.add(highest);
+      }
     }
-    InFlightEntry highest = findAwaitedEntry(read.key, cutoffNanos, read.sessionClock);
-    return addSettledEntries(read, highest == null ? List.of() : List.of(highest));
-  }
-
-  /**
-   * Adds the pending entries that another copy may have returned to a client without a token.
-   * Without W voters they stay pending, and the shard's reads must go on.
-   */
-  private List<InFlightEntry> addSettledEntries(WaitingRead read, List<InFlightEntry> entries) {
-    if (!read.tokenless || hasOnlyReadQuorum(local.getNowNanos())) {
-      return entries;
+    if (read.tokenless) {
+      entries.addAll(table.listSettledPending(read.key, read.startNanos, dueFilter));
     }
-    return Stream.concat(
-            entries.stream(),
-            table.listSettledPending(read.key, read.startNanos).stream()
-                .filter(inFlight -> !isReplaced(inFlight, read.key)))
-        .toList();
+    return entries;
   }
 
-  /** An isolated replica fails its reads anyway, so there a read goes on waiting. */
-  private boolean hasOnlyReadQuorum(long nowNanos) {
-    return peers.countReachableVoters(nowNanos) < local.config.getWriteQuorumPeerCount()
-        && !peers.isIsolated(nowNanos)
-        && !pauseRecovery.hasRecentPause(nowNanos);
-  }
-
-  private @Nullable InFlightEntry findAwaitedEntry(
-      byte[] key, long cutoffNanos, long sessionClock) {
-    boolean isSessionCovered = sessionClock <= gate.getSnapshot().visibleThrough();
-    InFlightEntry highest =
-        table.findHighestPending(key, cutoffNanos, isSessionCovered ? 0 : sessionClock);
-    return highest == null || isReplaced(highest, key) ? null : highest;
+  private boolean readsClosedSlot(WaitingRead read) {
+    return read.key == null
+        ? local.slots.hasClosedSlots()
+        : local.slots.getView().isClosed(read.slot);
   }
 
   /**
@@ -219,13 +216,16 @@ public final class ReadCoordinator {
           if (read.isDone()) {
             return;
           }
-          List<InFlightEntry> entries = listAwaitedEntries(read, permit.cutoffNanos());
-          if (entries.isEmpty()) {
+          List<InFlightEntry> entries = listRequiredEntries(read, permit);
+          if (entries.stream().allMatch(inFlight -> isReplaced(inFlight, read.key))) {
             awaitEntries(read, permit, entries);
           } else if (local.getNowNanos() >= read.deadlineNanos) {
             failRead(read);
           } else if (diskFailoverCheck.test(local.getNowNanos())
-              && entries.stream().anyMatch(InFlightEntry::isUnflushedOwnWrite)) {
+              && entries.stream()
+                  .anyMatch(
+                      inFlight ->
+                          inFlight.isUnflushedOwnWrite() && !isReplaced(inFlight, read.key))) {
             // Unlike DEADLINE, this error makes the caller try a peer.
             awaitingEntries.remove(read);
             read.reportFailure(ErrorCode.UNAVAILABLE, WriteCoordinator.STALLED_DISK_MESSAGE);
@@ -235,13 +235,24 @@ public final class ReadCoordinator {
   }
 
   private void awaitEntries(
-      WaitingRead read, WaitingRead.Permit permit, List<InFlightEntry> entries) {
+      WaitingRead read, WaitingRead.Permit permit, List<InFlightEntry> requiredEntries) {
+    byte[] key = read.key;
+    // Lower entries may stay pending, so the read must not select a version below these.
+    long minVersion =
+        key == null
+            ? 0
+            : requiredEntries.stream()
+                .mapToLong(inFlight -> inFlight.findRowVersion(key))
+                .max()
+                .orElse(0);
+    List<InFlightEntry> entries =
+        requiredEntries.stream().filter(inFlight -> !isReplaced(inFlight, key)).toList();
     int[] remainingCount = {entries.size() + 1};
     Runnable countDown =
         () -> {
           if (--remainingCount[0] == 0) {
             awaitingEntries.remove(read);
-            read.grantPermit(permit);
+            read.grantPermit(permit.requireVersion(minVersion));
           }
         };
     entries.forEach(inFlight -> inFlight.awaitVisibility(countDown, read::isDone));

@@ -1,5 +1,8 @@
 package dev.currant.core.gate;
 
+import dev.currant.core.api.RequestOptions;
+import dev.currant.core.api.WaitReason;
+import dev.currant.core.due.VersionSelector;
 import dev.currant.core.estimator.ErrorBudget;
 import dev.currant.core.estimator.RiskModel;
 import dev.currant.core.estimator.RowScorer;
@@ -12,14 +15,19 @@ import java.util.SequencedMap;
 
 /** Says what the gate would do with one read, and why, without counting it as a read. */
 final class ReadExplanation {
-  private ReadExplanation() {}
+  private final ReaderContext context;
+  private final GateCheck check;
+  private final WaitReason gateReason;
 
-  static SequencedMap<String, String> explainRead(
-      Row row,
-      GateCheck check,
-      ErrorBudget errorBudget,
-      boolean sessionCovered,
-      boolean quorumRequested) {
+  /** {@code gateReason} is {@link GateCheck#findWaitReason} from before the row was read. */
+  ReadExplanation(ReaderContext context, GateCheck check, WaitReason gateReason) {
+    this.context = context;
+    this.check = check;
+    this.gateReason = gateReason;
+  }
+
+  SequencedMap<String, String> explainRead(byte[] key, Row row, RequestOptions options) {
+    ErrorBudget errorBudget = context.shared.estimator.getErrorBudget();
     RiskModel model = check.snapshot.model();
     long gapNanos =
         check.gapNanos < Times.DISTANT_FUTURE ? check.gapNanos : check.getUnheldGapNanos();
@@ -49,18 +57,33 @@ final class ReadExplanation {
     fields.put("decision", !answers ? "wait" : check.gapNanos <= 0 ? "watermark" : "estimate");
     fields.put(
         "reason",
-        answers
-            ? explainAnswer(check)
-            : explainWait(
-                check,
-                withinBudget,
-                scorer.passesExposureCap(row),
-                sessionCovered,
-                quorumRequested));
+        answers ? explainAnswer() : explainWait(withinBudget, scorer.passesExposureCap(row)));
+    fields.put("wait", (answers ? WaitReason.NONE : gateReason).getWireName());
+    if (answers && options.tokenless) {
+      explainSelection(key, row, options, fields);
+    }
     return fields;
   }
 
-  private static String explainAnswer(GateCheck check) {
+  private void explainSelection(
+      byte[] key, Row row, RequestOptions options, SequencedMap<String, String> fields) {
+    VersionSelector selector = new VersionSelector(context.shared.local.recentVersions);
+    selector.findVersions(key, 0, key.length, check.slot, row.version);
+    check.selectVersion(selector, options, /* minVersion= */ 0);
+    selector.copySelectedRow(row);
+    fields.put("version", Versions.formatVersion(row.version));
+    long waitNanos = selector.computeSettleNanos() - check.nowNanos;
+    if (waitNanos > 0) {
+      fields.put("decision", "wait");
+      fields.put(
+          "reason",
+          "a read without SESSION waits %s ms, until a recent write has taken effect at every copy"
+              .formatted(Times.formatMillis(waitNanos)));
+      fields.put("wait", selector.getWaitReason().getWireName());
+    }
+  }
+
+  private String explainAnswer() {
     if (check.gapNanos <= 0) {
       return "the peers' watermarks prove that no acknowledged write is missing";
     }
@@ -69,16 +92,11 @@ final class ReadExplanation {
         : "the risk is within the limit, and the key is within the exposure cap";
   }
 
-  private static String explainWait(
-      GateCheck check,
-      boolean withinBudget,
-      boolean passesExposureCap,
-      boolean sessionCovered,
-      boolean quorumRequested) {
+  private String explainWait(boolean withinBudget, boolean passesExposureCap) {
     RiskModel model = check.snapshot.model();
-    if (quorumRequested) {
+    if (gateReason == WaitReason.QUORUM) {
       return "QUORUM was requested";
-    } else if (!sessionCovered) {
+    } else if (gateReason == WaitReason.SESSION) {
       return "the session has seen another region later than this replica has heard from it";
     } else if (check.gapNanos == GateCheck.BLOCKED) {
       return "a write in this key's slot is pending and may have been acknowledged";

@@ -2,20 +2,24 @@ package dev.currant.core.gate;
 
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.LocalReplica;
-import dev.currant.core.peer.RecentInstalls;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * The reads of one reader that have their rows, and wait until those are settled. See {@link
- * RecentInstalls}. Owned by the reader's thread.
+ * dev.currant.core.due}. Owned by the reader's thread.
  */
 final class UnsettledReads {
+  /** Limits the wake-ups of the replica thread, which runs the timer. */
+  private static final long MIN_CHECK_INTERVAL_NANOS = Times.MILLISECOND / 4;
+
   private record Read(
       long sequence,
-      long installNanos,
+      LongSupplier settleTime,
       long deadlineNanos,
       Runnable onSettled,
       BiConsumer<ErrorCode, String> onFailure) {}
@@ -32,27 +36,28 @@ final class UnsettledReads {
               .thenComparingLong(scheduled -> scheduled.read.sequence));
 
   private long lastSequence;
-  private boolean subscribed;
+
+  /** When the newest subscription ends at the latest, or the distant future without one. */
+  private long subscribedNanos = Times.DISTANT_FUTURE;
 
   UnsettledReads(ReaderContext context) {
     this.context = context;
     this.local = context.shared.local;
   }
 
-  /** Runs {@code onSettled} once the rows installed by {@code installNanos} are, maybe inline. */
+  /** Runs {@code onSettled} once {@code settleTime}, which can change, has passed; maybe inline. */
   void addRead(
-      long installNanos,
+      LongSupplier settleTime,
       long deadlineNanos,
       Runnable onSettled,
       BiConsumer<ErrorCode, String> onFailure) {
     long nowNanos = local.getNowNanos();
-    checkRead(
-        new Read(++lastSequence, installNanos, deadlineNanos, onSettled, onFailure), nowNanos);
+    checkRead(new Read(++lastSequence, settleTime, deadlineNanos, onSettled, onFailure), nowNanos);
     scheduleCheck(nowNanos);
   }
 
   private void checkRead(Read read, long nowNanos) {
-    long settleNanos = local.recentInstalls.computeSettleNanos(read.installNanos);
+    long settleNanos = read.settleTime.getAsLong();
     if (settleNanos <= nowNanos) {
       read.onSettled.run();
     } else if (!isServing()) {
@@ -63,7 +68,13 @@ final class UnsettledReads {
           ErrorCode.DEADLINE,
           "the row may not have reached every copy yet; a read with SESSION need not wait");
     } else {
-      reads.add(new ScheduledRead(Math.min(settleNanos, read.deadlineNanos), read));
+      // A later vote can lower the settle time. Shared check times keep the order of the reads.
+      long intervalNanos = local.config.heartbeatNanos();
+      long checkNanos =
+          local.config.usesDueTimes()
+              ? Math.min(settleNanos, (Math.floorDiv(nowNanos, intervalNanos) + 1) * intervalNanos)
+              : settleNanos;
+      reads.add(new ScheduledRead(Math.min(checkNanos, read.deadlineNanos), read));
     }
   }
 
@@ -72,17 +83,23 @@ final class UnsettledReads {
   }
 
   private void scheduleCheck(long nowNanos) {
-    if (!subscribed && !reads.isEmpty()) {
-      subscribed = true;
+    if (reads.isEmpty()) {
+      return;
+    }
+    long checkNanos = Math.max(reads.element().dueNanos, nowNanos + MIN_CHECK_INTERVAL_NANOS);
+    if (checkNanos + MIN_CHECK_INTERVAL_NANOS < subscribedNanos) {
+      subscribedNanos = checkNanos;
       context.shared.coordinator.awaitProgress(
           context.shared.gate.getSnapshot(),
-          nowNanos + local.config.heartbeatNanos(),
-          () -> context.executor.execute(this::checkDueReads));
+          checkNanos,
+          () -> context.executor.execute(() -> checkDueReads(checkNanos)));
     }
   }
 
-  private void checkDueReads() {
-    subscribed = false;
+  private void checkDueReads(long checkNanos) {
+    if (checkNanos == subscribedNanos) {
+      subscribedNanos = Times.DISTANT_FUTURE;
+    }
     long nowNanos = local.getNowNanos();
     while (!reads.isEmpty() && (reads.element().dueNanos <= nowNanos || !isServing())) {
       checkRead(reads.remove().read, nowNanos);

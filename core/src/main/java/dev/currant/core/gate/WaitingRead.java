@@ -2,6 +2,7 @@ package dev.currant.core.gate;
 
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.due.VersionSelector;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Slots;
@@ -19,10 +20,16 @@ final class WaitingRead {
    *
    * @param gapNanos the part of the time before the read's start that remains unproven
    * @param cutoffNanos pending entries that can have been acknowledged before this must be visible
+   * @param minVersion a read without a token selects at least this version
    */
-  record Permit(boolean quorum, long gapNanos, long cutoffNanos) {
+  record Permit(boolean quorum, long gapNanos, long cutoffNanos, long minVersion) {
     /** A quorum read rests on no clock, so it ignores the gate times. */
-    static final Permit QUORUM = new Permit(true, 0, Times.DISTANT_FUTURE);
+    static final Permit QUORUM =
+        new Permit(true, 0, Times.DISTANT_FUTURE, VersionSelector.NEWEST_VERSION);
+
+    Permit requireVersion(long version) {
+      return version > minVersion ? new Permit(quorum, gapNanos, cutoffNanos, version) : this;
+    }
   }
 
   /** Null when the read waits for the whole shard. */
@@ -92,8 +99,8 @@ final class WaitingRead {
 
   Permit createPermit(long horizonNanos) {
     return acceptsAnyGap()
-        ? new Permit(false, Times.DISTANT_FUTURE, Times.DISTANT_PAST)
-        : new Permit(false, Math.max(0, startNanos - horizonNanos), startNanos);
+        ? new Permit(false, Times.DISTANT_FUTURE, Times.DISTANT_PAST, 0)
+        : new Permit(false, Math.max(0, startNanos - horizonNanos), startNanos, 0);
   }
 
   boolean needsProof() {

@@ -110,7 +110,7 @@ final class WaitingReads {
             && !read.quorumRequired
             && read.key != null
             && gate.heldKeys.renewIfHeld(HoldRecord.findBucket(read.key, 0, read.key.length));
-    return gate.getSnapshot().getHorizonNanos(held);
+    return gate.getSnapshot().getHorizonNanos(held, read.tokenless);
   }
 
   private void releaseRead(WaitingRead read, WaitingRead.Permit permit, GateSnapshot snapshot) {

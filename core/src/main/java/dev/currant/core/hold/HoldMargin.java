@@ -1,6 +1,7 @@
 package dev.currant.core.hold;
 
 import dev.currant.core.api.ReplicaConfig;
+import dev.currant.core.time.Times;
 
 /**
  * How late a watermark may be before reads wait. A waiting read costs three times a direct one, so
@@ -8,18 +9,23 @@ import dev.currant.core.api.ReplicaConfig;
  * until all replicas have voted. See journal/latency-spikes.md.
  */
 public final class HoldMargin {
-  private static final double MIN_BUSY_READS_PER_SECOND = 150_000;
-  private static final double FULLY_BUSY_READS_PER_SECOND = 450_000;
+
+  /** Every write with a due time waits this much longer on a busy shard, even with all N votes. */
+  private static final long MAX_BASE_BUSY_MARGIN_NANOS = 16 * Times.MILLISECOND;
 
   private HoldMargin() {}
+
+  /** Returns the part of the margin that only reads with a token rely on. */
+  public static long computeExcessNanos(ReplicaConfig config, double readsPerSecond) {
+    long busyNanos = computeMarginNanos(config, readsPerSecond) - config.holdMarginNanos();
+    return config.usesDueTimes() ? Math.max(0, busyNanos - MAX_BASE_BUSY_MARGIN_NANOS) : 0;
+  }
 
   public static long computeMarginNanos(ReplicaConfig config, double readsPerSecond) {
     if (config.isReadReplica()) {
       return config.holdMarginNanos(); // The votes of all N do not end a hold for it.
     }
-    double busyShare =
-        (readsPerSecond - MIN_BUSY_READS_PER_SECOND)
-            / (FULLY_BUSY_READS_PER_SECOND - MIN_BUSY_READS_PER_SECOND);
+    double busyShare = (readsPerSecond / config.busyReadsPerSecond() - 1) / 2;
     return config.holdMarginNanos()
         + (long) (Math.clamp(busyShare, 0, 1) * config.busyHoldMarginNanos());
   }

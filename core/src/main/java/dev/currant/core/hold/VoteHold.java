@@ -61,6 +61,7 @@ public final class VoteHold {
     HoldPromise promise = updatePromise(peer, extensionNanos, nowNanos);
     local.recentInstalls.recordOwnHold(
         Math.max(0, promise.heldSafeUntilNanos() - nowNanos), nowNanos);
+    local.recentInstalls.recordPromisedHold(promise.baseSafeUntilNanos() - nowNanos, nowNanos);
     return promise;
   }
 
@@ -87,10 +88,17 @@ public final class VoteHold {
             : Math.max(
                 last.heldSafeUntilNanos(),
                 nowNanos + extendHold(peer, computeFullHoldNanos(peer, nowNanos), extensionNanos));
+    long baseSafeUntilNanos =
+        Math.max(
+            last.baseSafeUntilNanos(),
+            safeUntilNanos - (local.config.usesDueTimes() ? computeExcessNanos(peer) : 0));
     promisedKeys[peer.index] = keys;
     promises[peer.index] =
         new HoldPromise(
-            safeUntilNanos, Math.max(safeUntilNanos, heldSafeUntilNanos), keys.getSequence());
+            safeUntilNanos,
+            baseSafeUntilNanos,
+            Math.max(safeUntilNanos, heldSafeUntilNanos),
+            keys.getSequence());
     return promises[peer.index];
   }
 
@@ -126,8 +134,24 @@ public final class VoteHold {
             Math.max(maturityNanos, held ? promise.heldSafeUntilNanos() : promise.safeUntilNanos());
       }
     }
+    long firmNanos = computeFirmNanos(payload, nowNanos);
     return Math.max(
-        Math.max(maturityNanos, inheritedSafeUntil), computeFirmNanos(payload, nowNanos));
+        Math.max(maturityNanos, inheritedSafeUntil),
+        local.config.usesDueTimes() && !payload.isControl()
+            ? computeBaseMaturityNanos(firmNanos, nowNanos)
+            : firmNanos);
+  }
+
+  /**
+   * Returns the time before which a vote cast now must not make its entry take effect. The
+   * coordinator is not exempt, since another copy may return the row before this vote reaches it.
+   */
+  public long computeBaseMaturityNanos(long firmNanos, long nowNanos) {
+    long maturityNanos = Math.max(nowNanos, Math.max(firmNanos, inheritedSafeUntil));
+    for (HoldPromise promise : promises) {
+      maturityNanos = Math.max(maturityNanos, promise.baseSafeUntilNanos());
+    }
+    return maturityNanos;
   }
 
   /**
@@ -153,6 +177,14 @@ public final class VoteHold {
     return local.config.ackHold() == AckHold.OFF || !needsWatermarks(peer)
         ? holdNanos
         : Math.min(local.config.maxHoldNanos(), holdNanos + extensionNanos);
+  }
+
+  /** Returns the peer's excess margin, as far as {@code max_hold_ms} lets the hold include it. */
+  private long computeExcessNanos(Peer peer) {
+    PeerStatus status = peer.getStatus();
+    long refusedNanos =
+        status == null ? 0 : Math.max(0, status.requestedHoldNanos() - local.config.maxHoldNanos());
+    return Math.max(0, peer.getExcessMarginNanos() - refusedNanos);
   }
 
   private long computeFullHoldNanos(Peer peer, long nowNanos) {

@@ -66,6 +66,11 @@ public final class SlotView {
     return slots;
   }
 
+  /** Returns whether another shard may return rows of {@code slot} that were written here. */
+  public boolean isClosed(int slot) {
+    return closedSlots.get(slot);
+  }
+
   public boolean canRead(int slot) {
     return readableSlots.get(slot);
   }

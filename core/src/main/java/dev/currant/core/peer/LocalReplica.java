@@ -2,6 +2,8 @@ package dev.currant.core.peer;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaState;
+import dev.currant.core.due.RecentInstalls;
+import dev.currant.core.due.RecentVersions;
 import dev.currant.core.lease.LeaseGrantor;
 import dev.currant.core.move.LocalSlots;
 import dev.currant.core.move.MoveEnvironment;
@@ -24,6 +26,7 @@ public final class LocalReplica {
   public final LocalSlots slots;
   public final InstallHistory installHistory;
   public final RecentInstalls recentInstalls;
+  public final RecentVersions recentVersions;
   public final TimerQueue timers = new TimerQueue();
 
   /** The newest known incarnation of each voter, this one included; 0 if none is known. */
@@ -62,6 +65,7 @@ public final class LocalReplica {
     this.installHistory = new InstallHistory(config.purgePolicy().retentionNanos());
     this.recentInstalls = new RecentInstalls(config, environment.clock()::getMonotonicNanos);
     moves.copies().addImportListener(recentInstalls);
+    this.recentVersions = new RecentVersions(config, environment.rowStore(), recentInstalls);
     this.slots = new LocalSlots(moves, leases::recordUnlistedChanges, purgeBound);
     this.batchIntervalNanos = config.heartbeatNanos();
     this.hadShardData = recovered.hasShardData();

@@ -14,6 +14,7 @@ import dev.currant.core.time.WindowedMaximum;
 import dev.currant.core.wire.BatchReference;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.HeartbeatMode;
+import dev.currant.core.wire.HoldReport;
 import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketWriter;
 import dev.currant.core.wire.PeerStatus;
@@ -76,6 +77,9 @@ public final class Peer {
   private long newestReport = WindowedMaximum.EMPTY;
   private long clockAtEcho = PeerStatus.NO_CLOCK;
   private boolean serving;
+  private long promisedHoldNanos;
+  private long excessMarginNanos;
+  private boolean hasTokenlessReads;
   private long highestPacketNumber;
   private long highestPacketClock;
   private long receivedPacketCount;
@@ -252,6 +256,27 @@ public final class Peer {
     return statusSendNanos;
   }
 
+  /** Returns the longest hold that the peer promises to any member. */
+  public long getPromisedHoldNanos() {
+    return promisedHoldNanos;
+  }
+
+  /** See {@link HoldReport#excessMarginNanos}. */
+  public long getExcessMarginNanos() {
+    return excessMarginNanos;
+  }
+
+  public boolean hasTokenlessReads() {
+    return hasTokenlessReads;
+  }
+
+  public void recordHoldReport(HoldReport report, long nowNanos) {
+    hasTokenlessReads = report.hasTokenlessReads();
+    excessMarginNanos = Math.clamp(report.excessMarginNanos(), 0, Times.SECOND);
+    promisedHoldNanos = Math.clamp(report.promisedHoldNanos(), 0, local.config.maxHoldNanos());
+    local.recentInstalls.receiveReport(report, nowNanos);
+  }
+
   public long getRoundTripNanos() {
     return roundTripNanos;
   }
@@ -395,6 +420,14 @@ public final class Peer {
     return watermark == null
         ? DISTANT_PAST
         : convertPromiseEnd(watermark.promise().safeUntilNanos(), nowNanos);
+  }
+
+  /** As {@link #getSafeUntilNanos}, for the writes that take effect by their due times. */
+  public long getBaseSafeUntilNanos(long nowNanos) {
+    Watermark watermark = getConvertibleWatermark();
+    return watermark == null
+        ? DISTANT_PAST
+        : convertPromiseEnd(watermark.promise().baseSafeUntilNanos(), nowNanos);
   }
 
   /** As {@link #getSafeUntilNanos}, for the keys whose hold was requested by {@code sequence}. */

@@ -175,6 +175,7 @@ public final class CatchUp {
             activeFetch = null;
             // A snapshot import bypasses the replica thread.
             local.leases.recordUnlistedChanges();
+            local.recentVersions.recordCatchUp(local.getNowNanos());
             local.installHistory.recordUnlistedInstallations();
             local.observeVoterClock(donorVisibleThrough);
             local.raiseVisibleThrough(Math.min(donorVisibleThrough, getHighestPacketClock()));

@@ -2,6 +2,7 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
+import dev.currant.core.due.DueTime;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
@@ -33,6 +34,12 @@ public final class EntryTable {
 
   private static final int MAX_EXTENDED_ENTRY_COUNT = 250_000;
   private static final int MAX_GATE_SCAN_COUNT = 8_192;
+
+  /** {@link #earliestDueNanos} is computed again this long before reads reach it. */
+  private static final long DUE_LOOKAHEAD_NANOS = 10 * Times.MILLISECOND;
+
+  /** Keeps that computation to a small share of the thread's time. */
+  private static final long DUE_SCAN_INTERVAL_NANOS_PER_ENTRY = 2_000;
 
   /**
    * The replicas whose late vote would restart the relay of a forgotten entry. At W <= 2 there are
@@ -67,6 +74,9 @@ public final class EntryTable {
 
   private long pendingBytes;
   private volatile long unvotedGateNanos = Times.DISTANT_PAST;
+  private volatile long unvotedBaseGateNanos = Times.DISTANT_PAST;
+  private volatile long earliestDueNanos = Times.DISTANT_FUTURE;
+  private long nextDueScanNanos = Times.DISTANT_PAST;
 
   public EntryTable(int replicaCount, int writeQuorum) {
     this.readReplicaGates = new ReadReplicaGates(replicaCount);
@@ -84,6 +94,12 @@ public final class EntryTable {
    * cutoffNanos} or whose stamp is at most {@code maxStamp}, or null.
    */
   public @Nullable InFlightEntry findHighestPending(byte[] key, long cutoffNanos, long maxStamp) {
+    return findHighestPending(key, cutoffNanos, maxStamp, _ -> true);
+  }
+
+  /** As the other overload. An entry that fails {@code dueFilter} was not acknowledged. */
+  public @Nullable InFlightEntry findHighestPending(
+      byte[] key, long cutoffNanos, long maxStamp, Predicate<InFlightEntry> dueFilter) {
     boolean stampReached = maxStamp >= getLowestPendingStamp();
     boolean gateReached = getEarliestGateNanos() < cutoffNanos;
     InFlightEntry own =
@@ -95,7 +111,7 @@ public final class EntryTable {
             ? gatingByKey.findHighest(
                 key,
                 gateReached ? Long.MAX_VALUE : maxStamp,
-                inFlight -> isRequired(inFlight, cutoffNanos, maxStamp))
+                inFlight -> isRequired(inFlight, cutoffNanos, maxStamp, dueFilter))
             : null;
     return PendingByKey.selectHigher(key, own, gating);
   }
@@ -106,15 +122,17 @@ public final class EntryTable {
    * covers a batch, since a quorum read can commit one row with votes of its own. Thread-safe.
    */
   public boolean mayHaveSettledEntry(int slot, long cutoffNanos) {
-    return (unvotedGateNanos < cutoffNanos || pendingBatchCount.get() > 0) && isSlotPending(slot);
+    return (unvotedBaseGateNanos < cutoffNanos || pendingBatchCount.get() > 0)
+        && isSlotPending(slot);
   }
 
   /**
    * Returns pending entries that cover all those of {@link #mayHaveSettledEntry} for {@code key},
    * or for every key if that is null.
    */
-  public List<InFlightEntry> listSettledPending(byte @Nullable [] key, long cutoffNanos) {
-    boolean isCovered = unvotedGateNanos >= cutoffNanos;
+  public List<InFlightEntry> listSettledPending(
+      byte @Nullable [] key, long cutoffNanos, Predicate<InFlightEntry> dueFilter) {
+    boolean isCovered = unvotedBaseGateNanos >= cutoffNanos;
     if (isCovered && pendingBatchCount.get() == 0) {
       return List.of();
     }
@@ -122,7 +140,8 @@ public final class EntryTable {
         inFlight ->
             !inFlight.isUnflushedOwnWrite()
                 && getWithheldGateNanos(inFlight) < cutoffNanos
-                && (!isCovered || inFlight.payload instanceof EntryBatch);
+                && (!isCovered || inFlight.payload instanceof EntryBatch)
+                && dueFilter.test(inFlight);
     return key == null
         ? listPendingEntries().stream().filter(isSent).toList()
         : Stream.of(ownByKey, gatingByKey)
@@ -131,14 +150,44 @@ public final class EntryTable {
   }
 
   /** As {@link #findHighestPending}, but returns every such entry, of any key. */
-  public List<InFlightEntry> listRequiredPending(long cutoffNanos, long maxStamp) {
+  public List<InFlightEntry> listRequiredPending(
+      long cutoffNanos, long maxStamp, Predicate<InFlightEntry> dueFilter) {
     return listPendingEntries().stream()
-        .filter(inFlight -> isRequired(inFlight, cutoffNanos, maxStamp))
+        .filter(inFlight -> isRequired(inFlight, cutoffNanos, maxStamp, dueFilter))
         .toList();
   }
 
-  private boolean isRequired(InFlightEntry inFlight, long cutoffNanos, long maxStamp) {
-    return inFlight.getStamp() <= maxStamp || getGateNanos(inFlight) < cutoffNanos;
+  private boolean isRequired(
+      InFlightEntry inFlight, long cutoffNanos, long maxStamp, Predicate<InFlightEntry> dueFilter) {
+    return inFlight.getStamp() <= maxStamp
+        || (getGateNanos(inFlight) < cutoffNanos && dueFilter.test(inFlight));
+  }
+
+  /** Returns a continuous time before which no pending entry takes effect. Thread-safe. */
+  public long getEarliestDueNanos() {
+    return earliestDueNanos;
+  }
+
+  /** Call this when a peer may first know of the pending entry. */
+  void includeDueTime(InFlightEntry inFlight) {
+    if (!inFlight.visible && inFlight.getEarliestDueNanos() < earliestDueNanos) {
+      earliestDueNanos = inFlight.getEarliestDueNanos();
+    }
+  }
+
+  /** Raises {@link #getEarliestDueNanos} past the entries that have become visible. */
+  public void updateEarliestDueTime(long continuousNowNanos) {
+    if (earliestDueNanos < continuousNowNanos + DUE_LOOKAHEAD_NANOS
+        && continuousNowNanos >= nextDueScanNanos) {
+      earliestDueNanos =
+          pendingByVersion
+              .streamEntries()
+              .filter(inFlight -> !inFlight.isUnflushedOwnWrite())
+              .mapToLong(InFlightEntry::getEarliestDueNanos)
+              .min()
+              .orElse(Times.DISTANT_FUTURE);
+      nextDueScanNanos = continuousNowNanos + DUE_SCAN_INTERVAL_NANOS_PER_ENTRY * getPendingCount();
+    }
   }
 
   /** Returns whether an entry of another coordinator is pending in {@code slot}. Thread-safe. */
@@ -232,9 +281,10 @@ public final class EntryTable {
   /**
    * Sets the time up to which every peer's stream is complete. A pending entry that this replica
    * has not voted for lacks a vote from one of those streams, so it cannot be acknowledged earlier,
-   * and a slow local disk delays no read.
+   * and a slow local disk delays no read. Nor can it take effect before {@code baseGateNanos}.
    */
-  public void setUnvotedGateNanos(long gateNanos) {
+  public void setUnvotedGateNanos(long gateNanos, long baseGateNanos) {
+    unvotedBaseGateNanos = baseGateNanos;
     unvotedGateNanos = gateNanos;
   }
 
@@ -323,7 +373,14 @@ public final class EntryTable {
 
   /** Adds an entry that another coordinator may acknowledge from {@code gateNanos} on. */
   InFlightEntry addGatingPending(Payload payload, long gateNanos, long nowNanos) {
+    return addGatingPending(payload, gateNanos, /* dueTime= */ null, nowNanos);
+  }
+
+  InFlightEntry addGatingPending(
+      Payload payload, long gateNanos, @Nullable DueTime dueTime, long nowNanos) {
     InFlightEntry inFlight = addPending(payload, nowNanos);
+    inFlight.dueTime = dueTime;
+    includeDueTime(inFlight);
     inFlight.gateNanos = gateNanos;
     inFlight.gating = true;
     gatingEntries.addEntry(inFlight);

@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.due.DueTime;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
@@ -32,6 +33,12 @@ public final class InFlightEntry {
   long maturityNanos = Times.DISTANT_FUTURE;
 
   long firmNanos = Times.DISTANT_FUTURE;
+
+  /** Null for a control row, an entry from the log, or a replica that uses no due times. */
+  @Nullable DueTime dueTime;
+
+  /** Whether a peer may have this replica's own entry from before its due time was chosen. */
+  boolean sentBeforeVote;
 
   /** One bit per peer that holds the entry as pending and must be told once it is committed. */
   int waitingPeerMask;
@@ -98,6 +105,16 @@ public final class InFlightEntry {
     return Versions.getStamp(version);
   }
 
+  /** Returns the lower bound of the due time, in continuous time. */
+  long getEarliestDueNanos() {
+    return dueTime == null ? Times.DISTANT_PAST : dueTime.getEarliestDueNanos();
+  }
+
+  /** See {@link DueTime#mayHaveTakenEffect}. */
+  public boolean mayHaveTakenEffect(long nanos) {
+    return dueTime == null || dueTime.mayHaveTakenEffect(nanos);
+  }
+
   /** Runs {@code action} once the entry is visible, which may be at once. */
   public void awaitVisibility(Runnable action) {
     awaitVisibility(action, () -> false);
@@ -122,6 +139,7 @@ public final class InFlightEntry {
   /** Describes the pending row of {@code key}, with a vote that never matures by itself. */
   public EntryRecord describePending(byte[] key, int localIndex) {
     Entry row = Objects.requireNonNull(findRow(key), "the payload has no row of the key");
+    sentBeforeVote |= !hasVoteOf(localIndex);
     return new EntryRecord(
         row.getVersion(), hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, firmNanos, row);
   }

@@ -85,10 +85,13 @@ final class PendingByVersion {
   }
 
   List<InFlightEntry> listEntries() {
+    return streamEntries().sorted(Comparator.comparingLong(InFlightEntry::getStamp)).toList();
+  }
+
+  /** Returns the entries in no particular order. */
+  Stream<InFlightEntry> streamEntries() {
     return Stream.concat(
-            Arrays.stream(orderedByCoordinator).flatMap(PendingQueue::streamEntries),
-            lateEntries.values().stream())
-        .sorted(Comparator.comparingLong(InFlightEntry::getStamp))
-        .toList();
+        Arrays.stream(orderedByCoordinator).flatMap(PendingQueue::streamEntries),
+        lateEntries.values().stream());
   }
 }

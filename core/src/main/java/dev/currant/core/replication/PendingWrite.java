@@ -1,12 +1,15 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.due.DueTime;
 import dev.currant.core.time.TimerQueue;
 import dev.currant.core.time.Times;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a stamped write may be acknowledged: once W votes have matured, or all N have
- * arrived and are past their firm times. Owned by the replica thread.
+ * arrived and are past their firm times. A write with a due time must also have taken effect. Owned
+ * by the replica thread.
  */
 final class PendingWrite {
   private static final long NO_VOTE = Long.MAX_VALUE;
@@ -49,7 +52,12 @@ final class PendingWrite {
    * Returns whether the write may be acknowledged now. If only maturity is missing, schedules
    * {@code retry} for that time.
    */
-  boolean checkVotes(int countableVoterMask, long nowNanos, TimerQueue timers, Runnable retry) {
+  boolean checkVotes(
+      int countableVoterMask,
+      @Nullable DueTime dueTime,
+      long nowNanos,
+      TimerQueue timers,
+      Runnable retry) {
     long dueNanos = NO_VOTE;
     long latestFirmNanos = Times.DISTANT_PAST;
     int voteCount = 0;
@@ -68,6 +76,10 @@ final class PendingWrite {
       dueNanos = Math.min(dueNanos, latestFirmNanos);
     }
     dueNanos = Math.max(dueNanos, leaseEndNanos);
+    if (dueTime != null && dueTime.isKnown()) {
+      dueTime.countVotes(countableVoterMask);
+      dueNanos = Math.max(dueNanos, dueTime.getSettleNanos());
+    }
     if (dueNanos <= nowNanos) {
       return true;
     }

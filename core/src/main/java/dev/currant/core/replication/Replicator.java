@@ -2,6 +2,7 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
+import dev.currant.core.due.DueTime;
 import dev.currant.core.move.ControlValue;
 import dev.currant.core.move.MoveState;
 import dev.currant.core.peer.IncomingStream;
@@ -111,9 +112,14 @@ public final class Replicator {
         return;
       }
       local.slots.observePayload(payload);
-      inFlight = addEntry(record, payload, nowNanos);
+      inFlight = addEntry(peer, record, payload, nowNanos);
     }
-    if (record.voted() && hasMissedMove(peer, inFlight.payload)) {
+    boolean ignoresVote = record.voted() && hasMissedMove(peer, inFlight.payload);
+    if (inFlight.dueTime != null) {
+      publisher.dueTimes.receiveRecord(inFlight.dueTime, peer, record, !ignoresVote, nowNanos);
+    }
+    table.includeDueTime(inFlight);
+    if (ignoresVote) {
       // The voter may keep this vote, so it can commit the entry elsewhere without a new record.
       inFlight.splitFromBatch = true;
       table.advanceGate(inFlight, Times.DISTANT_PAST);
@@ -160,11 +166,13 @@ public final class Replicator {
   /**
    * A read replica has no vote to make durable, so it logs an entry only once that is committed.
    */
-  private InFlightEntry addEntry(EntryRecord record, Payload payload, long nowNanos) {
+  private InFlightEntry addEntry(Peer peer, EntryRecord record, Payload payload, long nowNanos) {
+    DueTime dueTime = publisher.dueTimes.createDueTime(payload, peer, record, nowNanos);
     if (local.config.isReadReplica()) {
-      return table.addGatingPending(payload, Times.DISTANT_PAST, nowNanos);
+      return table.addGatingPending(payload, Times.DISTANT_PAST, dueTime, nowNanos);
     }
-    InFlightEntry inFlight = table.addGatingPending(payload, horizonSupplier.getAsLong(), nowNanos);
+    InFlightEntry inFlight =
+        table.addGatingPending(payload, horizonSupplier.getAsLong(), dueTime, nowNanos);
     long ageNanos = local.clock.getLastClock() - inFlight.getStamp();
     inFlight.needsVote = !record.committed() || ageNanos < EntryTable.RETENTION_NANOS;
     commit.enqueueEntry(inFlight);
@@ -202,7 +210,7 @@ public final class Replicator {
     }
     InFlightEntry inFlight = table.findEntry(row.getVersion());
     if (inFlight == null) {
-      installer.installPayload(row);
+      installer.installPayload(row, /* dueTime= */ null);
       commit.enqueueCommittedRow(row);
     } else {
       updateEntry(inFlight, true);
@@ -238,6 +246,9 @@ public final class Replicator {
     }
     for (InFlightEntry inFlight : table.getAllEntries()) {
       inFlight.voterMask &= ~(1 << voterIndex);
+      if (inFlight.dueTime != null) {
+        inFlight.dueTime.voidVote(voterIndex);
+      }
       if (inFlight.write != null) {
         inFlight.write.voidVote(voterIndex);
       }
@@ -271,6 +282,7 @@ public final class Replicator {
 
   void replicateWrite(Payload payload, WriteRequest request, long nowNanos) {
     InFlightEntry inFlight = table.addOwnPending(payload, nowNanos);
+    inFlight.dueTime = publisher.dueTimes.createDueTime(payload);
     inFlight.write =
         new PendingWrite(request, local.config.replicaCount(), local.config.writeQuorum());
     commit.enqueueEntry(inFlight);
@@ -327,11 +339,12 @@ public final class Replicator {
     if (inFlight.visible || !committed) {
       return;
     }
-    installer.installPayload(inFlight.getPayload());
+    installer.installPayload(inFlight.getPayload(), inFlight.dueTime);
     table.markVisible(inFlight);
     if (inFlight.write != null) {
       inFlight.write.setLeaseEndNanos(local.leases.getLeaseEndNanos());
     }
+    publisher.publishSettleTime(inFlight);
     if (!inFlight.loggedAsCommitted) {
       commit.enqueueEntry(inFlight);
     }
@@ -345,12 +358,19 @@ public final class Replicator {
     }
     long nowNanos = local.getNowNanos();
     if (write.checkVotes(
-        peers.getCountableVoterMask(), nowNanos, local.timers, () -> acknowledgeIfDue(inFlight))) {
+        peers.getCountableVoterMask(),
+        inFlight.dueTime,
+        nowNanos,
+        local.timers,
+        () -> acknowledgeIfDue(inFlight))) {
       checkInvariant(
           peers.isWriteQuorum(inFlight.voterMask),
           "an acknowledged write has W votes",
           inFlight.version);
       inFlight.write = null;
+      if (inFlight.dueTime != null) {
+        inFlight.dueTime.markSettled(nowNanos);
+      }
       negatedAckDelay.addSample(inFlight.arrivalNanos - nowNanos, nowNanos);
       acknowledgedCount += write.getRequest().getRowCount();
       write.getRequest().reportSuccess(inFlight.version);

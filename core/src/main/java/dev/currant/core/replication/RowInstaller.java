@@ -1,9 +1,11 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.due.DueTime;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.spi.RowStore;
+import org.jspecify.annotations.Nullable;
 
 /** Makes committed payloads visible. Owned by the replica thread. */
 final class RowInstaller {
@@ -24,16 +26,16 @@ final class RowInstaller {
   }
 
   /** Leaves out each row whose slot has moved since the row was stamped. */
-  void installPayload(Payload payload) {
+  void installPayload(Payload payload, @Nullable DueTime dueTime) {
     if (local.slots.hasObsoleteRow(payload)) {
-      local.slots.removeObsoleteRows(payload).forEach(this::installPayload);
+      local.slots.removeObsoleteRows(payload).forEach(row -> installPayload(row, dueTime));
     } else if (payload instanceof Entry row && row.isControl()) {
       if (local.slots.installControlRow(row)) {
         publisher.publishControlRow(row);
         obsoleteEntries.discardPendingEntries();
       }
     } else {
-      local.recentInstalls.recordInstallation(payload, local.getNowNanos());
+      local.recentVersions.recordInstallation(payload, dueTime, local.getNowNanos());
       installOrDeferRows(payload);
       local.leases.recordInstallation(payload);
       local.installHistory.recordInstallation(payload.getVersion());
@@ -55,7 +57,7 @@ final class RowInstaller {
   /** Installs a peer's row if a move brought it to this shard. Such a row is never logged. */
   void repairIfMoved(Entry row) {
     if (local.slots.hasObsoleteRow(row) && local.slots.canWrite(row.getSlot())) {
-      local.recentInstalls.recordInstallation(row, local.getNowNanos());
+      local.recentVersions.recordInstallation(row, /* dueTime= */ null, local.getNowNanos());
       installOrDeferRows(row);
       local.leases.recordInstallation(row);
     }

@@ -29,6 +29,7 @@ final class StreamFollower {
         && isSuperseded(entry, record)) {
       // The row may be from a snapshot import that no lease has listed yet.
       local.leases.recordInstallation(entry);
+      local.recentVersions.recordSkippedRow(entry);
       return;
     }
     replicator.receiveRecord(voter, record, nowNanos);
@@ -48,6 +49,7 @@ final class StreamFollower {
     return (!record.isTimedVote()
             || Versions.getStamp(entry.getVersion()) <= local.getVisibleThrough())
         && !entry.isControl()
+        && !record.hasDueTime()
         && table.findEntry(entry.getVersion()) == null
         && local.environment.rowStore().readCachedRow(key, 0, key.length, cachedRow)
         && cachedRow.version >= entry.getVersion();

@@ -2,12 +2,15 @@ package dev.currant.core.replication;
 
 import static dev.currant.core.api.Invariants.checkInvariant;
 
+import dev.currant.core.due.DueTime;
 import dev.currant.core.hold.HeldKeys;
 import dev.currant.core.hold.VoteHold;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.spi.Entry;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
 import dev.currant.core.wire.StreamRecord;
 import java.util.ArrayList;
@@ -15,6 +18,8 @@ import java.util.List;
 
 /** Writes this replica's votes and notices to the outgoing streams. Owned by the replica thread. */
 public final class VotePublisher {
+  final DueTimes dueTimes;
+
   private final LocalReplica local;
   private final PeerSet peers;
   private final EntryTable table;
@@ -36,6 +41,7 @@ public final class VotePublisher {
     this.table = table;
     this.commit = commit;
     this.hold = hold;
+    this.dueTimes = new DueTimes(local, peers);
     this.heldKeys = heldKeys;
     this.localIndex = local.config.replicaIndex();
   }
@@ -54,9 +60,16 @@ public final class VotePublisher {
       local.slots.getControlRows().forEach(this::publishControlRow);
     }
     hold.countVotes(inFlight.getPayload().getEntryCount(), nowNanos);
-    EntryRecord record = createVoteRecord(inFlight, nowNanos);
-    inFlight.maturityNanos = record.maturityNanos();
-    inFlight.firmNanos = record.firmNanos();
+    inFlight.maturityNanos = hold.computeMaturityNanos(inFlight.getPayload(), nowNanos);
+    inFlight.firmNanos = hold.computeFirmNanos(inFlight.getPayload(), nowNanos);
+    DueTime dueTime = inFlight.dueTime;
+    if (dueTime != null) {
+      dueTimes.recordOwnVote(
+          inFlight, dueTime, hold.computeBaseMaturityNanos(inFlight.firmNanos, nowNanos), nowNanos);
+    }
+    table.includeDueTime(inFlight);
+    EntryRecord record =
+        createVoteRecord(inFlight, inFlight.maturityNanos, inFlight.firmNanos, nowNanos);
     for (Peer peer : peers.getAllPeers()) {
       peer.appendRecord(inFlight.hasVoteOf(peer.index) ? record.dropPayload() : record);
       // A peer without a vote sends no record of the entry, and may hear no other voter.
@@ -66,6 +79,26 @@ public final class VotePublisher {
     }
     inFlight.waitingPeerMask =
         record.committed() ? 0 : inFlight.waitingPeerMask | peers.getReadReplicaMask();
+  }
+
+  /**
+   * Tells the peers that have not voted yet when an entry of this coordinator takes effect. Their
+   * own votes mature later, so one late stream from another voter would otherwise delay their reads
+   * of the key.
+   */
+  void publishSettleTime(InFlightEntry inFlight) {
+    DueTime dueTime = inFlight.dueTime;
+    if (inFlight.gating || dueTime == null || dueTime.getSettleNanos() == Times.DISTANT_FUTURE) {
+      return;
+    }
+    EntryRecord notice =
+        EntryRecord.createCommittedNotice(
+            inFlight.version, dueTimes.describeBounds(dueTime, /* excessNanos= */ 0));
+    for (Peer peer : peers.getAllPeers()) {
+      if (peer.hasTokenlessReads() && !inFlight.hasVoteOf(peer.index)) {
+        peer.appendRecord(notice);
+      }
+    }
   }
 
   /**
@@ -149,23 +182,37 @@ public final class VotePublisher {
     if (local.config.isReadReplica()) {
       return List.of();
     }
-    return table.listPendingEntries().stream()
+    List<InFlightEntry> entries = table.listPendingEntries();
+    entries.forEach(inFlight -> inFlight.sentBeforeVote |= !inFlight.hasVoteOf(localIndex));
+    return entries.stream()
         .map(
             inFlight ->
                 receiver.isReadReplica()
                     ? EntryRecord.createUntimed(
                         inFlight.getPayload(), inFlight.hasVoteOf(localIndex))
-                    : createVoteRecord(inFlight, nowNanos))
+                    : createVoteRecord(
+                        inFlight,
+                        hold.computeMaturityNanos(inFlight.getPayload(), nowNanos),
+                        hold.computeFirmNanos(inFlight.getPayload(), nowNanos),
+                        nowNanos))
         .toList();
   }
 
-  private EntryRecord createVoteRecord(InFlightEntry inFlight, long nowNanos) {
+  private EntryRecord createVoteRecord(
+      InFlightEntry inFlight, long maturityNanos, long firmNanos, long nowNanos) {
+    DueBounds dueBounds =
+        inFlight.dueTime == null
+            ? null
+            : dueTimes.describeBounds(
+                inFlight.dueTime,
+                maturityNanos - hold.computeBaseMaturityNanos(firmNanos, nowNanos));
     return new EntryRecord(
         inFlight.version,
         inFlight.hasVoteOf(localIndex),
         inFlight.visible,
-        hold.computeMaturityNanos(inFlight.getPayload(), nowNanos),
-        hold.computeFirmNanos(inFlight.getPayload(), nowNanos),
+        maturityNanos,
+        firmNanos,
+        dueBounds,
         inFlight.getPayload());
   }
 }

@@ -43,6 +43,11 @@ public final class Entry implements Payload {
     return key.length == CONTROL_KEY_BYTES;
   }
 
+  /** Returns another version of the same key. */
+  public Entry replaceValue(byte @Nullable [] newValue, long newVersion) {
+    return new Entry(key, newValue, newVersion, slot);
+  }
+
   public byte[] getKey() {
     return key;
   }

@@ -53,6 +53,19 @@ public class Row {
     return valueBuffer;
   }
 
+  /** Takes the version and the value of {@code entry}, as if read from the disk. */
+  public final void copyFrom(Entry entry) {
+    version = entry.getVersion();
+    writeHistory = 0;
+    readMark = 0;
+    cacheHandle = NOT_CACHED;
+    byte[] value = entry.getValue();
+    valueLength = value == null ? NO_VALUE : value.length;
+    if (value != null && !isValueOmitted()) {
+      System.arraycopy(value, 0, reserveValue(value.length), getValueOffset(), value.length);
+    }
+  }
+
   public byte @Nullable [] copyValue() {
     return valueLength == NO_VALUE ? null : Arrays.copyOf(valueBuffer, valueLength);
   }

@@ -59,6 +59,24 @@ public interface RowStore {
   }
 
   /**
+   * Returns the highest installed row of {@code key} that {@link #loadWrittenRow} may not find yet,
+   * or null. Called on the replica thread; never waits for the disk.
+   */
+  default @Nullable Entry findUnwrittenRow(byte[] key) {
+    return null;
+  }
+
+  /**
+   * As {@link #loadRow}, but may ignore the rows of {@link #findUnwrittenRow}. A store that writes
+   * rows with a delay thereby returns the row that a recent installation replaced.
+   */
+  default void loadWrittenRow(byte[] key, long clientId, Consumer<@Nullable Entry> callback) {
+    loadRow(
+        key,
+        row -> callback.accept(row == null ? null : new Entry(key, row.copyValue(), row.version)));
+  }
+
+  /**
    * Stores {@link Row#readMark} in the cached row that {@code row} was copied from. Thread-safe.
    * The mark may be lost if the row changed meanwhile, but no other data may be damaged.
    */

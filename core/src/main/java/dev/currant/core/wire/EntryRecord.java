@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     acknowledgement
  * @param firmNanos the same, for an acknowledgement that has the votes of all N; at most {@code
  *     maturityNanos}
+ * @param dueBounds null unless the sender uses due times
  * @param payload the keys and values, or null if the receiver has them or they do not fit
  */
 public record EntryRecord(
@@ -26,9 +27,10 @@ public record EntryRecord(
     boolean committed,
     long maturityNanos,
     long firmNanos,
+    @Nullable DueBounds dueBounds,
     @Nullable Payload payload)
     implements StreamRecord {
-  public static final int MAX_ENCODED_BYTES = 48 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
+  public static final int MAX_ENCODED_BYTES = 56 + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
 
   private static final int VOTED = 1;
   private static final int COMMITTED = 2;
@@ -36,6 +38,18 @@ public record EntryRecord(
   private static final int HAS_VALUE = 8;
   private static final int HAS_BATCH = 16;
   private static final int HAS_FIRM_TIME = 32;
+  private static final int HAS_DUE_BOUNDS = 128;
+
+  /** Creates a record that says nothing about a due time. */
+  public EntryRecord(
+      long version,
+      boolean voted,
+      boolean committed,
+      long maturityNanos,
+      long firmNanos,
+      @Nullable Payload payload) {
+    this(version, voted, committed, maturityNanos, firmNanos, null, payload);
+  }
 
   /** Creates a record whose vote, if any, counts at once among the votes of all N. */
   public EntryRecord(
@@ -45,6 +59,10 @@ public record EntryRecord(
       long maturityNanos,
       @Nullable Payload payload) {
     this(version, voted, committed, maturityNanos, Times.DISTANT_PAST, payload);
+  }
+
+  public boolean hasDueTime() {
+    return dueBounds != null && dueBounds.hasDueTime();
   }
 
   public boolean hasFirmTime() {
@@ -60,6 +78,14 @@ public record EntryRecord(
     return new EntryRecord(version, false, true, Times.DISTANT_FUTURE, null);
   }
 
+  /**
+   * As the other overload. Without a vote, the maturity is only the origin of the encoded bounds.
+   */
+  public static EntryRecord createCommittedNotice(long version, DueBounds dueBounds) {
+    return new EntryRecord(
+        version, false, true, dueBounds.latestNanos(), Times.DISTANT_PAST, dueBounds, null);
+  }
+
   /** Describes a pending entry, with a vote, if any, that says nothing about when it counts. */
   public static EntryRecord createUntimed(Payload payload, boolean voted) {
     return new EntryRecord(payload.getVersion(), voted, false, Times.DISTANT_FUTURE, payload);
@@ -70,12 +96,14 @@ public record EntryRecord(
   }
 
   public EntryRecord replacePayload(@Nullable Payload newPayload) {
-    return new EntryRecord(version, voted, committed, maturityNanos, firmNanos, newPayload);
+    return new EntryRecord(
+        version, voted, committed, maturityNanos, firmNanos, dueBounds, newPayload);
   }
 
   @Override
   public int getEncodedBytes() {
     int bytes = 1 + (hasFirmTime() ? 3 : 2) * Long.BYTES;
+    bytes += dueBounds == null ? 0 : DueBounds.ENCODED_BYTES;
     if (payload instanceof EntryBatch batch) {
       bytes += Long.BYTES + batch.getRows().getEncodedBytes();
     } else if (payload instanceof Entry entry) {
@@ -94,9 +122,13 @@ public record EntryRecord(
     flags |= (entry == null ? 0 : HAS_KEY) | (value == null ? 0 : HAS_VALUE);
     flags |= payload instanceof EntryBatch ? HAS_BATCH : 0;
     flags |= hasFirmTime() ? HAS_FIRM_TIME : 0;
+    flags |= dueBounds == null ? 0 : HAS_DUE_BOUNDS;
     buffer.put((byte) flags).putLong(version).putLong(maturityNanos);
     if (hasFirmTime()) {
       buffer.putLong(firmNanos);
+    }
+    if (dueBounds != null) {
+      dueBounds.encodeTo(buffer, maturityNanos);
     }
     if (payload instanceof EntryBatch batch) {
       batch.getRows().encodeTo(buffer.putLong(batch.getStagingId()));
@@ -114,6 +146,8 @@ public record EntryRecord(
     long version = buffer.getLong();
     long maturityNanos = buffer.getLong();
     long firmNanos = (flags & HAS_FIRM_TIME) == 0 ? Times.DISTANT_PAST : buffer.getLong();
+    DueBounds dueBounds =
+        (flags & HAS_DUE_BOUNDS) == 0 ? null : DueBounds.decodeFrom(buffer, maturityNanos);
     Payload payload = null;
     if ((flags & HAS_BATCH) != 0) {
       long stagingId = buffer.getLong();
@@ -123,7 +157,13 @@ public record EntryRecord(
       payload = new Entry(key, (flags & HAS_VALUE) == 0 ? null : decodeBytes(buffer), version);
     }
     return new EntryRecord(
-        version, (flags & VOTED) != 0, (flags & COMMITTED) != 0, maturityNanos, firmNanos, payload);
+        version,
+        (flags & VOTED) != 0,
+        (flags & COMMITTED) != 0,
+        maturityNanos,
+        firmNanos,
+        dueBounds,
+        payload);
   }
 
   /** Reads a length and that many bytes. */

@@ -28,12 +28,13 @@ public record Watermark(
   public void writeTo(PacketWriter writer) {
     stream
         .encodeTo(
-            writer.beginSection(Section.WATERMARK, StreamIdentity.ENCODED_BYTES + 9 * Long.BYTES))
+            writer.beginSection(Section.WATERMARK, StreamIdentity.ENCODED_BYTES + 10 * Long.BYTES))
         .putLong(segmentCount)
         .putLong(sentSegmentCount)
         .putLong(sendNanos)
         .putLong(echoNanos)
         .putLong(promise.safeUntilNanos())
+        .putLong(promise.baseSafeUntilNanos())
         .putLong(promise.heldSafeUntilNanos())
         .putLong(promise.holdSequence())
         .putLong(clock)
@@ -47,7 +48,7 @@ public record Watermark(
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),
-        new HoldPromise(buffer.getLong(), buffer.getLong(), buffer.getLong()),
+        new HoldPromise(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong()),
         buffer.getLong(),
         buffer.getLong());
   }

@@ -38,6 +38,7 @@ class GateCheckTest {
         new GateSnapshot(
             1,
             1,
+            1,
             false,
             DISTANT_FUTURE,
             1,

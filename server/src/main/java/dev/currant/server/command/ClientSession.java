@@ -17,6 +17,7 @@ final class ClientSession implements CommandHandler {
   /** Covers all that the connection's untagged commands have read or written. */
   final SessionToken token;
 
+  final SeenClock seenClock;
   final KeyOrder keyOrder;
   final ClientActivity activity;
   final LeaseCursor leaseCursor = new LeaseCursor();
@@ -48,6 +49,7 @@ final class ClientSession implements CommandHandler {
     this.id = id;
     this.connection = connection;
     this.token = token;
+    this.seenClock = new SeenClock(token, connection.getReplies());
     this.keyOrder = keyOrder;
     this.activity = activity;
     this.clientClock = clientClock;
@@ -61,6 +63,7 @@ final class ClientSession implements CommandHandler {
 
   @Override
   public void observeReply(PendingReply reply, int replyBytes) {
+    seenClock.observeReply(reply);
     activity.observeReply(
         this, reply.getCommandName(), reply.getKeys(), reply.getQueuedNanos(), replyBytes);
   }

@@ -69,6 +69,18 @@ final class KeyCommands {
 
   /** Returns null if the writer has the whole reply. */
   @Nullable PendingReply executeRead(ClientSession session, CommandType type) {
+    if (settings.tagged) {
+      return startRead(session, type);
+    }
+    settings.options.seenClock = session.seenClock.getClock();
+    PendingReply reply = startRead(session, type);
+    if (!settings.options.tokenless) {
+      session.seenClock.recordCommand(reply);
+    }
+    return reply;
+  }
+
+  private @Nullable PendingReply startRead(ClientSession session, CommandType type) {
     optionParser.resetParser();
     int firstIndex = type.firstKeyIndex;
     int endIndex = arguments.getCount();

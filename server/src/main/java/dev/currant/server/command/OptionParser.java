@@ -35,6 +35,7 @@ final class OptionParser {
     EPOCH,
     MONOTONIC,
     TOKENLESS,
+    SEEN,
     BULK,
     BACKFILL
   }
@@ -129,11 +130,12 @@ final class OptionParser {
       case QUORUM -> settings.options.quorum = true;
       case LOCAL -> settings.local = true;
       case MONOTONIC -> settings.monotonic = true;
-      case TOKENLESS -> settings.options.tokenless = true;
+      case TOKENLESS -> setTokenless(Long.MAX_VALUE);
+      case SEEN -> setTokenless(parseNanos(index + 1, option));
       case BACKFILL -> settings.options.backfill = true;
       case BULK -> settings.options.bulk = true;
       case CONFIDENCE -> parseConfidence(index + 1);
-      case SESSION -> parseToken(index + 1);
+      case SESSION -> parseToken(session, index + 1);
       case CLOCK -> parseClock(session, index + 1);
       case ORIGINCLOCK -> {
         parseOriginClock(session, index + 1);
@@ -246,7 +248,12 @@ final class OptionParser {
         (int) arguments.parseInteger(index, "MAXVALUE", 0, Limits.MAX_VALUE_BYTES);
   }
 
-  private void parseToken(int index) {
+  private void setTokenless(long seenClock) {
+    settings.options.tokenless = true;
+    settings.options.seenClock = Math.max(settings.options.seenClock, seenClock);
+  }
+
+  private void parseToken(ClientSession session, int index) {
     settings.explicitToken = true;
     try {
       settings.token.mergeText(
@@ -257,6 +264,9 @@ final class OptionParser {
           settings.local && ErrorDetails.FOREIGN_TOKEN.equals(exception.getMessage());
       throw new CommandException(
           misrouted ? ErrorCode.UNAVAILABLE : ErrorCode.ERR, "SESSION: " + exception.getMessage());
+    }
+    if (!settings.tagged) {
+      session.seenClock.recordCommand(/* reply= */ null);
     }
   }
 

@@ -66,6 +66,10 @@ final class ReadCommands {
   private @Nullable ReadRequest encodeItems(
       ClientSession session, ReadFormat format, int firstIndex, int endIndex) {
     dispatcher.prepareRead(settings, session.readOnly);
+    if (settings.options.tokenless && !format.hasMetadata()) {
+      // An estimate can go backwards, and this command has neither a token nor a CONFIDENCE.
+      settings.refuseEstimates();
+    }
     ReplyQueue replies = session.connection.getReplies();
     LocalReplicaView replica =
         dispatcher.defersToVoter(settings) || (!settings.tagged && replies.hasBarrier())

@@ -150,6 +150,7 @@ public final class NodeConfig {
             IdlePolicy.DEFAULT.delayNanos(), settings.getNanos(Setting.IDLE_HEARTBEAT_MS)),
         settings.getNanos(Setting.HOLD_MARGIN_MS),
         settings.getNanos(Setting.BUSY_HOLD_MARGIN_MS),
+        ReplicaConfig.DEFAULT_BUSY_READS_PER_SECOND,
         settings.getNanos(Setting.MAX_HOLD_MS),
         settings.getNanos(Setting.MAX_ESTIMATE_GAP_MS),
         settings.getInteger(Setting.STREAM_BUFFER_MB) << 20,

@@ -106,7 +106,7 @@ public enum Setting {
   BUSY_HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
-      "Added to `hold_margin_ms`: none up to 150,000 reads/s on this node, all from 450,000. Reads then survive longer stalls, and writes can take as long as with all replicas."),
+      "Added to `hold_margin_ms`: none up to 150,000 reads/s on this node, all from 450,000. Reads then survive longer stalls, and writes take about 20 ms longer. Reads without `SESSION` get at most 16 ms of it."),
   HOLD_MARGIN_MS(
       formatMillis(ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS),
       createDecimal("0", "1000"),
@@ -114,7 +114,7 @@ public enum Setting {
   HOLD_TOKENLESS_READS(
       "true",
       createBoolean(),
-      "Whether a read without `SESSION` waits until a new row has reached every copy. With `false`, such reads of hot keys take no longer than others, but can go backwards between connections."),
+      "Whether a read without `SESSION` returns a new row only once it has taken effect at every copy. With `false`, such reads of hot keys save about twice `clock_error_ms`, but can go backwards between connections."),
   MAX_HOLD_MS(
       formatMillis(ReplicaConfig.DEFAULT_MAX_HOLD_NANOS),
       createDecimal("0", "10000"),

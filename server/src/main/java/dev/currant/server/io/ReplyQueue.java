@@ -157,7 +157,7 @@ public final class ReplyQueue {
     return totalReadCount;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return untaggedBytes == 0 && taggedBytes == 0;
   }
 

@@ -12,6 +12,7 @@ import dev.currant.server.config.NodeConfig;
 import dev.currant.server.config.Setting;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.resp.Confidence;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,9 @@ public final class ReadRouter {
     private final Operation operation;
     private final LocalReplicaView replica;
 
+    /** The fetched value, which is charged while the read waits for it to settle. */
+    private @Nullable Outcome fetched;
+
     LocalRead(Operation operation, LocalReplicaView replica) {
       this.operation = operation;
       this.replica = replica;
@@ -162,26 +166,34 @@ public final class ReadRouter {
         onFailure(
             ErrorCode.UNAVAILABLE, "node " + shard.getNodeId() + " cannot read the value now");
       } else {
-        shard.mergeSessionClock(operation.request.settings.token, replica);
-        Outcome fetched =
-            operation.request.admitOutcome(
-                Outcome.createRead(row, gated.confidenceBillionths, gated.path),
-                operation.preallocatedBytes);
-        operation.preallocatedBytes = Math.max(operation.preallocatedBytes, fetched.valueLength);
-        if (operation.request.settings.options.tokenless && fetched.version > gated.version) {
+        RequestSettings settings = operation.request.settings;
+        shard.mergeSessionClock(settings.token, replica);
+        if (settings.options.tokenless && row.version > gated.version) {
           long nowNanos = clock.getMonotonicNanos();
           replica
               .reader()
-              .awaitSettledRows(
+              .awaitSettledRow(
+                  operation.key,
                   operation.slot,
-                  operation.slot + 1,
-                  operation.request.settings.computeDeadlineNanos(nowNanos) - nowNanos,
-                  () -> operation.completeOperation(fetched),
+                  row,
+                  gated.version,
+                  settings.computeDeadlineNanos(nowNanos) - nowNanos,
+                  () -> operation.completeOperation(Objects.requireNonNull(fetched)),
                   this::onFailure);
+          fetched = admitRow(gated, row);
         } else {
-          operation.completeOperation(fetched);
+          operation.completeOperation(admitRow(gated, row));
         }
       }
+    }
+
+    private Outcome admitRow(Outcome gated, Row row) {
+      Outcome admitted =
+          operation.request.admitOutcome(
+              Outcome.createRead(row, gated.confidenceBillionths, gated.path),
+              operation.preallocatedBytes);
+      operation.preallocatedBytes = Math.max(operation.preallocatedBytes, admitted.valueLength);
+      return admitted;
     }
 
     @Override

@@ -249,7 +249,8 @@ final class RemoteCalls {
       addArgument(settings.originClockNanos);
     }
     if (settings.options.tokenless || settings.holdsInTakeover) {
-      addArgument("TOKENLESS");
+      addArgument("SEEN");
+      addArgument(settings.options.seenClock);
     }
     addArgument("SESSION");
     writer.writeToken(settings.token);

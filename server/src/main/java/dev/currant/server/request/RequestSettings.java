@@ -91,6 +91,7 @@ public final class RequestSettings {
     options.confidence = DEFAULT_CONFIDENCE;
     options.quorum = false;
     options.awaitsOwnWrites = false;
+    options.seenClock = 0;
     options.tokenless = false;
     options.awaitsSettledEntries = false;
     options.bulk = false;
@@ -120,6 +121,7 @@ public final class RequestSettings {
     options.quorum = source.options.quorum;
     options.awaitsOwnWrites = source.options.awaitsOwnWrites;
     options.tokenless = source.options.tokenless;
+    options.seenClock = source.options.seenClock;
     options.awaitsSettledEntries = source.options.awaitsSettledEntries;
     options.bulk = source.options.bulk;
     options.backfill = source.options.backfill;
@@ -130,6 +132,12 @@ public final class RequestSettings {
     options.beforeClock = source.options.beforeClock;
     options.maxReplacedVersion = source.options.maxReplacedVersion;
     token.mergeToken(source.token);
+  }
+
+  /** Raises the confidence to 1. */
+  public void refuseEstimates() {
+    confidenceBillionths = Confidence.roundDown(1);
+    options.confidence = 1;
   }
 
   /** Lets a prepared read proceed as if it had a token. */

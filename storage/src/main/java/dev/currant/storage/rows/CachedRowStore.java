@@ -137,6 +137,16 @@ public final class CachedRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
+  public @Nullable Entry findUnwrittenRow(byte[] key) {
+    return unwrittenRows.findRow(key);
+  }
+
+  @Override
+  public void loadWrittenRow(byte[] key, long clientId, Consumer<@Nullable Entry> callback) {
+    loader.loadWrittenRow(key, clientId, callback);
+  }
+
+  @Override
   public void writeReadMark(Row row, int readMark) {
     cache.writeReadMark(row, readMark);
   }

@@ -23,6 +23,10 @@ final class RowLoader implements AutoCloseable {
 
   private static final int MAX_QUEUED_LOADS = 32_768;
 
+  private interface Load<T> {
+    T readRow() throws IOException;
+  }
+
   private final RowCache cache;
   private final UnwrittenRows unwrittenRows;
   private final RowDatabase database;
@@ -49,11 +53,26 @@ final class RowLoader implements AutoCloseable {
   }
 
   void loadRow(byte[] key, Row target, Consumer<@Nullable Row> callback) {
+    submitLoad(target.clientId, () -> readRow(key, target), callback);
+  }
+
+  /** Reads the database alone, and leaves the cache unchanged. */
+  void loadWrittenRow(byte[] key, long clientId, Consumer<@Nullable Entry> callback) {
+    submitLoad(
+        clientId,
+        () -> {
+          diskReadCount.increment();
+          return database.readRow(Slots.computeSlot(key), key);
+        },
+        callback);
+  }
+
+  private <T> void submitLoad(long clientId, Load<T> load, Consumer<@Nullable T> callback) {
     if (executor.getQueue().size() >= MAX_QUEUED_LOADS) {
       callback.accept(null);
       return;
     }
-    loads.addItem(target.clientId, () -> callback.accept(tryReadRow(key, target)));
+    loads.addItem(clientId, () -> callback.accept(tryLoad(load)));
     executor.execute(() -> loads.removeNextItem().run());
   }
 
@@ -67,9 +86,9 @@ final class RowLoader implements AutoCloseable {
     executor.shutdown();
   }
 
-  private @Nullable Row tryReadRow(byte[] key, Row target) {
+  private <T> @Nullable T tryLoad(Load<T> load) {
     try {
-      return executor.isShutdown() ? null : readRow(key, target);
+      return executor.isShutdown() ? null : load.readRow();
     } catch (IOException error) {
       LOG.debug("A row load failed; the database has reported the cause", error);
       return null;
@@ -86,15 +105,7 @@ final class RowLoader implements AutoCloseable {
     cache.fillRow(entry, sequence);
     // A cached row takes precedence, so that no later read returns a lower version.
     if (!cache.readRowLocked(key, row)) {
-      row.version = entry.getVersion();
-      row.writeHistory = 0;
-      row.readMark = 0;
-      row.cacheHandle = Row.NOT_CACHED;
-      byte[] value = entry.getValue();
-      row.valueLength = value == null ? Row.NO_VALUE : value.length;
-      if (value != null && !row.isValueOmitted()) {
-        System.arraycopy(value, 0, row.reserveValue(value.length), 0, value.length);
-      }
+      row.copyFrom(entry);
     }
     return row;
   }

@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.AckHold;
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.OperationBuffer;
 import dev.currant.history.Promise;
@@ -43,6 +44,8 @@ class CheckerClockErrorTest {
   private static OperationBuffer recordHistory() {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.setRoundTripsMillis(12, 70, 62);
+    // A held write is visible everywhere well before its acknowledgement.
+    scenario.ackHold = AckHold.OFF;
     scenario.confidences = List.of(1.0);
     scenario.trafficPhases.add(new TrafficPhase(2 * SECOND, 3 * SECOND, 5000, 200, 0, 2, 0, 0, 0));
     EventQueue events = new EventQueue();

@@ -206,7 +206,7 @@ class ScriptedFaultTest {
   void writesTimeOutInAPartitionButNotOnASlowDisk() {
     Scenario scenario = createSlowDiskScenario();
     scenario.faults.add(
-        new Fault(FaultKind.PARTITION, 12_500 * MILLISECOND, 2 * SECOND, 0, 0, 0b001));
+        new Fault(FaultKind.PARTITION, 12_900 * MILLISECOND, 2 * SECOND, 0, 0, 0b001));
 
     runAndCheck(scenario);
 

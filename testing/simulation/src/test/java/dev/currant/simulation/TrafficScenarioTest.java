@@ -37,6 +37,7 @@ class TrafficScenarioTest {
                 CatalogSize.DENSE,
                 warmUpSeconds,
                 ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS,
+                /* tokenless= */ false,
                 seed));
     assertThat(result.findBrokenPromises()).as(result.formatRow()).isEmpty();
     return result;

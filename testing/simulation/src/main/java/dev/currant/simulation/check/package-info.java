@@ -29,8 +29,8 @@
  *       acknowledgement gets the higher version.
  *   <li>{@code CERTAIN_READS}: seeds that keep the timing assumption. Condition: Path {@code
  *       watermark} and confidence 1 are never stale.
- *   <li>{@code TOKENLESS_ORDER}: seeds that keep the timing assumption. Condition: Proven reads
- *       without a token never go backwards, at any copy.
+ *   <li>{@code LINEARIZABILITY}: seeds that keep the timing assumption. Condition: The writes of a
+ *       key, and its proven reads without a token, are linearizable.
  *   <li>{@code STALE_BOUND}: seeds that keep the timing assumption. Condition: Every window of
  *       100,000 reads keeps its budget: overall, per region and per p.
  *   <li>{@code BUDGET_SHARE}: seeds that keep the timing assumption. Condition: At each p, the

@@ -8,6 +8,7 @@ import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Versions;
+import dev.currant.simulation.check.LinearizabilityCheck.Position;
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.runtime.Durations;
 import java.util.Locale;
@@ -39,7 +40,7 @@ final class Call extends RecordedCall {
   long clientClockNanos;
   long foreignSessionClock;
   boolean isTokenless;
-  long floorVersion;
+  Position startPosition = Position.START;
   int shardIndex;
   boolean isRerouted;
 

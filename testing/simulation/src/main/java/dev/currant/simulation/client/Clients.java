@@ -8,7 +8,7 @@ import dev.currant.protocol.ReadPath;
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
-import dev.currant.simulation.check.TokenlessOrderCheck;
+import dev.currant.simulation.check.LinearizabilityCheck;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Request;
@@ -35,7 +35,7 @@ public final class Clients {
   private final SimulationContext context;
   private final DiskCopyCheck diskCopyCheck;
   private final AvailabilityCheck availabilityCheck;
-  private final TokenlessOrderCheck tokenlessOrderCheck;
+  private final LinearizabilityCheck linearizability = new LinearizabilityCheck();
   private final WrittenValues writtenValues;
   private final OperationBuffer history = new OperationBuffer();
   private final long[] clockSkewNanos;
@@ -53,7 +53,7 @@ public final class Clients {
     this.context = shard.getContext();
     this.diskCopyCheck = diskCopyCheck;
     this.availabilityCheck = availabilityCheck;
-    this.tokenlessOrderCheck = new TokenlessOrderCheck(shard.getScenario());
+
     this.writtenValues = new WrittenValues(context, shard.getScenario());
     int regionCount = shard.getScenario().replicaCount;
     long clockErrorNanos = shard.getScenario().clockErrorNanos;
@@ -127,8 +127,8 @@ public final class Clients {
       call.writeId = writtenValues.createWrite(call.keyIndex);
     } else if (call.session == null && shard.getScenario().sendsTokenlessReads) {
       call.isTokenless = true;
-      call.floorVersion = tokenlessOrderCheck.getReturnedVersion(call.keyIndex);
     }
+    call.startPosition = linearizability.getPosition(call.keyIndex);
     openCallCount++;
   }
 
@@ -139,13 +139,8 @@ public final class Clients {
       if (!shard.getScenario().clientsSendClock && hasJustResumed(call)) {
         call.exemptFromStaleness();
       }
-      if (call.isTokenless && call.path != ReadPath.ESTIMATE) {
-        tokenlessOrderCheck.checkVersion(
-            call.version,
-            call.floorVersion,
-            call.nodeIndex,
-            availabilityCheck.isEligible(computeShardMask(call), call.nodeIndex, call.sentNanos),
-            call);
+      if (shard.getScenario().isWithinTimingAssumption()) {
+        checkLinearizability(call);
       }
     }
     boolean isCounted =
@@ -176,6 +171,16 @@ public final class Clients {
     return call.isRerouted || shard.getCluster().isMoving(call.keyIndex)
         ? 0b11
         : (1 << call.shardIndex) | (1 << shard.getCluster().getOwner(call.keyIndex).getIndex());
+  }
+
+  /** An estimate may be stale. A plain {@code GET} has confidence 1, and so gets none. */
+  private static void checkLinearizability(Call call) {
+    if (call.isWrite) {
+      LinearizabilityCheck.checkWrite(call.startPosition, call.version, call);
+    } else if (call.isTokenless && (call.confidence == 1 || call.path != ReadPath.ESTIMATE)) {
+      LinearizabilityCheck.checkRead(
+          call.startPosition, call.version, call.writeId != ReadRecord.MISSING_VALUE, call);
+    }
   }
 
   private void countFailure(Call call) {
@@ -237,7 +242,9 @@ public final class Clients {
       } else if (call.mode == ReadRecord.Mode.DYNAMIC) {
         countDynamicRead(call.path);
       }
-      if (call.isTokenless && tokenlessOrderCheck.recordVersion(call.keyIndex, call.version)) {
+      if ((call.isWrite || call.isTokenless)
+          && linearizability.recordReply(call.keyIndex, call.version)
+          && call.isTokenless) {
         followNewVersion(call.keyIndex);
       }
     }

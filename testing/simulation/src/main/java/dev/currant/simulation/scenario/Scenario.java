@@ -39,6 +39,7 @@ public final class Scenario {
   public long heartbeatNanos = ReplicaConfig.DEFAULT_HEARTBEAT_NANOS;
   public IdlePolicy idlePolicy = IdlePolicy.DEFAULT;
   public long holdMarginNanos = ReplicaConfig.DEFAULT_HOLD_MARGIN_NANOS;
+  public double busyReadsPerSecond = ReplicaConfig.DEFAULT_BUSY_READS_PER_SECOND;
   public long maxHoldNanos = ReplicaConfig.DEFAULT_MAX_HOLD_NANOS;
   public long maxEstimateGapNanos = ReplicaConfig.DEFAULT_MAX_ESTIMATE_GAP_NANOS;
 
@@ -204,6 +205,7 @@ public final class Scenario {
         idlePolicy,
         holdMarginNanos,
         ReplicaConfig.DEFAULT_BUSY_HOLD_MARGIN_NANOS,
+        busyReadsPerSecond,
         maxHoldNanos,
         maxEstimateGapNanos,
         streamBufferBytes,

@@ -31,7 +31,8 @@ public final class ScenarioGenerator {
   private static final double MOVE_PROBABILITY = 0.2;
   private static final double PURGE_PROBABILITY = 0.4;
   private static final double CLOCK_PATTERN_PROBABILITY = 0.15;
-  private static final double TOKENLESS_READ_PROBABILITY = 0.3;
+  private static final double TOKENLESS_READ_PROBABILITY = 0.8;
+  private static final double BUSY_PROBABILITY = 0.2;
   private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5);
   private static final List<Double> CONFIDENCES = List.of(0.0, 0.9, 0.99, 0.999, 0.9999, 1.0);
   private static final List<double[]> NAMED_ROUND_TRIPS_MILLIS =
@@ -114,6 +115,9 @@ public final class ScenarioGenerator {
     }
     generator.scenario.sendsTokenlessReads =
         !generator.hasCatalog && generator.choices.drawBoolean(TOKENLESS_READ_PROBABILITY);
+    if (generator.choices.drawBoolean(BUSY_PROBABILITY)) {
+      generator.scenario.busyReadsPerSecond = generator.choices.drawLogUniform(10, 1000);
+    }
     generator.scenario.hidesSuspends = generator.choices.drawBoolean(0.75);
     return generator.scenario;
   }

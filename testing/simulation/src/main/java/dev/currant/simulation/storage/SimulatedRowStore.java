@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The visible rows of one process, behind a bounded cache with random eviction. */
 public final class SimulatedRowStore implements RowStore {
+  /** The real store writes its buffer every second or two, so within a hold about this often. */
+  private static final double WRITTEN_ROW_PROBABILITY = 0.05;
+
   private final SimulationContext context;
   private final ProcessScheduler scheduler;
   private final SimulatedThread ioThread;
@@ -136,6 +139,29 @@ public final class SimulatedRowStore implements RowStore {
             copyRow(keyIndex, row);
           }
           callback.accept(row);
+        };
+    context
+        .events()
+        .scheduleAfter(context.drawUpTo(maxLoadNanos), () -> ioThread.execute(completion));
+  }
+
+  @Override
+  public @Nullable Entry findUnwrittenRow(byte[] key) {
+    return visibleRows.getRow(KeySpace.decodeKeyIndex(key));
+  }
+
+  /** Returns the visible row, or more often the one from before the run. */
+  @Override
+  public void loadWrittenRow(byte[] key, long clientId, Consumer<@Nullable Entry> callback) {
+    int keyIndex = KeySpace.decodeKeyIndex(key);
+    Runnable completion =
+        () -> {
+          Entry row =
+              context.drawBoolean(WRITTEN_ROW_PROBABILITY) ? visibleRows.getRow(keyIndex) : null;
+          callback.accept(
+              row != null
+                  ? row
+                  : new Entry(key, null, catalog == null ? 0 : catalog.getVersion(keyIndex)));
         };
     context
         .events()

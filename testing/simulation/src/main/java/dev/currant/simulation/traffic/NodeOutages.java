@@ -19,7 +19,7 @@ final class NodeOutages {
 
   private NodeOutages(TrafficPlan plan) {
     this.plan = plan;
-    this.regionIndex = Math.floorMod(plan.scenario.seed - 1, REGION_COUNT);
+    this.regionIndex = plan.selectRegionBySeed();
   }
 
   static NodeOutages addReadReplicasAndSale(TrafficPlan plan) {

@@ -8,6 +8,7 @@ import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.MachineClock;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,16 @@ final class RegionClient {
     }
   }
 
-  void sendCall(TrafficCall call) {
+  /** Sends {@code calls} in one segment. */
+  void sendCalls(List<TrafficCall> calls) {
+    calls.forEach(this::routeCall);
+    int nodeIndex = calls.getFirst().nodeIndex;
+    Connection connection = openConnection(nodeIndex);
+    long delayNanos = shard.getNetwork().drawDelayNanos(regionIndex, nodeIndex);
+    calls.forEach(call -> connection.sendRequest(shard.getContext().events(), delayNanos, call));
+  }
+
+  private void routeCall(TrafficCall call) {
     if (hasReadReplicas) {
       call.nodeIndex = selectNode(call.isWrite);
       SessionToken token = emptyToken.copyToken();
@@ -56,11 +66,6 @@ final class RegionClient {
       }
       call.sessionClock = token.getHighestForeignClock(call.nodeIndex);
     }
-    openConnection(call.nodeIndex)
-        .sendRequest(
-            shard.getContext().events(),
-            shard.getNetwork().drawDelayNanos(regionIndex, call.nodeIndex),
-            call);
   }
 
   void recordReply(TrafficCall call) {

@@ -8,11 +8,13 @@ import dev.currant.history.OperationBuffer;
 import dev.currant.history.ReadRecord;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.Versions;
+import dev.currant.simulation.check.LinearizabilityCheck.Position;
 import dev.currant.simulation.client.RecordedCall;
 import dev.currant.simulation.load.Flow;
 import dev.currant.simulation.runtime.MachineClock;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One request of a {@link RegionClient}. */
 final class TrafficCall extends RecordedCall {
@@ -24,6 +26,16 @@ final class TrafficCall extends RecordedCall {
 
   /** The key's highest version whose coordinator had W votes when this read was sent. */
   long committedVersion;
+
+  /** The key's position when this call was sent. */
+  Position startPosition = Position.START;
+
+  boolean isTokenless;
+  boolean isDelete;
+  int batchId = NO_BATCH;
+
+  /** The size of every value of the key, or 0 if it depends on the write. */
+  int fixedValueBytes;
 
   int nodeIndex;
 
@@ -48,19 +60,27 @@ final class TrafficCall extends RecordedCall {
   }
 
   @Override
-  public byte[] getValue() {
-    return ByteBuffer.allocate(computeValueBytes(writeId)).putInt(writeId).array();
+  public int getBatchId() {
+    return batchId;
+  }
+
+  @Override
+  public byte @Nullable [] getValue() {
+    return isDelete
+        ? null
+        : ByteBuffer.allocate(computeValueBytes(writeId)).putInt(writeId).array();
   }
 
   @Override
   public long getClientClockNanos() {
-    return MachineClock.EPOCH_NANOS + sentNanos;
+    return isTokenless ? NO_CLIENT_CLOCK : MachineClock.EPOCH_NANOS + sentNanos;
   }
 
   @Override
   public void copyOptionsTo(RequestOptions options) {
     options.confidence = confidence;
-    options.sessionClock = sessionClock;
+    options.tokenless = isTokenless;
+    options.sessionClock = isTokenless ? 0 : sessionClock;
   }
 
   @Override
@@ -92,10 +112,12 @@ final class TrafficCall extends RecordedCall {
   }
 
   void recordOperation(OperationBuffer history) {
-    addRecord(history, receivedNanos, Operation.NO_SESSION, false);
+    addRecord(history, receivedNanos, Operation.NO_SESSION, isDelete);
   }
 
-  private static int computeValueBytes(int writeId) {
-    return MIN_VALUE_BYTES + writeId % (MAX_VALUE_BYTES - MIN_VALUE_BYTES + 1);
+  private int computeValueBytes(int writeId) {
+    return fixedValueBytes > 0
+        ? fixedValueBytes
+        : MIN_VALUE_BYTES + writeId % (MAX_VALUE_BYTES - MIN_VALUE_BYTES + 1);
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.DoublePredicate;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The flows and faults of one run: the standard mix, and what a {@link TrafficScenario} adds. Times
@@ -20,6 +21,7 @@ import java.util.function.IntSupplier;
  */
 final class TrafficPlan {
   static final int FAR_REGION = 2;
+  static final int BATCH_ROW_COUNT = 200;
 
   /** Latency is measured from the event for this long, and then the traffic ends. */
   static final int MEASURED_SECONDS = 20;
@@ -38,6 +40,21 @@ final class TrafficPlan {
 
   /** Whether every row starts in the cache, with its write history. */
   boolean hasWarmCache = true;
+
+  /** The size of every value of {@link #saleKeys}, or 0 for the usual sizes. */
+  int saleValueBytes;
+
+  /** The share of the writes of {@link #saleKeys} that are deletes. */
+  double saleDeleteShare;
+
+  /** Each request of this flow is a batch of {@link #BATCH_ROW_COUNT} writes. */
+  @Nullable Flow batchFlow;
+
+  /** One bit per region whose client sends requests from the event on. */
+  int activeRegionMask = 0b111;
+
+  /** One bit per region whose calls count in the statistics. */
+  int measuredRegionMask = 0b111;
 
   TrafficPlan(TrafficSettings settings) {
     scenario = new Scenario(settings.seed(), 3, 2);
@@ -127,10 +144,24 @@ final class TrafficPlan {
 
   /** Adds a fault of the node of {@code region}, or of its link to the far region. */
   void addFault(FaultKind kind, double start, double durationSeconds, int region, long magnitude) {
+    addFault(kind, start, durationSeconds, region, FAR_REGION, magnitude);
+  }
+
+  void addFault(
+      FaultKind kind,
+      double start,
+      double durationSeconds,
+      int region,
+      int peerRegion,
+      long magnitude) {
     long durationNanos = (long) (durationSeconds * SECOND);
     scenario.faults.add(
-        new Fault(
-            kind, convertToNanos(start), durationNanos, region, TrafficPlan.FAR_REGION, magnitude));
+        new Fault(kind, convertToNanos(start), durationNanos, region, peerRegion, magnitude));
+  }
+
+  /** Returns region a, b or c for seed 1, 2 or 3. */
+  int selectRegionBySeed() {
+    return Math.floorMod(scenario.seed - 1, scenario.replicaCount);
   }
 
   /** Returns the one key outside the catalog, which was never read or written. */

@@ -13,6 +13,7 @@ import java.util.Locale;
  * @param slowReadPercent reads over 10 ms in the worst region and 10-second window
  * @param slowSaleReadPercent the same for the sale keys alone
  * @param saleP99Millis of the sale keys' reads in the worst region and window
+ * @param sharedP99Millis the same for all reads, if each region's reads share one connection
  * @param estimatedPercent the far region's reads that were estimated within 10 ms
  * @param idealPercent the same, among the reads that {@link IdealGate} would estimate
  * @param staleFromSavePercent stale reads if a write counts from its Wth vote
@@ -27,6 +28,7 @@ public record TrafficResult(
     double slowReadPercent,
     double slowSaleReadPercent,
     double saleP99Millis,
+    double sharedP99Millis,
     double failedPercent,
     double estimatedPercent,
     double idealPercent,
@@ -37,8 +39,8 @@ public record TrafficResult(
     double latestEstimateInCutMillis) {
 
   public static final String HEADER =
-      "scenario             hold     geometry loss catalog  seed window%  slow%  sale% sale99  fail%"
-          + " estim% ideal%  wth% write50 write99   far50  cut_ms verdict";
+      "scenario             hold     geometry loss catalog  seed window%  slow%  sale% sale99"
+          + " shared99  fail% estim% ideal%  wth% write50 write99   far50  cut_ms verdict";
 
   /** The default policy may use this share of a window's stale budget. */
   private static final double DEFAULT_POLICY_BUDGET_SHARE = 0.5;
@@ -63,7 +65,7 @@ public record TrafficResult(
     List<Promise> brokenPromises = findBrokenPromises();
     return String.format(
                 Locale.ROOT,
-                "%-20s %-8s %-8s %4.1f %-7s %5d %7.0f %6.2f %6.2f %6.1f %6.2f %6.2f %6.1f %5.2f %7.1f %7.1f %7.1f %7.0f ",
+                "%-20s %-8s %-8s %4.1f %-7s %5d %7.0f %6.2f %6.2f %6.1f %8.1f %6.2f %6.2f %6.1f %5.2f %7.1f %7.1f %7.1f %7.0f ",
                 settings.scenario(),
                 settings.ackHold(),
                 settings.geometry(),
@@ -74,6 +76,7 @@ public record TrafficResult(
                 slowReadPercent,
                 slowSaleReadPercent,
                 saleP99Millis,
+                sharedP99Millis,
                 failedPercent,
                 estimatedPercent,
                 idealPercent,

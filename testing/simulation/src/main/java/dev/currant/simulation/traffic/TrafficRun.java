@@ -5,7 +5,9 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 
 import dev.currant.history.HistoryChecker;
 import dev.currant.history.OperationBuffer;
+import dev.currant.history.ReadRecord;
 import dev.currant.protocol.Versions;
+import dev.currant.simulation.check.LinearizabilityCheck;
 import dev.currant.simulation.load.Flow;
 import dev.currant.simulation.load.LoadGenerator;
 import dev.currant.simulation.node.Cluster;
@@ -46,10 +48,14 @@ public final class TrafficRun {
   private final ArrayDeque<TrafficCall> uncheckedCalls = new ArrayDeque<>();
 
   private final Int2LongOpenHashMap committedVersions = new Int2LongOpenHashMap();
+  private final LinearizabilityCheck linearizability = new LinearizabilityCheck();
+  private final boolean tokenless;
   private int writeCount;
+  private int batchCount;
 
   private TrafficRun(TrafficSettings settings) {
     plan = new TrafficPlan(settings);
+    tokenless = settings.tokenless();
     generator = new LoadGenerator(events, plan.random, plan.scenario.replicaCount);
     SplittableRandom random = new SplittableRandom(settings.seed());
     shard =
@@ -103,16 +109,39 @@ public final class TrafficRun {
   }
 
   private void sendCall(Flow flow, boolean isWrite, int keyIndex, int regionIndex) {
+    if ((plan.activeRegionMask & (1 << regionIndex)) == 0
+        && events.getNowNanos() >= plan.convertToNanos(0)) {
+      return;
+    }
+    List<TrafficCall> calls = new ArrayList<>(1);
+    calls.add(startCall(flow, isWrite, keyIndex, regionIndex));
+    if (flow.equals(plan.batchFlow)) {
+      while (calls.size() < TrafficPlan.BATCH_ROW_COUNT) {
+        calls.add(startCall(flow, isWrite, flow.keyIndexes.getAsInt(), regionIndex));
+      }
+      batchCount++;
+      calls.forEach(call -> call.batchId = batchCount);
+    }
+    clients.get(regionIndex).sendCalls(calls);
+  }
+
+  private TrafficCall startCall(Flow flow, boolean isWrite, int keyIndex, int regionIndex) {
     TrafficCall call =
         new TrafficCall(flow, isWrite, keyIndex, regionIndex, events.getNowNanos(), replyListener);
+    boolean isSaleKey = plan.saleKeys.get(keyIndex);
+    call.fixedValueBytes = isSaleKey ? plan.saleValueBytes : 0;
+    call.startPosition = linearizability.getPosition(keyIndex);
     if (isWrite) {
       call.writeId = writeCount++;
+      call.isDelete =
+          isSaleKey && plan.saleDeleteShare > 0 && plan.random.nextDouble() < plan.saleDeleteShare;
     } else {
-      call.confidence = flow.confidences.getAsDouble();
+      call.isTokenless = tokenless;
+      call.confidence = tokenless ? 1 : flow.confidences.getAsDouble();
       call.committedVersion = committedVersions.get(keyIndex);
     }
     uncheckedCalls.add(call);
-    clients.get(regionIndex).sendCall(call);
+    return call;
   }
 
   private void transmitReply(TrafficCall call) {
@@ -125,14 +154,28 @@ public final class TrafficRun {
     call.receivedNanos = events.getNowNanos();
     clients.get(call.regionIndex).recordReply(call);
     statistics.addCall(call);
+    if (tokenless && call.hasSucceeded()) {
+      checkOrder(call);
+    }
     if (call.isWrite() && call.errorCode == null) {
       generator.maybeScheduleFollower(
           call.flow, () -> sendCall(call.flow, false, call.keyIndex, TrafficPlan.FAR_REGION));
     }
   }
 
+  private void checkOrder(TrafficCall call) {
+    if (call.isWrite) {
+      LinearizabilityCheck.checkWrite(call.startPosition, call.version, call);
+    } else {
+      LinearizabilityCheck.checkRead(
+          call.startPosition, call.version, call.writeId != ReadRecord.MISSING_VALUE, call);
+    }
+    linearizability.recordReply(call.keyIndex, call.version);
+  }
+
   private void checkHistoryPeriodically() {
     while (!uncheckedCalls.isEmpty() && uncheckedCalls.element().receivedNanos != 0) {
+      statistics.addCallInSendOrder(uncheckedCalls.element());
       uncheckedCalls.remove().recordOperation(history);
     }
     checker.addOperations(history);

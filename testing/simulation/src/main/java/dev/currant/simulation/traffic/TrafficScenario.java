@@ -30,6 +30,30 @@ public enum TrafficScenario {
   SALE_20000,
   /** 200 sale keys, in bursts of half a second every 9 seconds. */
   SALE_BURSTS,
+  /** A sale from every region, in which one write in ten is a delete. */
+  SALE_DELETES,
+
+  /** A sale from every region, with 1,000 writes/s of 4 KiB. */
+  SALE_LARGE_VALUES,
+
+  /** A sale from every region, with the hold of replicas that are fully busy. */
+  SALE_BUSY_MARGIN,
+
+  /** A sale from two regions, while the third is dead. Seeds 1, 2 and 3 select a, b and c. */
+  SALE_DEAD_REGION,
+
+  /** A sale, as that region sees it while the link between the other two is four times slower. */
+  SALE_SLOW_OTHER_LINK,
+
+  /** A sale from every region, while the link between the other two is cut. */
+  SALE_CUT_LINK,
+
+  /** Batches overwrite the 100,000 most-read keys twice, at 40,000 rows/s. */
+  IMPORT_POPULAR,
+
+  /** As {@link #REPRICE}, but no row is cached before its first use. */
+  REPRICE_UNCACHED,
+
   /** A key that had 20% of the reads and no write is written about once in 4 seconds. */
   HOT_KEY_WRITE,
   /** 100,000 cold keys are written once each, at 20,000 writes/s. */
@@ -111,6 +135,41 @@ public enum TrafficScenario {
         plan.addSale(5, 10, 20_000, plan.getUnusedKey());
       }
       case SALE_BURSTS -> addSaleBursts(plan);
+      case SALE_DELETES -> {
+        addLowRateKeySale(plan);
+        plan.saleDeleteShare = 0.1;
+      }
+      case SALE_LARGE_VALUES -> {
+        plan.addSale(0, 10, 1000, plan.drawLowRateKey());
+        plan.saleValueBytes = 4096;
+      }
+      case SALE_BUSY_MARGIN -> {
+        addLowRateKeySale(plan);
+        plan.scenario.busyReadsPerSecond = 1;
+      }
+      case SALE_DEAD_REGION -> {
+        addLowRateKeySale(plan);
+        plan.activeRegionMask &= ~(1 << plan.selectRegionBySeed());
+        plan.addFault(FaultKind.CRASH, 1, 2 * MEASURED_SECONDS, plan.selectRegionBySeed(), 0);
+      }
+      case SALE_SLOW_OTHER_LINK -> {
+        addSaleAndOtherLinkFault(plan, FaultKind.SLOW_LINK);
+        plan.measuredRegionMask = 1 << plan.selectRegionBySeed();
+      }
+      case SALE_CUT_LINK -> addSaleAndOtherLinkFault(plan, FaultKind.LINK_CUT);
+      case IMPORT_POPULAR -> {
+        plan.batchFlow =
+            plan.addWrites(
+                0,
+                5,
+                40_000.0 / TrafficPlan.BATCH_ROW_COUNT,
+                TrafficPlan.createKeyCycle(0, 100_000));
+        plan.batchFlow.regionCount = 1;
+      }
+      case REPRICE_UNCACHED -> {
+        plan.hasWarmCache = false;
+        addReprice(plan, plan.scenario.keyCount / 2);
+      }
       case HOT_KEY_WRITE -> addHotKeyWrites(plan);
       case REPRICE -> addReprice(plan, plan.scenario.keyCount / 2);
       case REPRICE_POPULAR -> addReprice(plan, 0);
@@ -168,6 +227,14 @@ public enum TrafficScenario {
 
   private static Flow addLowRateKeySale(TrafficPlan plan) {
     return plan.addSale(0, 10, 5000, plan.drawLowRateKey());
+  }
+
+  private static void addSaleAndOtherLinkFault(TrafficPlan plan, FaultKind kind) {
+    addLowRateKeySale(plan);
+    int region = (plan.selectRegionBySeed() + 1) % 3;
+    int peerRegion = (region + 1) % 3;
+    plan.addFault(
+        kind, 1, 12, region, peerRegion, 3 * plan.scenario.delayNanos[region][peerRegion]);
   }
 
   private static void addSaleBursts(TrafficPlan plan) {

@@ -6,6 +6,7 @@ import dev.currant.core.api.AckHold;
  * Everything that defines one run of a traffic scenario.
  *
  * @param warmUpSeconds how long the standard mix runs before the scenario's event
+ * @param tokenless whether reads are sent as a plain {@code GET} is
  */
 public record TrafficSettings(
     TrafficScenario scenario,
@@ -15,6 +16,7 @@ public record TrafficSettings(
     CatalogSize catalogSize,
     int warmUpSeconds,
     long maxEstimateGapNanos,
+    boolean tokenless,
     long seed) {
 
   /** Returns a warm-up after which the calibration and the set of held keys have settled. */

@@ -41,8 +41,12 @@ final class TrafficStatistics {
   private final Share staleFromSave = new Share();
   private final LongArrayList nearWriteNanos = new LongArrayList();
   private final LongArrayList farWriteNanos = new LongArrayList();
-  private final List<LongArrayList> saleReadNanos =
-      Stream.generate(LongArrayList::new).limit(slowSaleReads.length).toList();
+  private final List<LongArrayList> saleReadNanos = createLatencyWindows();
+  private final List<LongArrayList> sharedReadNanos = createLatencyWindows();
+
+  /** By region: when all reads that {@link #addCallInSendOrder} has seen had their replies. */
+  private final long[] lastReplyNanos = new long[3];
+
   private long latestEstimateInCutNanos;
 
   TrafficStatistics(TrafficPlan plan, IdealGate idealGate) {
@@ -57,9 +61,34 @@ final class TrafficStatistics {
         .toArray(Share[]::new);
   }
 
-  void addCall(TrafficCall call) {
+  private List<LongArrayList> createLatencyWindows() {
+    return Stream.generate(LongArrayList::new).limit(slowReads.length).toList();
+  }
+
+  private boolean isMeasured(TrafficCall call) {
     double sentSeconds = plan.convertToSeconds(call.sentNanos);
-    if (sentSeconds < 0 || sentSeconds >= TrafficPlan.MEASURED_SECONDS) {
+    return sentSeconds >= 0
+        && sentSeconds < TrafficPlan.MEASURED_SECONDS
+        && (plan.measuredRegionMask & (1 << call.regionIndex)) != 0;
+  }
+
+  private int findWindowIndex(TrafficCall call) {
+    return 3 * ((int) plan.convertToSeconds(call.sentNanos) / WINDOW_SECONDS) + call.regionIndex;
+  }
+
+  /** Measures a read as if its region shared one connection, whose replies keep their order. */
+  void addCallInSendOrder(TrafficCall call) {
+    if (!call.isWrite() && isMeasured(call)) {
+      long replyNanos = Math.max(lastReplyNanos[call.regionIndex], call.receivedNanos);
+      lastReplyNanos[call.regionIndex] = replyNanos;
+      sharedReadNanos
+          .get(findWindowIndex(call))
+          .add(call.hasSucceeded() ? replyNanos - call.sentNanos : Long.MAX_VALUE);
+    }
+  }
+
+  void addCall(TrafficCall call) {
+    if (!isMeasured(call)) {
       return;
     }
     boolean failed = call.errorCode != null;
@@ -72,7 +101,7 @@ final class TrafficStatistics {
       }
       return;
     }
-    int windowIndex = 3 * ((int) sentSeconds / WINDOW_SECONDS) + call.regionIndex;
+    int windowIndex = findWindowIndex(call);
     boolean slow = latencyNanos > READ_LIMIT_NANOS;
     slowReads[windowIndex].addSample(slow);
     if (plan.saleKeys.get(call.keyIndex)) {
@@ -111,11 +140,8 @@ final class TrafficStatistics {
         report,
         findWorstPercent(slowReads),
         findWorstPercent(slowSaleReads),
-        saleReadNanos.stream()
-            .filter(window -> !window.isEmpty())
-            .mapToDouble(window -> computeQuantileMillis(window, 0.99))
-            .max()
-            .orElse(0),
+        findWorstP99Millis(saleReadNanos),
+        findWorstP99Millis(sharedReadNanos),
         failedCalls.getPercent(),
         estimatedFarReads.getPercent(),
         estimatedIdealReads.getPercent(),
@@ -133,6 +159,14 @@ final class TrafficStatistics {
     latencyNanos.unstableSort(null);
     long nanos = latencyNanos.getLong((int) (quantile * latencyNanos.size()));
     return nanos == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : (double) nanos / MILLISECOND;
+  }
+
+  private static double findWorstP99Millis(List<LongArrayList> windows) {
+    return windows.stream()
+        .filter(window -> !window.isEmpty())
+        .mapToDouble(window -> computeQuantileMillis(window, 0.99))
+        .max()
+        .orElse(0);
   }
 
   private static double findWorstPercent(Share[] windows) {

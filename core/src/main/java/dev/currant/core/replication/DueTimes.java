@@ -1,0 +1,165 @@
+package dev.currant.core.replication;
+
+import static dev.currant.core.time.Times.DISTANT_FUTURE;
+import static dev.currant.core.time.Times.DISTANT_PAST;
+
+import dev.currant.core.due.DueClock;
+import dev.currant.core.due.DueTime;
+import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
+import dev.currant.core.peer.PeerSet;
+import dev.currant.core.spi.EntryBatch;
+import dev.currant.core.spi.Payload;
+import dev.currant.core.time.Times;
+import dev.currant.core.wire.DueBounds;
+import dev.currant.core.wire.EntryRecord;
+import dev.currant.protocol.Versions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the due times of this replica's writes, and converts due times between the records and
+ * {@link DueTime}. Owned by the replica thread.
+ */
+final class DueTimes {
+  /**
+   * For a batch, and while a voter is silent, no copy can tell whether a late vote has delayed a
+   * write, so reads wait for that vote. This much more lead covers a slow flush or a lost packet.
+   */
+  private static final long DEGRADED_LEAD_NANOS = 10 * Times.MILLISECOND;
+
+  private final LocalReplica local;
+  private final PeerSet peers;
+  private final DueClock clock;
+
+  DueTimes(LocalReplica local, PeerSet peers) {
+    this.local = local;
+    this.peers = peers;
+    this.clock = local.recentVersions.clock;
+  }
+
+  /**
+   * Returns null if {@code payload} gets no due time. No promise covers a batch, since a quorum
+   * read can commit one of its rows with votes of its own.
+   */
+  @Nullable DueTime createDueTime(Payload payload) {
+    return local.config.usesDueTimes() && !payload.isControl()
+        ? new DueTime(
+            clock,
+            payload instanceof EntryBatch
+                ? DueTime.UNCOVERED_STAMP
+                : Versions.getStamp(payload.getVersion()),
+            local.config.replicaCount(),
+            local.config.writeQuorum())
+        : null;
+  }
+
+  /** As the other overload, with the bounds of the entry's first record. */
+  @Nullable DueTime createDueTime(Payload payload, Peer peer, EntryRecord record, long nowNanos) {
+    DueTime dueTime = createDueTime(payload);
+    if (dueTime != null) {
+      receiveBounds(dueTime, peer, record, nowNanos);
+    }
+    return dueTime;
+  }
+
+  private static void receiveBounds(DueTime dueTime, Peer peer, EntryRecord record, long nowNanos) {
+    DueBounds bounds = record.dueBounds();
+    if (bounds != null && bounds.hasDueTime()) {
+      long latestNanos = convertToLatest(peer, bounds.latestNanos(), nowNanos);
+      dueTime.narrowBounds(convertToEarliest(peer, bounds.earliestNanos(), nowNanos), latestNanos);
+      if (bounds.settles()) {
+        dueTime.markSettled(latestNanos);
+      }
+    }
+  }
+
+  /** A vote that is not {@code counted} here may count at another copy. */
+  void receiveRecord(
+      DueTime dueTime, Peer peer, EntryRecord record, boolean counted, long nowNanos) {
+    receiveBounds(dueTime, peer, record, nowNanos);
+    if (record.isTimedVote()) {
+      DueBounds bounds = record.dueBounds();
+      long maturityNanos = record.maturityNanos() - (bounds == null ? 0 : bounds.excessNanos());
+      // Without bounds, the maturity may leave out the promise to the coordinator.
+      boolean coversAllCopies =
+          bounds != null
+              || Versions.getCoordinatorIndex(record.version()) == local.config.replicaIndex();
+      dueTime.recordVote(
+          peer.index,
+          bounds == null
+              ? DISTANT_PAST
+              : convertToEarliest(peer, maturityNanos - DueBounds.RESOLUTION_NANOS, nowNanos),
+          counted && coversAllCopies
+              ? convertToLatest(peer, maturityNanos, nowNanos)
+              : DISTANT_FUTURE);
+    }
+    dueTime.countVotes(peers.getCountableVoterMask());
+  }
+
+  /**
+   * Records this replica's vote by its base maturity. A coordinator also chooses the due time,
+   * unless the peers' votes alone have acknowledged the write.
+   */
+  void recordOwnVote(InFlightEntry inFlight, DueTime dueTime, long maturityNanos, long nowNanos) {
+    if (!inFlight.gating && dueTime.getSettleNanos() == DISTANT_FUTURE) {
+      // Peers that got the entry without a due time may have committed and returned it since.
+      long dueNanos =
+          inFlight.sentBeforeVote
+              ? inFlight.arrivalNanos
+              : Math.max(
+                  maturityNanos, nowNanos + predictLeadNanos(inFlight.getPayload(), nowNanos));
+      dueTime.narrowBounds(inFlight.sentBeforeVote ? DISTANT_PAST : dueNanos, dueNanos);
+    }
+    dueTime.recordVote(local.config.replicaIndex(), maturityNanos, maturityNanos);
+    dueTime.countVotes(peers.getCountableVoterMask());
+    // A copy that gets the row without these times waits for the longest reported hold instead.
+    long dueNanos = dueTime.isKnown() ? dueTime.getLatestDueNanos() : DISTANT_PAST;
+    local.recentInstalls.recordOwnHold(Math.max(maturityNanos, dueNanos) - nowNanos, nowNanos);
+  }
+
+  DueBounds describeBounds(DueTime dueTime, long excessNanos) {
+    boolean settles = dueTime.isKnown() && dueTime.getSettleNanos() != DISTANT_FUTURE;
+    return new DueBounds(
+        clock.convertToLocal(dueTime.getEarliestDueNanos()),
+        settles ? dueTime.getSettleNanos() : dueTime.getLatestDueNanos(),
+        settles,
+        excessNanos);
+  }
+
+  /** Predicts how long W-1 peers' votes for an entry that is sent now take to arrive and mature. */
+  private long predictLeadNanos(Payload payload, long nowNanos) {
+    long longestRoundTripNanos = 0;
+    long marginNanos = local.batchIntervalNanos;
+    for (Peer peer : peers) {
+      longestRoundTripNanos = Math.max(longestRoundTripNanos, peer.getRoundTripNanos());
+      if (payload instanceof EntryBatch || peer.getBaseSafeUntilNanos(nowNanos) < nowNanos) {
+        marginNanos = local.batchIntervalNanos + DEGRADED_LEAD_NANOS;
+      }
+    }
+    // At W = N, no hold covers the time in which a vote reaches the other voters.
+    long minHoldNanos = local.config.getRequiredPeerCount() == 0 ? longestRoundTripNanos / 2 : 0;
+    long leadNanos =
+        -peers.getRankedValue(
+            peer ->
+                peer.isSuspectedVoter(nowNanos)
+                    ? -DISTANT_FUTURE
+                    : -peer.getRoundTripNanos() / 2
+                        - Math.max(minHoldNanos, peer.getPromisedHoldNanos()),
+            local.config.getWriteQuorumPeerCount());
+    return leadNanos == DISTANT_FUTURE
+        ? 0
+        : Math.min(leadNanos + marginNanos, local.config.maxHoldNanos());
+  }
+
+  /** A record's times convert only as long as the watermark before it does. */
+  private static long convertToEarliest(Peer peer, long peerNanos, long nowNanos) {
+    return peerNanos == DISTANT_PAST || peer.getSafeUntilNanos(nowNanos) == DISTANT_PAST
+        ? DISTANT_PAST
+        : peer.convertPromiseEnd(peerNanos, nowNanos);
+  }
+
+  private static long convertToLatest(Peer peer, long peerNanos, long nowNanos) {
+    long latestNanos = peer.convertToLatest(peerNanos, nowNanos);
+    return latestNanos + Times.computeMaxDrift(Math.max(0, latestNanos - nowNanos));
+  }
+}

@@ -1,0 +1,48 @@
+# Due times for reads without a token
+
+## Problem
+
+The fix of [bug 35](bug-35-reads-without-token.md) made a read without a token wait one hold for a new row. A plain `GET` of a constantly written key took 55 ms, and so did every reply behind it on a shared connection.
+The brief allows 10 ms. The promise had to stay: such reads do not go backwards across connections or regions.
+
+## The rule
+
+The writer waits instead of the reader. [Architecture](../docs/architecture.md#due-times) states the rule: a write takes effect at the later of its coordinator's due time and the base maturity of W votes.
+A read selects the highest version that may have taken effect at its start, and returns it once it certainly has. So the wait is the width of the clock bounds: twice `clock_error_ms`, plus 0.4 ms of drift.
+
+The maturities alone would do while all voters are heard: an unknown vote matures after its voter's watermark, so a slow flush delays the write and no read. With a silent voter, any write might have had that voter's vote at once.
+The due time covers that case.
+
+| Option | Result |
+| --- | --- |
+| Switch at W matured votes, without a due time | p99 of 15 to 38 ms in the prototype |
+| Install a row only when it is due | A hot key's quorum reads went from 15 to 55 ms in the prototype |
+| Keep the due time on the coordinator's clock, and convert it at each read | The prototype's way. It needs the coordinator's incarnation in each vote, and a direct link to it. |
+| **Each vote carries bounds on its sender's clock, and is converted on arrival** | Chosen. A relay adds its own uncertainty, and a reader compares local times only. |
+
+A converted lower bound is too late if the local clock stops afterwards. `DueClock` therefore counts every rise of a peer's offset as lost time, and deducts it from the bounds that were converted before.
+
+## Decisions
+
+| Question | Decision |
+| --- | --- |
+| The busy margin of 60 ms | The votes of all N used to end it. A due time cannot wait for less than the hold, and the prototype's write p50 rose to 120, 124 and 145 ms before the new write order. Cutting the margin would have given up the [capacity that it gained](latency-spikes.md). So a watermark has two promises: reads without a token rely on the base hold, with at most 16 ms of the margin, and reads with a token on all of it. |
+| A key with 1,000 versions that are not due | Versions are linked in order of installation, in blocks of 32 with a summary, so a search takes about 100 steps and no lock. Sorting by version would cost the replica thread up to 1,500 steps for each write of the far region. |
+| Memory | A version is dropped once a higher one is settled. Above half of `stream_buffer_mb`, the oldest are dropped early, and their slots fall back to the hold. |
+| Imports | Rows of batches and catch-ups are listed only within 10 s after a read without a token. |
+| A replaced row that was not cached | It is still in the write buffer or in RocksDB, since the store writes every second or two. A read that needs it loads it from there. |
+| Values over 1 KiB | The second step of such a read takes the lowest kept version from the gated one on, instead of the newest. |
+| A plain `GET` after a read with a token | The connection remembers its token's clock (`SeenClock`), and later reads include every row up to it. A forwarding node passes it as `SEEN`. |
+| Sessions rest on no clock | Each key's history remembers the highest version that it has returned. |
+| Quorum reads | They rest on no clock, so they must return the newest version, and wait until it is settled. |
+| A higher version that stands for a missing lower one | A quorum reply, a catch-up, a snapshot, a skipped entry at a read replica and a pending entry below the visible row each raise the lowest version that a read may select. |
+| Handoffs | The destination knows no due times, so the source selects the newest version once the slot is closed. |
+
+## Mistakes on the way
+
+| Mistake | How it showed | Fix |
+| --- | --- | --- |
+| A read replica skipped entries below its visible row. Stamps now lie in the past, so that was most writes of the far region. | p99 of 50 ms at read replicas | It keeps an entry that has a due time. |
+| With one late stream, the far region counted its own vote as the second, which matures 20 to 35 ms after the due time. | p99 of 17 to 40 ms on a shared connection, in one seed of six | The coordinator tells the peers that have not voted when the write takes effect. That seed then had 8.4 ms. |
+| The bounds took 16 bytes per vote, and that notice went to every peer. | A shard limited by packets lost about a fifth of its writes | 8 bytes, and the notice goes only to peers with reads without a token. |
+| Watermarks were taken to cover the votes for a batch. | `LINEARIZABILITY` in a scripted test: a quorum read commits one row with votes that the coordinator ignores | Only the due time bounds a batch. |
