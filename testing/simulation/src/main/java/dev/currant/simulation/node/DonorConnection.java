@@ -1,5 +1,6 @@
 package dev.currant.simulation.node;
 
+import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.CatchUpSource;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
@@ -61,7 +62,7 @@ final class DonorConnection implements CatchUpSource.Fetch {
         donor,
         () -> {
           NodeProcess donorProcess = donor.getProcess();
-          if (donorProcess == null) {
+          if (donorProcess == null || isDonorOfAnotherIdentity()) {
             transmitMessage(donor, node, () -> executeTask(() -> failFetch("connection refused")));
           } else {
             donorProcess.getCatchUpThread().execute(() -> donorAction.accept(donorProcess));
@@ -96,6 +97,13 @@ final class DonorConnection implements CatchUpSource.Fetch {
       node.logEvent("fetch from " + donor + " failed: " + reason);
       failureListener.accept(reason);
     }
+  }
+
+  private boolean isDonorOfAnotherIdentity() {
+    Generation generation = donor.getDisk().getPurgeState().generation();
+    return shard.getNodes().contains(donor)
+        && generation.hasIdentity()
+        && generation.identity() != node.getDisk().getPurgeState().generation().identity();
   }
 
   private void transmitMessage(Node sender, Node receiver, Runnable arrival) {
