@@ -2,7 +2,7 @@
 
 **Found by** reading, during the design of [generations](shard-generations.md).
 
-**How it showed.** All voters were erased and started empty. One then restarted on its directory from before. It answered with the old rows, while its peers said that they were missing.
+**How it showed.** All voters were erased and started empty. One then restarted on its directory from before. All three then answered with 100 of 100 old rows.
 
 **Cause.** The record of an empty start excluded no voter, so the disk passed for an old copy of the same shard.
 

@@ -1,7 +1,7 @@
 package dev.currant.simulation.node;
 
-import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.CatchUpSource;
+import dev.currant.core.spi.Generation;
 import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
 import java.util.function.Consumer;
