@@ -11,7 +11,8 @@
 The model tester of the clients then let batches wait unparsed, under backpressure: 115 to 150 reads were stale. Such a command now compares with the count from before the backpressure.
 A first attempt took a short socket read for the end of the delayed input, and still gave 129. The client's send buffer presumably held more. It now ends a second after the last backlog, which gave 28 in one run.
 
-**What remains,** by reading: the count is that of the replica at the command's start, so a reopening of the replica during the wait hides later stale reads.
+**A reopening of the replica** still hid stale reads, in two ways. A parsed batch went on asking the old replica for its count, and an unparsed one compared the old replica's 0 with the new one's 0.
+`BatchErrorBudgetTest.batchFromBeforeAReopeningRenewsNoErrorBudget` showed both: 512 answers were counted instead of none. The count now carries the number of the replica's incarnation in its high bits, so no command that has waited across a reopening renews anything.
 
 **Test.** `DeferredAnswersTest` covers the rule, and `BatchErrorBudgetTest.waitingBatchRenewsErrorBudgetOnlyWithoutANewStaleEstimate` its use in a node, with an injected stale estimate. The tester's script, which depends on timing, had 28 stale reads in one run with the fix.
 

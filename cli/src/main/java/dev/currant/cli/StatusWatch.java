@@ -25,7 +25,7 @@ final class StatusWatch {
   private static final List<String> PEER_FIELDS =
       List.of("reachable", "trusted", "gap_ms", "hold_ms", "round_trip_ms", "loss");
 
-  private record KeyRate(String nodeId, double perSecond, String text) {}
+  private record KeyRate(String nodeId, double perSecond, Map<String, String> pairs) {}
 
   private final PrintWriter output;
   private final boolean isTerminal;
@@ -45,9 +45,11 @@ final class StatusWatch {
         List.of(
             createNodeRows(statuses, (nowNanos - previousNanos) / 1e9),
             createPeerRows(statuses),
-            createKeyRows(statuses, "read_key", "READS/S"),
-            createKeyRows(statuses, "written_key", "WRITES/S"),
-            createKeyRows(statuses, "refused_key", "REFUSED/S"))) {
+            createKeyRows(statuses, "read_key", "per_second", "READS/S", "key"),
+            createKeyRows(statuses, "written_key", "per_second", "WRITES/S", "key"),
+            createKeyRows(statuses, "refused_key", "per_second", "REFUSED/S", "key"),
+            createKeyRows(
+                statuses, "waiting_key", "ms_per_second", "WAITED_MS/S", "reason", "key"))) {
       if (rows.size() > 1) {
         StatusTables.printTable(rows, frame);
         frame.println();
@@ -126,7 +128,11 @@ final class StatusWatch {
   }
 
   private static List<List<String>> createKeyRows(
-      List<NodeStatus> statuses, String fieldPrefix, String rateHeading) {
+      List<NodeStatus> statuses,
+      String fieldPrefix,
+      String rateName,
+      String rateHeading,
+      String... textNames) {
     List<KeyRate> keys = new ArrayList<>();
     for (NodeStatus status : statuses) {
       status
@@ -138,22 +144,24 @@ final class StatusWatch {
                   keys.add(
                       new KeyRate(
                           status.nodeId(),
-                          InfoValues.parseNumber(pairs.getOrDefault("per_second", "0")),
-                          pairs.getOrDefault("key", "")));
+                          InfoValues.parseNumber(pairs.getOrDefault(rateName, "0")),
+                          pairs));
                 }
               });
     }
-    return Stream.concat(
-            Stream.of(List.of("NODE", rateHeading, "KEY")),
-            keys.stream()
-                .sorted(Comparator.comparingDouble(KeyRate::perSecond).reversed())
-                .limit(MAX_KEY_COUNT)
-                .map(
-                    key ->
-                        List.of(
-                            key.nodeId(),
-                            InfoInterval.formatNumber("%.1f", key.perSecond()),
-                            key.text())))
-        .toList();
+    keys.sort(Comparator.comparingDouble(KeyRate::perSecond).reversed());
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        Stream.concat(Stream.of("NODE", rateHeading), Stream.of(textNames))
+            .map(name -> name.toUpperCase(Locale.ROOT))
+            .toList());
+    for (KeyRate key : keys.subList(0, Math.min(MAX_KEY_COUNT, keys.size()))) {
+      rows.add(
+          Stream.concat(
+                  Stream.of(key.nodeId(), InfoInterval.formatNumber("%.1f", key.perSecond())),
+                  Stream.of(textNames).map(name -> key.pairs().getOrDefault(name, "")))
+              .toList());
+    }
+    return rows;
   }
 }

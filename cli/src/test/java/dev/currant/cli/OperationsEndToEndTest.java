@@ -239,10 +239,12 @@ class OperationsEndToEndTest {
             }
             frames[0] =
                 cluster.runStatus("--watch", "--count=2", "--interval-s=0.1").assertSuccess();
-            return frames[0].contains("REFUSED/S");
+            return frames[0].contains("REFUSED/S") && frames[0].contains(" session ");
           };
       waitUntil(showsKey);
     }
+    assertThat(frames[0])
+        .containsPattern("(?s)WAITED_MS/S +REASON +KEY.*c0 +[\\d.]+ +session +sale\\\\x1b");
     assertThat(frames[0]).contains("HOLD_MS").doesNotContain("\033");
     assertThat(frames[0].lines())
         .anyMatch(line -> line.matches("c0 +[\\d.]+ +sale\\\\x1b\\[2J\\\\x0d\\\\x0a"));
@@ -319,7 +321,9 @@ class OperationsEndToEndTest {
               entry ->
                   entry.matches(
                       "\\[\\d+, \\d{10}, \\d{6,}, "
-                          + Pattern.quote("[SET, blob=\\x1b[2J], 127.0.0.1:")
+                          + Pattern.quote("[SET, blob=\\x1b[2J, (waited ")
+                          + "\\d{5,} us for (replication|forwarding)"
+                          + Pattern.quote(": blob=\\x1b[2J)], 127.0.0.1:")
                           + "\\d+, report\\\\x0ajob]"));
       assertThat(admin.slowlogLen()).isPositive();
     }

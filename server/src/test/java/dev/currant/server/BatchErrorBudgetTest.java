@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.estimator.ErrorBudget;
 import dev.currant.core.estimator.Estimator;
+import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaSupervisor;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -213,6 +214,58 @@ final class BatchErrorBudgetTest {
           .containsEntry(
               "audit_counted_reads",
               Integer.toString(findsStaleEstimate ? 0 : 2 * SMALL_ITEM_COUNT));
+    }
+  }
+
+  /** Each replica counts only its own stale estimates, from 0. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchFromBeforeAReopeningRenewsNoErrorBudget(boolean isParsed, @TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, List.of("a"), 2, Map.of("hold_tokenless_reads", "false"));
+        TestClient client = cluster.startAllNodes().connectTo("a0");
+        TestClient observer = cluster.connectTo("a0")) {
+      ReplicaSupervisor supervisor = cluster.getNode("a0").getSupervisor();
+      String forwardedKey = cluster.findKey("forwarded", 1);
+      TestCluster.waitUntil(
+          "a0 forwards", () -> client.getText("SET", forwardedKey, "v").equals("OK"));
+      // INFO waits for the forwarded write, and the batch for INFO. A large value between them
+      // fills
+      // the pipeline window.
+      String pipeline =
+          TestClient.encodeCommand("CSET", forwardedKey, "v", "DEADLINE", "60000")
+              + TestClient.encodeCommand("INFO")
+              + TestClient.encodeCommand("SET", forwardedKey, "v".repeat(isParsed ? 1 : 1 << 20));
+      String batch =
+          "CMGET %d%s DEADLINE 60000\r\n"
+              .formatted(
+                  BLOCK_ITEM_COUNT, (" " + cluster.findKey("small", 0)).repeat(BLOCK_ITEM_COUNT));
+      CompletableFuture<Void> stallEnd = stallReplica(cluster.getNode("a1").getSupervisor());
+      try {
+        client.runCommand("PING");
+        client.sendText(pipeline + batch);
+        TestCluster.waitUntil(
+            "the pipeline waits",
+            () -> observer.getText("CLIENT", "LIST").contains(isParsed ? "cmd=cmget" : "cmd=set"));
+        if (!isParsed) {
+          injectStaleEstimate(supervisor);
+        }
+        ReplicaInstance failed = supervisor.getInstance();
+        failed.executor().execute(failed.replica()::stopReplica);
+        TestCluster.waitUntil(
+            "the replica is retired", () -> !failed.equals(supervisor.getInstance()));
+        TestCluster.waitUntil("a0 serves", () -> observer.getText("PING").equals("PONG"));
+        if (isParsed) {
+          injectStaleEstimate(supervisor);
+        }
+      } finally {
+        stallEnd.complete(null);
+      }
+      assertThat(TestClient.castList(client.readReplies(4).getLast())).isNotEmpty();
+
+      assertThat(countAnswers(client)).isGreaterThanOrEqualTo(BLOCK_ITEM_COUNT);
+      assertThat(client.getInfo()).containsEntry("audit_counted_reads", "0");
     }
   }
 

@@ -12,19 +12,17 @@ public final class DeferredAnswers {
   private @Nullable DoubleConsumer counter;
   private double confidence;
   private int answerCount;
-  private @Nullable LongSupplier staleCounter;
-  private long initialStaleCount;
-  private boolean waiting;
+  private @Nullable LongSupplier staleMarkSource;
+  private long initialStaleMark;
 
   /**
-   * Call it if the command's reply must wait. A stale read that {@code staleCounter} counts
-   * meanwhile may have been sent later, so these answers must not move it out of the window. It is
-   * null if no replica serves.
+   * Call it if the command's reply must wait. A stale read that is found meanwhile may have been
+   * sent later, so these answers must not move it out of the window. The value of {@code
+   * staleMarkSource} must change with each such read, also across a reopening of the replica.
    */
-  public void beginWait(@Nullable LongSupplier staleCounter) {
-    waiting = true;
-    this.staleCounter = staleCounter;
-    initialStaleCount = staleCounter == null ? 0 : staleCounter.getAsLong();
+  public void beginWait(LongSupplier staleMarkSource) {
+    this.staleMarkSource = staleMarkSource;
+    initialStaleMark = staleMarkSource.getAsLong();
   }
 
   /** {@code counter} takes one answer's confidence, and changes when the replica reopens. */
@@ -38,7 +36,7 @@ public final class DeferredAnswers {
   }
 
   public void commitAnswers() {
-    if (waiting && (staleCounter == null || staleCounter.getAsLong() != initialStaleCount)) {
+    if (staleMarkSource != null && staleMarkSource.getAsLong() != initialStaleMark) {
       discardAnswers();
     }
     for (; counter != null && answerCount > 0; answerCount--) {

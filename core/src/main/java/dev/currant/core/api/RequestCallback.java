@@ -8,6 +8,9 @@ public interface RequestCallback<T> {
 
   void onFailure(ErrorCode code, String message);
 
+  /** Precedes {@link #onFailure} of a read, with the reason of its longest wait. */
+  default void observeFailedWait(WaitReason reason) {}
+
   /** Returns whether the sender has given a write up, which then gets no version. Thread-safe. */
   default boolean isAbandoned() {
     return false;

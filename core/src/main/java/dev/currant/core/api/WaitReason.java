@@ -2,7 +2,7 @@ package dev.currant.core.api;
 
 import java.util.Locale;
 
-/** Why a read was not answered at once. */
+/** Why a request was not answered at once. */
 public enum WaitReason {
   NONE,
 
@@ -28,7 +28,22 @@ public enum WaitReason {
   DUE_TIME,
 
   /** A read without a token waited for one hold, since a recent write had no due time. */
-  HOLD;
+  HOLD,
+
+  /** A write waited for its version, its votes and its hold. */
+  REPLICATION,
+
+  /** A write waited until its slot had moved. */
+  HANDOFF,
+
+  /** Another node executed the request. */
+  FORWARDING,
+
+  /** The request could not start before an earlier command of its connection had ended. */
+  EARLIER_COMMAND,
+
+  /** The reply could not leave before earlier replies of its connection. */
+  EARLIER_REPLY;
 
   private final String wireName = name().toLowerCase(Locale.ROOT);
 

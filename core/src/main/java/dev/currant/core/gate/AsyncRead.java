@@ -80,6 +80,8 @@ final class AsyncRead implements RequestCallback<ReadResult> {
   public void onFailure(ErrorCode code, String message) {
     context.asyncReadCount--;
     context.counters.countFailure();
+    beginWait(WaitReason.NONE);
+    callback.observeFailedWait(result.waitReason);
     callback.onFailure(code, message);
   }
 

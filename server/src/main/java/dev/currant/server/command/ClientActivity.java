@@ -2,7 +2,9 @@ package dev.currant.server.command;
 
 import dev.currant.core.spi.Clock;
 import dev.currant.server.io.Connection;
+import dev.currant.server.io.PendingReply;
 import dev.currant.server.metrics.PrintableText;
+import dev.currant.server.metrics.RequestWait;
 import dev.currant.server.metrics.SlowLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -55,7 +57,8 @@ final class ClientActivity {
       String commandName,
       List<byte[]> keys,
       long startNanos,
-      int replyBytes) {
+      int replyBytes,
+      @Nullable PendingReply pendingReply) {
     if (replyBytes >= LARGE_REPLY_BYTES) {
       largeReplyCount++;
       lastLargeReplyBytes = replyBytes;
@@ -67,6 +70,10 @@ final class ClientActivity {
       keys.stream().limit(MAX_LOGGED_KEY_COUNT).map(PrintableText::formatBytes).forEach(words::add);
       if (keys.size() > MAX_LOGGED_KEY_COUNT) {
         words.add("... (" + (keys.size() - MAX_LOGGED_KEY_COUNT) + " more keys)");
+      }
+      RequestWait wait = pendingReply == null ? null : pendingReply.findLongestWait(nowNanos);
+      if (wait != null) {
+        words.add(wait.formatText());
       }
       slowLog.addEntry(
           nowNanos - startNanos,

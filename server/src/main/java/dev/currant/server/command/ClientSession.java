@@ -32,7 +32,7 @@ final class ClientSession implements CommandHandler {
   boolean hasRequestedLease;
 
   /** The node's count of stale estimates at the last input that no backpressure had delayed. */
-  long staleEstimateCount;
+  long staleEstimateMark;
 
   final ClientRedirector.Quota redirectQuota = new ClientRedirector.Quota();
 
@@ -65,7 +65,7 @@ final class ClientSession implements CommandHandler {
   public void observeReply(PendingReply reply, int replyBytes) {
     seenClock.observeReply(reply);
     activity.observeReply(
-        this, reply.getCommandName(), reply.getKeys(), reply.getQueuedNanos(), replyBytes);
+        this, reply.getCommandName(), reply.getKeys(), reply.getQueuedNanos(), replyBytes, reply);
   }
 
   @Override

@@ -97,7 +97,7 @@ public final class CommandExecutor {
     draining = services.draining().getAsBoolean();
     dispatcher.beginPipeline();
     if (!session.connection.hasDelayedInput(nowNanos)) {
-      session.staleEstimateCount = dispatcher.getStaleEstimateCount();
+      session.staleEstimateMark = dispatcher.getStaleEstimateMark();
     }
   }
 

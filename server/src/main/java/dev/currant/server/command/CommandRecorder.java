@@ -60,7 +60,8 @@ final class CommandRecorder {
           type.name(),
           new CommandKeys(type, arguments),
           activity.lastInputNanos,
-          replyBytes);
+          replyBytes,
+          /* pendingReply= */ null);
     }
   }
 

@@ -81,7 +81,7 @@ final class ReadCommands {
     options.renewsErrorBudget =
         (format == ReadFormat.CMGET || endIndex - firstIndex == 1)
             && settings.maxReplyValueBytes == RequestSettings.NO_MAX_VALUE
-            && session.staleEstimateCount == dispatcher.getStaleEstimateCount();
+            && session.staleEstimateMark == dispatcher.getStaleEstimateMark();
     batchAnswers.discardAnswers();
     options.deferredAnswers = batchAnswers;
     int start = writer.getSize();
@@ -121,9 +121,7 @@ final class ReadCommands {
       format.writeTrailer(writer, itemTotal, settings.token);
       batchAnswers.commitAnswers();
     } else {
-      LocalReplicaView servingView = dispatcher.getServingView();
-      batchAnswers.beginWait(
-          servingView == null ? null : servingView.reader()::getStaleEstimateCount);
+      batchAnswers.beginWait(dispatcher::getStaleEstimateMark);
       batchAnswers = new DeferredAnswers();
       request.setEncodedItems(writer.removeBytes(start), itemTotal, settings);
     }

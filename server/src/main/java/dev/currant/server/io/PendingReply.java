@@ -1,6 +1,7 @@
 package dev.currant.server.io;
 
 import dev.currant.server.metrics.RequestSample;
+import dev.currant.server.metrics.RequestWait;
 import dev.currant.server.resp.RespWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,11 @@ public abstract class PendingReply {
   /** Returns a view of the keys that the request waited for. */
   public List<byte[]> getKeys() {
     return List.of();
+  }
+
+  /** Returns the longest wait of a complete request until {@code nowNanos}, if it records any. */
+  public @Nullable RequestWait findLongestWait(long nowNanos) {
+    return null;
   }
 
   /** Selects this request for the metrics. */

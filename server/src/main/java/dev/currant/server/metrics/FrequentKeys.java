@@ -10,7 +10,7 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class FrequentKeys {
   private static final long WINDOW_NANOS = 5_000_000_000L;
   private static final int MAX_TRACKED_KEY_COUNT = 256;
-  private static final int REPORTED_KEY_COUNT = 10;
+  static final int REPORTED_KEY_COUNT = 10;
 
   /** One of the most frequent keys, as {@link PrintableText}. */
   public record KeyRate(String keyText, double perSecond) {}

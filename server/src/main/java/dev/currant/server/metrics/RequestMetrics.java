@@ -15,6 +15,7 @@ public final class RequestMetrics {
   public final FrequentKeys writtenKeys;
   public final FrequentKeys refusedKeys;
   public final SlowLog slowLog;
+  private final WaitingKeys waitingKeys;
   private final Clock clock;
 
   public RequestMetrics(Clock clock, long slowLogThresholdNanos) {
@@ -23,11 +24,13 @@ public final class RequestMetrics {
     readKeys = new FrequentKeys(nowNanos);
     writtenKeys = new FrequentKeys(nowNanos);
     refusedKeys = new FrequentKeys(nowNanos);
+    waitingKeys = new WaitingKeys(nowNanos);
     slowLog = new SlowLog(slowLogThresholdNanos, clock);
   }
 
   public RequestSample createSample(boolean isWrite, long arrivalNanos, int weight) {
-    return new RequestSample(clock, isWrite ? writes : reads, refusedKeys, arrivalNanos, weight);
+    return new RequestSample(
+        clock, isWrite ? writes : reads, refusedKeys, waitingKeys, arrivalNanos, weight);
   }
 
   /** Adds the fields of {@code INFO}. */
@@ -45,6 +48,17 @@ public final class RequestMetrics {
     describeKeys(fields, "read_key", readKeys);
     describeKeys(fields, "written_key", writtenKeys);
     describeKeys(fields, "refused_key", refusedKeys);
+    int rank = 0;
+    for (WaitingKeys.KeyWait wait : waitingKeys.listWaits(clock.getMonotonicNanos())) {
+      fields.put(
+          "waiting_key" + rank++,
+          String.format(
+              Locale.ROOT,
+              "ms_per_second=%.1f,reason=%s,key=%s",
+              wait.millisPerSecond(),
+              wait.reason().getWireName(),
+              wait.keyText()));
+    }
   }
 
   private void describeKeys(Map<String, Object> fields, String prefix, FrequentKeys keys) {

@@ -13,10 +13,15 @@ public record RequestSample(
     Clock clock,
     RequestHistogram histogram,
     FrequentKeys refusedKeys,
+    WaitingKeys waitingKeys,
     long arrivalNanos,
     int weight) {
   public void recordRefusedKey(byte[] key) {
     refusedKeys.recordKey(key, weight, arrivalNanos);
+  }
+
+  public void recordWait(RequestWait wait) {
+    waitingKeys.recordWait(wait, weight, arrivalNanos + wait.durationNanos());
   }
 
   /** {@code errorCode} is null for a success. */

@@ -13,7 +13,7 @@ public final class SlowLog {
   /** Limits the rate of entries, since in a stall every command is slow. */
   private static final long MIN_FILL_NANOS = 100_000_000;
 
-  /** {@code words} are the command's name and its first keys. */
+  /** {@code words} are the command's name, its first keys and its longest wait. */
   public record Entry(
       long id,
       long epochSeconds,

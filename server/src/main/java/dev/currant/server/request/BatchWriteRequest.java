@@ -2,6 +2,7 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.api.WaitReason;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.RowBatch;
@@ -123,6 +124,7 @@ public final class BatchWriteRequest extends KeyRequest {
         attemptRowsSingly();
       } else if (!dispatcher.writes.rejectLateWrite(operation, nowNanos)) {
         coordinator = replica;
+        beginWait(operation, WaitReason.REPLICATION, nowNanos);
         RequestOptions options =
             dispatcher.shard.copyOptions(settings, operation.deadlineNanos - nowNanos);
         replica.instance().replica().submitBatch(rows, options, this);

@@ -83,8 +83,8 @@ public final class Dispatcher implements KeyLane.Runner {
     return shard.getServingView();
   }
 
-  public long getStaleEstimateCount() {
-    return shard.getStaleEstimateCount();
+  public long getStaleEstimateMark() {
+    return shard.getStaleEstimateMark();
   }
 
   public boolean ownsSlot(int slot) {

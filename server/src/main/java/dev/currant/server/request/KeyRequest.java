@@ -1,11 +1,14 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.WaitReason;
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.io.AbandonmentDetector;
 import dev.currant.server.io.PendingReply;
 import dev.currant.server.io.ReplyQueue;
 import dev.currant.server.metrics.RequestSample;
+import dev.currant.server.metrics.RequestWait;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,8 @@ abstract class KeyRequest extends PendingReply {
   private final KeyOrder connectionOrder;
   private final Map<Long, KeyRequest> requestsByWriteId;
   private int unfinishedCount;
+  private @Nullable RequestWait longestWait;
+  private long lastWaitEndNanos = Times.DISTANT_PAST;
   volatile boolean cancelled;
 
   KeyRequest(ReplyQueue queue, Dispatcher dispatcher, KeyOrder order, RequestSettings settings) {
@@ -87,6 +92,30 @@ abstract class KeyRequest extends PendingReply {
     return settings.options.maxValueBytes > 0;
   }
 
+  /** Ends the current wait of {@code operation}, and begins one for {@code nextReason}. */
+  final void beginWait(Operation operation, WaitReason nextReason, long nowNanos) {
+    long durationNanos = nowNanos - Math.max(getQueuedNanos(), operation.waitStartNanos);
+    if (longestWait == null || durationNanos > longestWait.durationNanos()) {
+      longestWait = new RequestWait(operation.waitReason, operation.key, durationNanos);
+    }
+    operation.waitReason = nextReason;
+    operation.waitStartNanos = nowNanos;
+    lastWaitEndNanos = nowNanos;
+  }
+
+  /** As the other overload, at the current time. */
+  void beginWait(Operation operation, WaitReason nextReason) {
+    beginWait(operation, nextReason, dispatcher.getClock().getMonotonicNanos());
+  }
+
+  @Override
+  public final RequestWait findLongestWait(long nowNanos) {
+    long replyWaitNanos = nowNanos - Math.max(getQueuedNanos(), lastWaitEndNanos);
+    return longestWait != null && longestWait.durationNanos() >= replyWaitNanos
+        ? longestWait
+        : new RequestWait(WaitReason.EARLIER_REPLY, new byte[0], replyWaitNanos);
+  }
+
   final void finishOperation() {
     if (--unfinishedCount == 0) {
       requestsByWriteId.remove(settings.writeId, this);
@@ -107,6 +136,10 @@ abstract class KeyRequest extends PendingReply {
       if (operation.outcome != null && operation.outcome.isFailure()) {
         errorCode = operation.outcome.errorCode;
       }
+    }
+    // Every write waits for its votes, and would hide the reads.
+    if (isRead() && longestWait != null) {
+      sample.recordWait(longestWait);
     }
     sample.recordCompletion(errorCode);
   }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Owned by that thread.
  */
 public final class LocalShard {
+  private static final int STALE_COUNT_BITS = 40;
+
   private final ReplicaProvider supervisor;
   private final Executor ioExecutor;
   private final Forwarder forwarder;
@@ -37,6 +39,7 @@ public final class LocalShard {
   private final String clusterId;
   private final String nodeId;
   private @Nullable LocalReplicaView view;
+  private long incarnationCount;
   private boolean serving;
 
   LocalShard(
@@ -69,6 +72,7 @@ public final class LocalShard {
     if (instance == null) {
       view = null;
     } else if (view == null || !view.instance().replica().equals(instance.replica())) {
+      incarnationCount++;
       view =
           new LocalReplicaView(
               instance,
@@ -87,10 +91,13 @@ public final class LocalShard {
     return serving ? view : null;
   }
 
-  /** Returns how many of the serving replica's estimates have failed the audit, or 0. */
-  public long getStaleEstimateCount() {
-    LocalReplicaView servingView = getServingView();
-    return servingView == null ? 0 : servingView.reader().getStaleEstimateCount();
+  /**
+   * Returns a number that changes whenever an estimate fails the audit. Each replica counts those
+   * from 0, so the number also changes when the replica reopens.
+   */
+  public long getStaleEstimateMark() {
+    return (incarnationCount << STALE_COUNT_BITS)
+        + (view == null ? 0 : view.reader().getStaleEstimateCount());
   }
 
   /**

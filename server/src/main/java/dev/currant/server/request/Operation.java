@@ -1,5 +1,7 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.WaitReason;
+import dev.currant.core.time.Times;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,11 @@ final class Operation {
   /** Set by a read that omitted its value: completes the operation again, with the value. */
   @Nullable Runnable valueFetcher;
 
+  /** The reason of the current wait. See {@link KeyRequest#beginWait}. */
+  WaitReason waitReason = WaitReason.EARLIER_COMMAND;
+
+  long waitStartNanos = Times.DISTANT_PAST;
+
   /** Whether an attempt was sent to another node. */
   boolean forwarded;
 
@@ -100,6 +107,7 @@ final class Operation {
   }
 
   void completeOperation(Outcome result) {
+    request.beginWait(this, WaitReason.EARLIER_REPLY);
     if (request.deferOutcome(this, result)) {
       return;
     }

@@ -3,6 +3,7 @@ package dev.currant.server.request;
 import dev.currant.core.api.ReadResult;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.api.WaitReason;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.spi.Row;
 import dev.currant.core.spi.RowStore;
@@ -81,6 +82,8 @@ public final class ReadRouter {
     if (rejectLateRead(read, nowNanos)) {
       return;
     }
+    // A local read replaces the reason when it ends.
+    read.request.beginWait(read, WaitReason.FORWARDING, nowNanos);
     LocalReplicaView replica = shard.getServingView();
     if (replica == null || !replica.slots().canRead(read.slot) || defersToVoter(settings)) {
       forwardRead(read, null);
@@ -140,6 +143,7 @@ public final class ReadRouter {
     public void onSuccess(ReadResult result) {
       shard.mergeSessionClock(operation.request.settings.token, replica);
       operation.refused = result.refused;
+      operation.waitReason = result.waitReason;
       int confidence = Confidence.roundDown(result.confidence);
       Outcome outcome = Outcome.createRead(result.row, confidence, result.path);
       if (outcome.isValueOmitted()) {
@@ -148,7 +152,14 @@ public final class ReadRouter {
       operation.completeOperation(outcome);
     }
 
+    @Override
+    public void observeFailedWait(WaitReason reason) {
+      operation.waitReason = reason;
+      operation.request.beginWait(operation, WaitReason.FORWARDING);
+    }
+
     private void fetchValue(Outcome gated) {
+      operation.request.beginWait(operation, WaitReason.DISK);
       RowStore store = replica.instance().storage().rowStore();
       Row row = new Row();
       row.clientId = operation.request.settings.options.clientId;

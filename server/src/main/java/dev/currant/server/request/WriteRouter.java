@@ -2,6 +2,7 @@ package dev.currant.server.request;
 
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.api.WaitReason;
 import dev.currant.core.spi.Clock;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
@@ -79,8 +80,12 @@ final class WriteRouter {
     }
     switch (route) {
       case WriteRoute.Local local -> submitWrite(write, local.replica(), nowNanos);
-      case WriteRoute.Forwarded forwarded -> forwardWrite(write, forwarded.shardIndex());
+      case WriteRoute.Forwarded forwarded -> {
+        write.request.beginWait(write, WaitReason.FORWARDING, nowNanos);
+        forwardWrite(write, forwarded.shardIndex());
+      }
       case WriteRoute.Deferred _ -> {
+        write.request.beginWait(write, WaitReason.HANDOFF, nowNanos);
         write.refusal = null;
         handoffQueue.addWrite(write);
         limitWait(write);
@@ -129,6 +134,7 @@ final class WriteRouter {
   }
 
   private void submitWrite(Operation write, LocalReplicaView replica, long nowNanos) {
+    write.request.beginWait(write, WaitReason.REPLICATION, nowNanos);
     inheritWriteFence(shard.getIndex(), write.slot);
     RequestOptions options =
         shard.copyOptions(write.request.settings, write.deadlineNanos - nowNanos);

@@ -2,6 +2,7 @@ package dev.currant.server.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.currant.core.api.WaitReason;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.io.AbandonmentDetector;
@@ -121,6 +122,9 @@ final class KeyLaneTest implements KeyLane.Runner {
           boolean needsOrder() {
             return false;
           }
+
+          @Override
+          void beginWait(Operation operation, WaitReason nextReason) {}
 
           @Override
           protected void writeReply(RespWriter writer) {}
