@@ -30,7 +30,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The flash sale's latency](flash-sale.md)
 - [Bulk writes](bulk-writes.md)
 - [The HTML report](html-report.md)
-- [Import, export and backup](import.md)
+- [Import, export and backup](import.md), and [job records in the cluster](import-job-records.md)
 - [Backfill beside live writes](backfill.md)
 - [Purging tombstones](tombstone-purge.md)
 - [The changes feed](changes-feed.md)

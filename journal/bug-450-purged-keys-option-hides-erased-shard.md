@@ -6,12 +6,14 @@
 
 **Cause.** After a purge, an erased shard reads like one whose sampled keys were deleted. The option counted as the operator's statement that they were deleted, even if it had been chosen before the loss.
 
-**Fix.** The check runs under every policy. A run without the option records its stop in the checkpoint, and the option overrides only a recorded stop. Repeating one command therefore never passes it. The next checkpoint clears the record.
+**First fix.** The check runs under every policy. A run without the option records its stop in the checkpoint, and the option overrides only a recorded stop. Repeating one command therefore never passes it. The next checkpoint clears the record.
 
 **Rejected.** Overriding after any earlier stop lets a retry loop pass. Never overriding leaves only `--restart`, which undoes real deletes.
 
-**Tests.** `ImporterTest.repeatedCommandWithPurgedKeyPolicyStopsOnAnErasedShard`. `rerunKeepsPurgedDeletesOfConfirmedRows` had the option from its first run, which is this bug's sequence as the importer sees it. It now expects the stop first.
+**Its cost.** If clients did delete all sampled keys of a slot range, a command that already has the option needs two more runs.
 
-**Cost.** If clients did delete all sampled keys of a slot range, a command that already has the option needs two more runs.
+**Its limits,** by reasoning. The stop names one key, and the override covers every shard. An operator who overrides it on an erased shard still loses the confirmed rows.
 
-**Limits,** by reasoning. The stop names one key, and the override covers every shard. An operator who overrides it on an erased shard still loses the confirmed rows.
+**Fix.** A shard's [generation](import-job-records.md#generations) tells an erasure from purged deletes, so `--purged-keys` no longer overrides anything, and purged deletes of confirmed rows no longer stop a run.
+
+**Tests.** `ImportJobTest.stopsIfAShardHasANewGeneration` runs without the option and then with it, which used to pass the check. `ImporterTest.rerunKeepsPurgedDeletesOfConfirmedRows` covers the deletes.

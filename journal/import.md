@@ -13,7 +13,7 @@ would put the file's prices back over an hour of live changes. A key may also oc
 | Resume from a checkpoint | Rewrites the rows between the checkpoint and the interruption: up to 150,000 in flight. |
 | **A checkpoint, and a read of the uncertain rows' keys** | Chosen. |
 
-The rule below lost writes, and [segments](bug-12-import-resends-committed-row.md) have replaced it.
+The rule below lost writes, and [segments](bug-12-import-resends-committed-row.md) have replaced it. The checkpoint has since moved [into the cluster](import-job-records.md).
 
 The checkpoint holds the confirmed row count, a reserved count beyond which nothing has been sent, and a version bound. A reserved
 row is skipped if its key holds its value, or a version above the bound. Otherwise it is written.

@@ -3,7 +3,6 @@
 An import is killed and resumed. While it settles its reserved rows, a client writes some of their keys once.
 --control makes those writes before the second run.
 """
-import glob
 import random
 import subprocess
 import sys
@@ -24,11 +23,11 @@ def count_lost_writes(base_port, directory, is_control):
             input_file.write("key,value\n" + "".join(f"{key},imported\n" for key in keys))
         command = [LAUNCHER, "import", input_path, "--address", cluster.get_node("a0")["addresses"]["a"],
                    "--checkpoint-dir", cluster.directory + "/checkpoints"]
+        connection = cluster.connect_node("a0")
         with subprocess.Popen(command + ["--rate", "1"]) as importer:
-            while importer.poll() is None and not glob.glob(cluster.directory + "/checkpoints/*.json"):
+            while importer.poll() is None and connection.execute_command("GET", keys[0]) != "imported":
                 time.sleep(0.05)
             importer.kill()
-        connection = cluster.connect_node("a0")
         unwritten_keys, live_keys = random.Random(1).sample(keys[1000:], ROW_COUNT // 2), []
 
         def write_live_batch():

@@ -2,7 +2,7 @@
 
 An error that names the purge is accepted; exit code 0 requires every other row. --control sets purge_tombstones=false.
 """
-import glob
+import hashlib
 import json
 import subprocess
 import time
@@ -14,11 +14,11 @@ from operator_deployment import run_script, wait_until
 ROW_COUNT = 5000
 
 
-def read_confirmed_row_count(cluster):
-    for path in glob.glob(cluster.directory + "/checkpoints/*.json"):
-        with open(path) as checkpoint_file:
-            return json.load(checkpoint_file)["confirmedRowCount"]
-    return 0
+def read_confirmed_row_count(cluster, connection):
+    with open(cluster.directory + "/rows.csv", "rb") as input_file:
+        key = b"\xff\x00currant-job:checkpoint:content:" + hashlib.sha256(input_file.read()).hexdigest().encode()
+    checkpoint = execute_until_success(connection, "GET", key)
+    return json.loads(checkpoint)["confirmedRowCount"] if checkpoint else 0
 
 
 def detect_revived_key(base_port, directory, is_control):
@@ -31,12 +31,12 @@ def detect_revived_key(base_port, directory, is_control):
                    "--checkpoint-dir", cluster.directory + "/checkpoints"]
         connection = cluster.connect_node("a0")
         with subprocess.Popen(command + ["--rate", "200"]) as importer:
-            assert wait_until(lambda: read_confirmed_row_count(cluster), 60, 0.02), "no row was confirmed"
-            row_index = read_confirmed_row_count(cluster) + 20
+            assert wait_until(lambda: read_confirmed_row_count(cluster, connection), 60, 0.02), "no row was confirmed"
+            row_index = read_confirmed_row_count(cluster, connection) + 20
             key = f"item:{row_index}"
             assert wait_until(lambda: connection.execute_command("GET", key) == "imported", 60, 0.02), f"{key} is missing"
             importer.kill()
-        assert read_confirmed_row_count(cluster) <= row_index, f"the checkpoint has passed row_index={row_index}"
+        assert read_confirmed_row_count(cluster, connection) <= row_index, f"the checkpoint has passed row_index={row_index}"
         delete_version = execute_until_success(connection, "CDEL", key)[0]
         if is_control:
             time.sleep(6)

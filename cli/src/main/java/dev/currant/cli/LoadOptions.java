@@ -2,14 +2,18 @@ package dev.currant.cli;
 
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantClient;
-import dev.currant.transfer.CheckpointFile;
+import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.Importer;
+import dev.currant.transfer.JobInput;
+import dev.currant.transfer.LegacyCheckpoints;
 import dev.currant.transfer.ProgressDisplay;
 import dev.currant.transfer.PurgedKeyPolicy;
+import dev.currant.transfer.TransferRuntime;
 import dev.currant.transfer.WriteMode;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -31,7 +35,7 @@ final class LoadOptions {
       names = "--checkpoint-dir",
       paramLabel = "D",
       description =
-          "Where progress is recorded. Default: currant in XDG_STATE_HOME, else in ~/.local/state.")
+          "Where the temporary list of keys is kept. Default: currant in XDG_STATE_HOME, else in ~/.local/state.")
   private @Nullable Path checkpointDirectory;
 
   @Option(
@@ -41,26 +45,34 @@ final class LoadOptions {
           "For a row that may have been sent, if a purge hides whether its key was deleted since: fail (the default), write or skip.")
   private PurgedKeyPolicy purgedKeyPolicy = PurgedKeyPolicy.FAIL;
 
-  CheckpointFile openCheckpoint(CurrantClient client, Path input, String interpretation)
-      throws IOException {
-    CheckpointFile checkpoint =
-        new CheckpointFile(findDirectory(), client.getClusterId(), input, interpretation);
+  @Option(
+      names = "--trust-removed-shards",
+      description =
+          "Resumes although a reshard has removed shards since the interrupted run. Pass it only if none of them was erased or recovered by force in that time.")
+  private boolean trustsRemovedShards;
+
+  ImportJob openJob(CurrantClient client, JobInput input) throws IOException, InterruptedException {
+    List<Path> directories =
+        List.of(
+            findDirectory(), findDefaultDirectory(), Path.of(System.getProperty("java.io.tmpdir")));
+    LegacyCheckpoints legacyCheckpoints =
+        LegacyCheckpoints.findFiles(directories, client.getClusterId(), input);
     if (restart) {
-      checkpoint.ignoreCheckpoint();
+      legacyCheckpoints.deleteFiles();
+    } else {
+      legacyCheckpoints.requireNoFiles();
     }
-    checkpoint.checkOtherDirectories(
-        findDefaultDirectory(), Path.of(System.getProperty("java.io.tmpdir")));
-    return checkpoint;
+    return ImportJob.openJob(client, TransferRuntime.SYSTEM, input, restart);
   }
 
-  private static void printCheckpointState(CheckpointFile checkpoint, ProgressDisplay display) {
-    if (checkpoint.isResumable()) {
+  private void printJobState(ImportJob job, ProgressDisplay display) {
+    if (job.isResumed()) {
       display.printMessage("resuming the interrupted run; --restart would start at the first row");
-    } else if (checkpoint.isOutdated()) {
+    } else if (job.replacesOtherInput() && !restart) {
       display.printMessage(
           "the file or the options changed since the interrupted run; starting at the first row");
     }
-    if (checkpoint.hasUnconfirmedRows()) {
+    if (job.mayHaveAttemptsInFlight()) {
       display.printMessage(
           "no row is written for %d s, until the interrupted run's requests have expired"
               .formatted(BulkWriter.WRITE_DEADLINE.toSeconds()));
@@ -70,7 +82,7 @@ final class LoadOptions {
   Importer.Summary loadRows(
       CurrantClient client,
       WriteMode mode,
-      @Nullable CheckpointFile checkpoint,
+      ImportJob job,
       RowReader reader,
       ProgressDisplay display)
       throws IOException, InterruptedException {
@@ -78,20 +90,27 @@ final class LoadOptions {
       throw new IllegalArgumentException(
           "--rate is " + maxRowsPerSecond + "; it must not be negative");
     }
-    if (checkpoint != null) {
-      printCheckpointState(checkpoint, display);
-    }
+    printJobState(job, display);
+    Importer.Options options =
+        new Importer.Options(mode, purgedKeyPolicy, maxRowsPerSecond, trustsRemovedShards);
     try {
-      return new Importer(client, mode, purgedKeyPolicy, checkpoint, maxRowsPerSecond)
-          .importRows(reader);
+      return new Importer(client, TransferRuntime.SYSTEM, job, options).importRows(reader);
     } catch (IOException exception) {
       throw new IOException(
-          exception.getMessage()
-              + (checkpoint == null
-                  ? ""
-                  : ". Run the same command again%s to resume."
-                      .formatted(restart ? ", without --restart," : "")),
+          "%s. Run the same command again%s to resume."
+              .formatted(exception.getMessage(), restart ? ", without --restart," : ""),
           exception);
+    }
+  }
+
+  /** A failure is only a warning: after an error, a rerun could find no record and start over. */
+  static void finishJob(ImportJob job, ProgressDisplay display) throws InterruptedException {
+    try {
+      job.deleteRecord();
+    } catch (IOException exception) {
+      display.printMessage(
+          "warning: all rows are saved, but the job's record may remain (%s). To load this input anew, pass --restart"
+              .formatted(exception.getMessage()));
     }
   }
 

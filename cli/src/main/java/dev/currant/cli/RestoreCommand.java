@@ -1,8 +1,10 @@
 package dev.currant.cli;
 
 import dev.currant.client.CurrantClient;
+import dev.currant.protocol.JobKeys;
 import dev.currant.transfer.Backups;
-import dev.currant.transfer.CheckpointFile;
+import dev.currant.transfer.ImportJob;
+import dev.currant.transfer.JobInput;
 import dev.currant.transfer.ProgressDisplay;
 import dev.currant.transfer.WriteMode;
 import dev.currant.transfer.format.BackupReader;
@@ -61,18 +63,23 @@ final class RestoreCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
+  /** A backup is never read from a pipe, so it gets a first key that no pipe has. */
+  static JobInput describeInput(Path backup) throws IOException {
+    return JobInput.describeInput(backup, JobKeys.createKey(INTERPRETATION), INTERPRETATION);
+  }
+
   private long restoreRows(CurrantClient client, ProgressDisplay display)
       throws IOException, InterruptedException {
-    CheckpointFile checkpoint = load.openCheckpoint(client, file, INTERPRETATION);
-    if (!checkpoint.isResumable() && !Backups.isClusterEmpty(client)) {
+    ImportJob job = load.openJob(client, describeInput(file));
+    if (!job.isResumed() && !Backups.isClusterEmpty(client)) {
       throw new IllegalStateException(
           "the cluster already holds keys; restore needs an empty one, and wrote nothing");
     }
     try (InputStream input = display.openFileAtStart("restoring", file)) {
-      load.loadRows(client, WriteMode.REPLACE, checkpoint, new BackupReader(input), display);
+      load.loadRows(client, WriteMode.REPLACE, job, new BackupReader(input), display);
     }
     long rowCount = Backups.compareCluster(client, file, display);
-    checkpoint.deleteCheckpoint();
+    LoadOptions.finishJob(job, display);
     return rowCount;
   }
 }

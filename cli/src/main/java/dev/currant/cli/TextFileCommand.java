@@ -1,8 +1,10 @@
 package dev.currant.cli;
 
 import dev.currant.client.CurrantClient;
-import dev.currant.transfer.CheckpointFile;
+import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.Importer;
+import dev.currant.transfer.JobInput;
+import dev.currant.transfer.PeekingRowReader;
 import dev.currant.transfer.ProgressDisplay;
 import dev.currant.transfer.RepeatedKeyFinder;
 import dev.currant.transfer.WriteMode;
@@ -75,16 +77,16 @@ abstract class TextFileCommand implements Callable<Integer> {
     Path input = StandardStreams.resolveInput(file);
     try (CurrantClient client = connection.connectClient();
         RepeatedKeyFinder reader = new RepeatedKeyFinder(rows, load.findDirectory())) {
-      CheckpointFile checkpoint =
-          Files.isRegularFile(input)
-              ? load.openCheckpoint(
-                  client, input, mode + " " + interpretation + " from " + startOffset)
-              : null;
-      Importer.Summary summary = load.loadRows(client, mode, checkpoint, reader, display);
+      PeekingRowReader peekingReader = new PeekingRowReader(reader);
+      JobInput jobInput =
+          JobInput.describeInput(
+              input,
+              peekingReader.getFirstKey(),
+              mode + " " + interpretation + " from " + startOffset);
+      ImportJob job = load.openJob(client, jobInput);
+      Importer.Summary summary = load.loadRows(client, mode, job, peekingReader, display);
       RepeatedKeyFinder.Report repeatedKeys = reader.findRepeatedKeys();
-      if (checkpoint != null) {
-        checkpoint.deleteCheckpoint();
-      }
+      LoadOptions.finishJob(job, display);
       return new LoadResult(summary, repeatedKeys, (System.nanoTime() - startNanos) / 1e9);
     }
   }

@@ -33,6 +33,8 @@ final class KnownIssuesEndToEndTest {
         "read_after_suspend_is_stale.py --region",
         "slewing_node_refuses_writes.py",
         "shard_scan_misses_moved_keys.py",
+        "rerun_elsewhere_starts_over.py --pipe",
+        "resume_skips_erased_rows.py",
         "scan_fails_on_stalled_disk.py",
         "erased_voters_form_second_cluster.py",
         "reinstalled_shard_claims_moved_slots.py",

@@ -12,15 +12,17 @@ import dev.currant.client.WriteResult;
 import dev.currant.cluster.LocalNode;
 import dev.currant.cluster.process.Polling;
 import dev.currant.protocol.Limits;
-import dev.currant.transfer.CheckpointFile;
+import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.Importer;
 import dev.currant.transfer.PurgedKeyPolicy;
+import dev.currant.transfer.TransferRuntime;
 import dev.currant.transfer.WriteMode;
 import dev.currant.transfer.format.BackupReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -217,11 +219,7 @@ class TransferEndToEndTest {
       try (CurrantClient client = cluster.connectClient("a")) {
         client.set("item", "old", OPTIONS);
         runTransfer(cluster, "a", "backup", backup).assertSuccess();
-        // A restore that ends before its comparison leaves the checkpoint.
-        CheckpointFile checkpoint =
-            new CheckpointFile(directory, client.getClusterId(), backup, "backup");
-        new Importer(client, WriteMode.REPLACE, PurgedKeyPolicy.FAIL, checkpoint, 0)
-            .importRows(new BackupReader(new ByteArrayInputStream(Files.readAllBytes(backup))));
+        interruptRestore(client, backup, backup);
         client.set("item", "live", OPTIONS);
 
         CommandResult.runCommand(
@@ -244,7 +242,11 @@ class TransferEndToEndTest {
     CommandResult export =
         CommandResult.runCommand("export", file, "--since=x", "--address", cluster.getAddress("a"));
     assertThat(export.exitCode()).isEqualTo(2);
-    Path rows = Files.writeString(directory.resolve("restarted.csv"), "key,value\na,1\n");
+    // These keys need a temporary file, which cannot be created below a regular one.
+    Path rows =
+        Files.writeString(
+            directory.resolve("restarted.csv"),
+            "key,value\n" + ("a".repeat(1000) + ",1\n").repeat(100));
     CommandResult.runCommand(
             "import",
             rows,
@@ -254,10 +256,18 @@ class TransferEndToEndTest {
             "--address",
             cluster.getAddress("a"))
         .assertFailure("again, without --restart, to resume");
+
+    try (CurrantClient client = cluster.connectClient("a")) {
+      UUID name =
+          UUID.nameUUIDFromBytes(
+              (client.getClusterId() + "\n" + rows.toRealPath()).getBytes(UTF_8));
+      Files.createFile(directory.resolve(name + ".json"));
+    }
+    runTransfer(cluster, "a", "import", rows).assertFailure("earlier release");
   }
 
   private void checkRestore(TestCluster cluster, CurrantClient client, Path backup)
-      throws IOException {
+      throws Exception {
     byte[] bytes = Files.readAllBytes(backup);
     Path invalid =
         Files.write(directory.resolve("invalid.backup"), Arrays.copyOf(bytes, bytes.length - 8));
@@ -274,15 +284,23 @@ class TransferEndToEndTest {
     runTransfer(cluster, "a", "restore", backup).assertFailure("already holds keys");
 
     // An unfinished restore of an earlier file with this name must not waive the check.
-    UUID checkpointName =
-        UUID.nameUUIDFromBytes(
-            (client.getClusterId() + "\n" + backup.toRealPath()).getBytes(UTF_8));
-    Files.writeString(
-        directory.resolve(checkpointName + ".json"),
-        """
-        {"inputIdentity": "earlier", "confirmedRowCount": 0, "reservedRowCount": 0, "versionBound": 0}
-        """);
+    Path original = Files.move(backup, directory.resolve("original.backup"));
+    interruptRestore(client, Files.writeString(backup, "earlier"), original);
+    Files.move(original, backup, StandardCopyOption.REPLACE_EXISTING);
     runTransfer(cluster, "a", "restore", backup).assertFailure("already holds keys");
+  }
+
+  /** Leaves the job record of a restore of {@code file} that ended before its comparison. */
+  private static void interruptRestore(CurrantClient client, Path file, Path rowFile)
+      throws Exception {
+    TransferRuntime runtime = TransferRuntime.SYSTEM;
+    ImportJob job = ImportJob.openJob(client, runtime, RestoreCommand.describeInput(file), false);
+    new Importer(
+            client,
+            runtime,
+            job,
+            new Importer.Options(WriteMode.REPLACE, PurgedKeyPolicy.FAIL, 0, false))
+        .importRows(new BackupReader(new ByteArrayInputStream(Files.readAllBytes(rowFile))));
   }
 
   private void checkComparison(TestCluster cluster, CurrantClient client, Path backup)

@@ -1,22 +1,33 @@
 package dev.currant.transfer;
 
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * How far an import has come in its current segment. Row counts leave out bad rows.
+ * How far a job has come in its current segment. Row counts leave out bad rows, and the rows that
+ * {@link LastRowFilter} drops.
  *
- * @param inputIdentity changes with the file's content and with the options that interpret it
  * @param segmentStartIndex the segment's first row
  * @param confirmedRowCount the rows before this index are committed
  * @param reservedRowCount no row from this index on has been sent
  * @param versionBounds by the first slot of each range, its clock before the segment's first send
- * @param hasReportedMissingRows whether a rerun with {@link PurgedKeyPolicy#FAIL} has stopped
- *     because a shard has purged or lost all of its sampled rows
+ * @param batchBoundaries from the last one at or before the segment's start to the last one read
+ * @param generations of the shards that owned slots at the segment's start
+ * @param mayHaveAttemptsInFlight whether writes of this job, or of one that it replaced, may still
+ *     arrive at a node
  */
 record Checkpoint(
-    String inputIdentity,
     long segmentStartIndex,
     long confirmedRowCount,
     long reservedRowCount,
     NavigableMap<Integer, Long> versionBounds,
-    boolean hasReportedMissingRows) {}
+    List<BatchBoundary> batchBoundaries,
+    List<String> generations,
+    boolean mayHaveAttemptsInFlight) {
+
+  /** Returns the checkpoint of a job that has sent no row. */
+  static Checkpoint createInitial(boolean mayHaveAttemptsInFlight) {
+    return new Checkpoint(0, 0, 0, new TreeMap<>(), List.of(), List.of(), mayHaveAttemptsInFlight);
+  }
+}

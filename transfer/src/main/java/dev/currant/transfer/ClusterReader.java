@@ -15,17 +15,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads that are never stale, repeated while the cluster is overloaded or failing over. */
 final class ClusterReader {
-  private static final RequestOptions OPTIONS =
+  static final RequestOptions OPTIONS =
       RequestOptions.DEFAULT.withConfidence(1).withDeadline(Duration.ofSeconds(10));
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int PAGE_ROW_COUNT = 10_000;
 
   /** The stored values of one batch must fit into the heap, whatever the size of the rows. */
@@ -40,13 +37,39 @@ final class ClusterReader {
   }
 
   private final CurrantClient client;
+  private final CallRetrier retrier;
 
   ClusterReader(CurrantClient client) {
+    this(client, TransferRuntime.SYSTEM);
+  }
+
+  ClusterReader(CurrantClient client, TransferRuntime runtime) {
     this.client = client;
+    this.retrier = new CallRetrier(runtime);
+  }
+
+  List<String> fetchShardGenerations() throws IOException, InterruptedException {
+    return retrier.retryCall("a read", () -> client.fetchShardGenerations(OPTIONS));
+  }
+
+  /** Reads a few keys in one batch. A key without a value gives null. */
+  List<byte @Nullable []> readValuesByQuorum(List<byte[]> keys)
+      throws IOException, InterruptedException {
+    return retrier.retryCall(
+        "a read",
+        () -> {
+          BatchResult batch =
+              client.getBatch(keys.toArray(byte[][]::new), OPTIONS.withQuorum(true));
+          List<byte @Nullable []> values = new ArrayList<>();
+          for (int index = 0; index < keys.size(); index++) {
+            values.add(batch.getResult(index).getValue());
+          }
+          return values;
+        });
   }
 
   NavigableMap<Integer, Long> fetchVersionBounds() throws IOException, InterruptedException {
-    return retryCall(() -> client.fetchVersionBounds(OPTIONS));
+    return retrier.retryCall("a read", () -> client.fetchVersionBounds(OPTIONS));
   }
 
   /** Returns the current state of each row's key. */
@@ -65,7 +88,8 @@ final class ClusterReader {
     AtomicInteger keyLimit = new AtomicInteger(MAX_BATCH_KEY_COUNT);
     while (states.size() < rows.size()) {
       List<Row> unreadRows = rows.subList(states.size(), rows.size());
-      states.addAll(retryCall(() -> readFirstRows(unreadRows, keyLimit, options)));
+      states.addAll(
+          retrier.retryCall("a read", () -> readFirstRows(unreadRows, keyLimit, options)));
     }
     return states;
   }
@@ -112,45 +136,16 @@ final class ClusterReader {
   }
 
   ScanPage readPage(long cursor) throws IOException, InterruptedException {
-    return retryAsyncCall(() -> client.scanAsync(cursor, PAGE_ROW_COUNT, OPTIONS));
+    return retrier.retryAsyncCall(
+        "a read", () -> client.scanAsync(cursor, PAGE_ROW_COUNT, OPTIONS));
   }
 
   String fetchChangeCursor() throws IOException, InterruptedException {
-    return retryCall(() -> client.fetchChangeCursor(OPTIONS));
+    return retrier.retryCall("a read", () -> client.fetchChangeCursor(OPTIONS));
   }
 
   ChangePage readChanges(String cursor) throws IOException, InterruptedException {
-    return retryAsyncCall(() -> client.readChangesAsync(cursor, PAGE_ROW_COUNT, OPTIONS));
-  }
-
-  private static <T> T retryAsyncCall(Supplier<CompletableFuture<T>> call)
-      throws IOException, InterruptedException {
-    return retryCall(
-        () -> {
-          try {
-            return call.get().join();
-          } catch (CompletionException exception) {
-            throw exception.getCause() instanceof CurrantException error ? error : exception;
-          }
-        });
-  }
-
-  private static <T> T retryCall(Supplier<T> call) throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    while (true) {
-      try {
-        return call.get();
-      } catch (CurrantException.BusyException
-          | CurrantException.DeadlineException
-          | CurrantException.UnavailableException exception) {
-        if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
-          throw new IOException(
-              "a read failed for %d s: %s"
-                  .formatted(RETRY_TIMEOUT.toSeconds(), exception.getMessage()),
-              exception);
-        }
-        Thread.sleep(RETRY_DELAY);
-      }
-    }
+    return retrier.retryAsyncCall(
+        "a read", () -> client.readChangesAsync(cursor, PAGE_ROW_COUNT, OPTIONS));
   }
 }

@@ -3,12 +3,14 @@ package dev.currant.transfer;
 import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantClient;
 import dev.currant.protocol.KeyHash;
-import dev.currant.transfer.format.Cells;
 import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +19,7 @@ import org.jspecify.annotations.Nullable;
  * current. The package's documentation describes segments.
  */
 public final class Importer {
-  /** The rows that may be sent between two checkpoints. A rerun reads their keys before writing. */
-  private static final int RESERVED_ROW_COUNT = 100_000;
-
-  /** Part of a checkpoint's meaning: its row counts leave out rows replaced within a batch. */
+  /** A checkpoint reserves whole batches. A rerun reads their keys before it writes them. */
   static final int BATCH_ROW_COUNT = 32_768;
 
   /** Part of a checkpoint's meaning: no row past this many of its segment has been sent. */
@@ -43,87 +42,126 @@ public final class Importer {
   public record Summary(
       long rowCount, long resumedRowCount, long supersededRowCount, long skippedRowCount) {}
 
+  /**
+   * The options of a run.
+   *
+   * @param maxRowsPerSecond 0 for no limit
+   * @param trustsRemovedShards whether to resume although a reshard has since removed a shard,
+   *     whose generation can no longer be checked
+   */
+  public record Options(
+      WriteMode mode,
+      PurgedKeyPolicy purgedKeyPolicy,
+      long maxRowsPerSecond,
+      boolean trustsRemovedShards) {}
+
+  private final TransferRuntime runtime;
+  private final ClusterReader cluster;
   private final RowSender sender;
-  private final @Nullable CheckpointFile checkpointFile;
+  private final ImportJob job;
+  private final CheckpointWriter checkpointWriter;
+  private final boolean trustsRemovedShards;
   private final long rowIntervalNanos;
   private final int batchRowCount;
 
   /** Equal hashes of different keys only end a segment early, at the same row in every run. */
   private final Set<Long> segmentKeyHashes = new HashSet<>();
 
-  private long segmentStartIndex;
-  private long segmentEndNanos = System.nanoTime();
-  private long rowCount;
-  private long reservedRowCount;
-  private long checkpointNanos;
-  private long nextSendNanos = System.nanoTime();
-
   /**
-   * Prepares a run.
-   *
-   * @param checkpointFile null if the input cannot be read again
-   * @param maxRowsPerSecond 0 for no limit
+   * By row count, from the segment's start to the end of the read-ahead, whose thread adds them.
    */
-  public Importer(
-      CurrantClient client,
-      WriteMode mode,
-      PurgedKeyPolicy purgedKeyPolicy,
-      @Nullable CheckpointFile checkpointFile,
-      long maxRowsPerSecond) {
-    this(
-        new RowSender(client, mode, purgedKeyPolicy, BulkWriter.WRITE_DEADLINE),
-        checkpointFile,
-        maxRowsPerSecond,
-        BATCH_ROW_COUNT);
+  private final NavigableMap<Long, BatchBoundary> batchBoundaries = new ConcurrentSkipListMap<>();
+
+  /** The last key of {@code batchBoundaries}, which is too slow to look up for every row. */
+  private volatile long filteredRowCount;
+
+  private List<String> generations = List.of();
+  private long segmentStartIndex;
+  private long segmentEndNanos;
+  private long rowCount;
+
+  /** The reserved count of the newest checkpoint, whose write may still be in flight. */
+  private long requestedRowCount;
+
+  private long checkpointNanos;
+  private long nextSendNanos;
+
+  public Importer(CurrantClient client, TransferRuntime runtime, ImportJob job, Options options) {
+    this(client, runtime, job, options, BATCH_ROW_COUNT);
   }
 
   Importer(
-      RowSender sender,
-      @Nullable CheckpointFile checkpointFile,
-      long maxRowsPerSecond,
+      CurrantClient client,
+      TransferRuntime runtime,
+      ImportJob job,
+      Options options,
       int batchRowCount) {
-    this.sender = sender;
+    this.runtime = runtime;
+    this.cluster = new ClusterReader(client, runtime);
+    this.sender = new RowSender(client, runtime, options.mode(), options.purgedKeyPolicy());
+    this.job = job;
+    this.checkpointWriter = new CheckpointWriter(job);
+    this.trustsRemovedShards = options.trustsRemovedShards();
     this.batchRowCount = batchRowCount;
-    this.checkpointFile = checkpointFile;
     this.rowIntervalNanos =
-        maxRowsPerSecond == 0 ? 0 : TimeUnit.SECONDS.toNanos(1) / maxRowsPerSecond;
+        options.maxRowsPerSecond() == 0
+            ? 0
+            : TimeUnit.SECONDS.toNanos(1) / options.maxRowsPerSecond();
+    this.segmentEndNanos = runtime.getMonotonicNanos();
+    this.nextSendNanos = segmentEndNanos;
   }
 
-  /** Saves all rows. The caller deletes the checkpoint once it needs no rerun. */
+  /**
+   * Saves all rows. The caller deletes the job's record once it needs no rerun.
+   *
+   * @throws IllegalStateException if the job cannot continue without a decision of the operator
+   */
   public Summary importRows(RowReader source) throws IOException, InterruptedException {
-    Checkpoint checkpoint = checkpointFile == null ? null : checkpointFile.readCheckpoint();
-    if (checkpointFile != null) {
-      checkpointFile.beginRun();
-      if (checkpointFile.hasUnconfirmedRows()) {
-        sender.recordUnconfirmedAttempt();
-      }
-    }
-    ReadAheadReader parser = new ReadAheadReader(source, "currant-parser");
-    LastRowFilter filter = new LastRowFilter(parser, batchRowCount);
+    Checkpoint checkpoint = job.getStartCheckpoint();
+    beginRun(checkpoint);
+    ReadAheadReader parser = new ReadAheadReader(source, runtime, "currant-parser");
+    LastRowFilter filter =
+        new LastRowFilter(parser, batchRowCount, checkpoint.batchBoundaries(), this::addBoundary);
     try (parser;
-        ReadAheadReader reader = new ReadAheadReader(filter, "currant-filter")) {
-      Row row = checkpoint == null ? reader.readRow() : resumeImport(reader, checkpoint);
+        ReadAheadReader reader = new ReadAheadReader(filter, runtime, "currant-filter")) {
+      Row row = job.isResumed() ? resumeImport(reader, checkpoint) : reader.readRow();
       for (; row != null; row = reader.readRow()) {
         sendRow(row);
       }
-      sender.flushRows();
+      confirmAllRows();
     } catch (IllegalArgumentException exception) {
-      sender.flushRows();
-      writeCheckpoint(rowCount, rowCount);
+      confirmAllRows();
       throw new IllegalArgumentException(
           exception.getMessage() + "; the valid rows before it are saved", exception);
     } catch (IOException exception) {
       if (sender.isSegmentRefused()) {
-        writeCheckpoint(segmentStartIndex, segmentStartIndex);
+        cancelReservation(exception);
       }
       throw exception;
     }
-    writeCheckpoint(rowCount, rowCount);
     return new Summary(
-        rowCount + filter.getReplacedRowCount(),
-        checkpoint == null ? 0 : checkpoint.confirmedRowCount(),
+        filter.getInputRowCount(),
+        checkpoint.confirmedRowCount(),
         sender.getSupersededRowCount(),
         sender.getSkippedRowCount());
+  }
+
+  /** Returns once the job is recorded, and no attempt of an earlier run can be accepted. */
+  private void beginRun(Checkpoint checkpoint) throws IOException, InterruptedException {
+    generations = cluster.fetchShardGenerations();
+    if (job.isResumed()) {
+      GenerationCheck.requireNoLoss(checkpoint.generations(), generations, trustsRemovedShards);
+    }
+    job.beginRun();
+    if (job.mayHaveAttemptsInFlight()) {
+      runtime.sleepNanos(BulkWriter.WRITE_DEADLINE.toNanos());
+      job.requireNoOtherRun();
+    }
+  }
+
+  private void addBoundary(BatchBoundary boundary) {
+    batchBoundaries.put(boundary.rowCount(), boundary);
+    filteredRowCount = boundary.rowCount();
   }
 
   /**
@@ -133,7 +171,8 @@ public final class Importer {
   private @Nullable Row resumeImport(RowReader reader, Checkpoint checkpoint)
       throws IOException, InterruptedException {
     segmentStartIndex = checkpoint.segmentStartIndex();
-    ConfirmedRowCheck check = sender.resumeSegment(checkpoint.versionBounds());
+    rowCount = checkpoint.batchBoundaries().getFirst().rowCount();
+    sender.resumeSegment(checkpoint.versionBounds());
     Row row = reader.readRow();
     while (row != null
         && rowCount < checkpoint.reservedRowCount()
@@ -141,11 +180,6 @@ public final class Importer {
       if (rowCount >= checkpoint.confirmedRowCount()) {
         awaitSendTime();
         sender.resendRow(row);
-      } else if (check != null) {
-        check.addRow(row);
-        if (rowCount + 1 == checkpoint.confirmedRowCount()) {
-          requireConfirmedRows(check, checkpoint);
-        }
       }
       rowCount++;
       row = reader.readRow();
@@ -153,47 +187,34 @@ public final class Importer {
     return row;
   }
 
-  /**
-   * No read tells an erased shard from one that has purged deletes of all sampled keys, so the
-   * operator decides. A {@link PurgedKeyPolicy} is that decision only after a run without one has
-   * reported the missing rows, since the interrupted command may already have had the option.
-   */
-  private void requireConfirmedRows(ConfirmedRowCheck check, Checkpoint checkpoint)
-      throws IOException, InterruptedException {
-    byte[] missingKey = check.finishCheck();
-    boolean hasPolicy = sender.getPurgedKeyPolicy() != PurgedKeyPolicy.FAIL;
-    if (missingKey == null || (hasPolicy && checkpoint.hasReportedMissingRows())) {
-      return;
-    }
-    if (!hasPolicy && checkpointFile != null) {
-      checkpointFile.recordMissingRows(checkpoint);
-    }
-    throw new IllegalStateException(
-        "the checkpoint confirms the key %s, but its shard holds neither it nor any other sampled row of the interrupted run. If the shard was erased, pass --restart, which starts at the first row and overwrites later writes. If clients deleted these keys, %s"
-            .formatted(
-                Cells.quoteBytes(missingKey),
-                hasPolicy
-                    ? "confirm that: run the command once without --purged-keys, which stops here too, and then with it"
-                    : "pass --purged-keys=write or skip, which applies only to the unconfirmed rows"));
-  }
-
   private void sendRow(Row row) throws IOException, InterruptedException {
     long nowNanos = awaitSendTime();
-    boolean startsSegment = nowNanos - segmentEndNanos >= 0 || !tryAddToSegment(row);
-    if (startsSegment) {
-      sender.startSegment();
-      segmentStartIndex = rowCount;
-      segmentEndNanos = System.nanoTime() + MAX_SEGMENT_NANOS;
-      segmentKeyHashes.clear();
-      tryAddToSegment(row);
+    if (nowNanos - segmentEndNanos >= 0 || !tryAddToSegment(row)) {
+      startSegment(row);
     }
-    if (startsSegment
-        || rowCount >= reservedRowCount
-        || nowNanos - checkpointNanos > CHECKPOINT_INTERVAL_NANOS) {
-      writeCheckpoint(rowCount - sender.getUnconfirmedRowCount(), rowCount + RESERVED_ROW_COUNT);
+    boolean isCheckpointDue =
+        filteredRowCount > requestedRowCount
+            || nowNanos - checkpointNanos > CHECKPOINT_INTERVAL_NANOS;
+    if (rowCount >= requestedRowCount || (isCheckpointDue && !checkpointWriter.isWriteInFlight())) {
+      checkpointWriter.startWrite(
+          createCheckpoint(rowCount - sender.getUnconfirmedRowCount(), filteredRowCount));
+    }
+    if (rowCount >= checkpointWriter.getReservedRowCount()) {
+      checkpointWriter.finishWrite();
     }
     sender.sendRow(row);
     rowCount++;
+  }
+
+  private void startSegment(Row firstRow) throws IOException, InterruptedException {
+    sender.startSegment();
+    checkGenerations();
+    segmentStartIndex = rowCount;
+    segmentEndNanos = runtime.getMonotonicNanos() + MAX_SEGMENT_NANOS;
+    segmentKeyHashes.clear();
+    tryAddToSegment(firstRow);
+    batchBoundaries.headMap(batchBoundaries.floorKey(rowCount)).clear();
+    checkpointWriter.writeCheckpoint(createCheckpoint(rowCount, filteredRowCount));
   }
 
   private boolean tryAddToSegment(Row row) {
@@ -201,21 +222,46 @@ public final class Importer {
         && segmentKeyHashes.add(KeyHash.hashKey(row.key()));
   }
 
-  private void writeCheckpoint(long confirmedRowCount, long newReservedRowCount)
-      throws IOException {
-    reservedRowCount = newReservedRowCount;
-    if (checkpointFile != null) {
-      checkpointFile.writeCheckpoint(
-          segmentStartIndex, confirmedRowCount, reservedRowCount, sender.getVersionBounds());
+  private void confirmAllRows() throws IOException, InterruptedException {
+    sender.flushRows();
+    checkGenerations();
+    checkpointWriter.writeCheckpoint(createCheckpoint(rowCount, rowCount));
+  }
+
+  /** A shard that was removed since the last check was intact at most one segment ago. */
+  private void checkGenerations() throws IOException, InterruptedException {
+    List<String> currentGenerations = cluster.fetchShardGenerations();
+    GenerationCheck.requireNoLoss(generations, currentGenerations, /* trustsRemovedShards= */ true);
+    generations = currentGenerations;
+  }
+
+  /** Records that no row of the segment was written, so that a rerun need not read their keys. */
+  private void cancelReservation(IOException refusal) throws InterruptedException {
+    try {
+      checkpointWriter.writeCheckpoint(createCheckpoint(segmentStartIndex, segmentStartIndex));
+    } catch (IOException exception) {
+      refusal.addSuppressed(exception);
     }
-    checkpointNanos = System.nanoTime();
+  }
+
+  private Checkpoint createCheckpoint(long confirmedRowCount, long reservedRowCount) {
+    requestedRowCount = reservedRowCount;
+    checkpointNanos = runtime.getMonotonicNanos();
+    return new Checkpoint(
+        segmentStartIndex,
+        confirmedRowCount,
+        reservedRowCount,
+        sender.getVersionBounds(),
+        List.copyOf(batchBoundaries.values()),
+        generations,
+        confirmedRowCount < reservedRowCount);
   }
 
   /** Applies the rate limit to one row, and returns the time before the wait. */
   private long awaitSendTime() throws InterruptedException {
-    long nowNanos = System.nanoTime();
+    long nowNanos = runtime.getMonotonicNanos();
     nextSendNanos = Math.max(nextSendNanos, nowNanos - MAX_BURST_NANOS) + rowIntervalNanos;
-    TimeUnit.NANOSECONDS.sleep(nextSendNanos - nowNanos);
+    runtime.sleepNanos(nextSendNanos - nowNanos);
     return nowNanos;
   }
 }

@@ -84,8 +84,8 @@ final class KeyPartitions implements Closeable {
       Channels.newOutputStream(channel).write(partition.bytes);
     } catch (IOException exception) {
       throw new IOException(
-          "cannot write a temporary list of keys in %s (%s); %s"
-              .formatted(directory, exception, CheckpointFile.DIRECTORY_REMEDY),
+          "cannot write a temporary list of keys in %s (%s); free space there, make it writable, or pass another --checkpoint-dir"
+              .formatted(directory, exception),
           exception);
     }
     block.position(Short.BYTES);

@@ -23,11 +23,17 @@ final class ReadAheadReader implements RowReader, AutoCloseable {
   private record Batch(Iterator<Row> rows, boolean last, @Nullable Throwable failure) {}
 
   private final BlockingQueue<Batch> batches = new ArrayBlockingQueue<>(QUEUED_BATCH_COUNT);
-  private final Thread thread;
+  private final RowReader source;
+  private final @Nullable Thread thread;
   private Batch batch = new Batch(Collections.emptyIterator(), false, null);
 
-  ReadAheadReader(RowReader source, String threadName) {
-    thread = Thread.ofPlatform().name(threadName).daemon().start(() -> readBatches(source));
+  /** If {@code runtime} allows no read-ahead, {@link #readRow} calls {@code source} itself. */
+  ReadAheadReader(RowReader source, TransferRuntime runtime, String threadName) {
+    this.source = source;
+    thread =
+        runtime.allowsReadAhead()
+            ? Thread.ofPlatform().name(threadName).daemon().start(this::readBatches)
+            : null;
   }
 
   /** Throws the source's exception after the rows that preceded it. */
@@ -35,8 +41,7 @@ final class ReadAheadReader implements RowReader, AutoCloseable {
   public @Nullable Row readRow() throws IOException {
     while (!batch.rows().hasNext() && !batch.last()) {
       try {
-        batch = batches.take();
-
+        batch = thread == null ? readBatch() : batches.take();
       } catch (InterruptedException exception) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for rows");
@@ -54,14 +59,16 @@ final class ReadAheadReader implements RowReader, AutoCloseable {
 
   @Override
   public void close() {
-    thread.interrupt();
+    if (thread != null) {
+      thread.interrupt();
+    }
   }
 
-  private void readBatches(RowReader source) {
+  private void readBatches() {
     try {
       Batch next;
       do {
-        next = readBatch(source);
+        next = readBatch();
         batches.put(next);
       } while (!next.last());
     } catch (InterruptedException exception) {
@@ -69,7 +76,7 @@ final class ReadAheadReader implements RowReader, AutoCloseable {
     }
   }
 
-  private static Batch readBatch(RowReader source) {
+  private Batch readBatch() {
     List<Row> rows = new ArrayList<>();
     try {
       source.readRows(BATCH_ROW_COUNT, rows);

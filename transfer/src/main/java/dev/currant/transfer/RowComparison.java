@@ -47,7 +47,7 @@ public record RowComparison(long rowCount, long differenceCount) {
       CurrantClient client, RowReader source, Path temporaryDirectory, PrintWriter output)
       throws IOException, InterruptedException {
     ClusterReader cluster = new ClusterReader(client);
-    RowReader reader = new LastRowFilter(source, Importer.BATCH_ROW_COUNT);
+    RowReader reader = new LastRowFilter(source, Importer.BATCH_ROW_COUNT, List.of(), _ -> {});
     long rowCount = 0;
     boolean hasDifference = false;
     try (KeyPartitions outcomes = new KeyPartitions(temporaryDirectory, Outcome.ENCODED_BYTES)) {

@@ -4,7 +4,7 @@ import dev.currant.client.BulkWriter;
 import dev.currant.client.CurrantClient;
 import dev.currant.client.CurrantException;
 import dev.currant.protocol.ErrorCode;
-import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.ErrorReason;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import dev.currant.transfer.ClusterReader.KeyState;
@@ -12,12 +12,10 @@ import dev.currant.transfer.format.Cells;
 import dev.currant.transfer.format.Row;
 import dev.currant.transfer.format.RowReader;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +28,16 @@ final class RowSender {
   static final int READ_BATCH_ROW_COUNT = 2048;
 
   private final ClusterReader reader;
+  private final TransferRuntime runtime;
   private final BulkWriter writer;
   private final WriteMode mode;
   private final PurgedKeyPolicy purgedKeyPolicy;
-  private final Duration writeDeadline;
   private final List<Row> unknownRows = new ArrayList<>();
   private long unknownBytes;
   private NavigableMap<Integer, Long> versionBounds = new TreeMap<>();
 
   /** Until then, a node may accept an attempt whose outcome is unknown. */
-  private long attemptExpiryNanos = System.nanoTime();
+  private long attemptExpiryNanos;
 
   private @Nullable CurrantException refusal;
   private long attemptCount;
@@ -52,14 +50,15 @@ final class RowSender {
 
   RowSender(
       CurrantClient client,
+      TransferRuntime runtime,
       WriteMode mode,
-      PurgedKeyPolicy purgedKeyPolicy,
-      Duration writeDeadline) {
-    this.reader = new ClusterReader(client);
+      PurgedKeyPolicy purgedKeyPolicy) {
+    this.reader = new ClusterReader(client, runtime);
+    this.runtime = runtime;
     this.writer = client.createBulkWriter(this::recordFailure);
     this.mode = mode;
     this.purgedKeyPolicy = purgedKeyPolicy;
-    this.writeDeadline = writeDeadline;
+    this.attemptExpiryNanos = runtime.getMonotonicNanos();
   }
 
   /** Settles all rows so far, and then fetches bounds that cover them. */
@@ -70,13 +69,9 @@ final class RowSender {
     possibleWriteCount = 0;
   }
 
-  /**
-   * Continues the segment of an interrupted run. Returns the check for its confirmed rows, or null
-   * if they are deletes, which an erased shard cannot have undone.
-   */
-  @Nullable ConfirmedRowCheck resumeSegment(NavigableMap<Integer, Long> segmentBounds) {
+  /** Continues the segment of an interrupted run, whose attempts must have expired. */
+  void resumeSegment(NavigableMap<Integer, Long> segmentBounds) {
     versionBounds = segmentBounds;
-    return mode == WriteMode.DELETE ? null : new ConfirmedRowCheck(reader, segmentBounds);
   }
 
   /** Sends a row for the first time. */
@@ -110,11 +105,6 @@ final class RowSender {
     }
   }
 
-  /** Notes that an attempt with an unknown outcome may have been sent until now. */
-  void recordUnconfirmedAttempt() {
-    attemptExpiryNanos = System.nanoTime() + writeDeadline.toNanos();
-  }
-
   NavigableMap<Integer, Long> getVersionBounds() {
     return versionBounds;
   }
@@ -127,10 +117,6 @@ final class RowSender {
   /** Returns the number of rows from the first unconfirmed one to the last one sent. */
   long getUnconfirmedRowCount() {
     return attemptCount - writer.getFirstUnfinishedRowIndex();
-  }
-
-  PurgedKeyPolicy getPurgedKeyPolicy() {
-    return purgedKeyPolicy;
   }
 
   long getSupersededRowCount() {
@@ -227,8 +213,8 @@ final class RowSender {
       long unusedRowIndex, byte[] key, byte[] value, CurrantException error) {
     if (error.getCode() == ErrorCode.UNKNOWN) {
       unknownRows.add(new Row(key, value));
-      recordUnconfirmedAttempt();
-    } else if (String.valueOf(error.getMessage()).contains(ErrorDetails.MAX_VERSION_EXCEEDED)) {
+      attemptExpiryNanos = runtime.getMonotonicNanos() + BulkWriter.WRITE_DEADLINE.toNanos();
+    } else if (error.getReason() == ErrorReason.MAX_VERSION_EXCEEDED) {
       unknownRows.add(new Row(key, value));
       possibleWriteCount--;
     } else {
@@ -239,6 +225,6 @@ final class RowSender {
 
   /** An attempt that arrives after its key was read would write its row a second time. */
   private void awaitAttemptExpiry() throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(attemptExpiryNanos - System.nanoTime());
+    runtime.sleepNanos(attemptExpiryNanos - runtime.getMonotonicNanos());
   }
 }

@@ -10,8 +10,9 @@
  * quorum, and write the row only if the key's stamp is at most the bound. The coordinator repeats
  * that comparison after it has stamped the row. See journal/bug-12-import-resends-committed-row.md.
  *
- * <p>An import that resumes skips the rows that its checkpoint confirms, once it has found a sample
- * of them in the cluster. It settles the rest of that segment up to the reserved count, and writes
- * the rows after them.
+ * <p>A <em>job</em> is all runs of one input, and keeps its checkpoint in the cluster. A run that
+ * resumes it first checks that no shard has a new generation. It skips the rows that the checkpoint
+ * confirms, settles the rest of that segment up to the reserved count, and writes the rows after
+ * them. See journal/import-job-records.md.
  */
 package dev.currant.transfer;

@@ -1,63 +1,26 @@
 package dev.currant.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.currant.client.CurrantClient;
+import dev.currant.client.BulkWriter;
 import dev.currant.protocol.Versions;
 import dev.currant.transfer.MockNode.Outcome;
-import dev.currant.transfer.format.Row;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
-class ImporterTest {
-  private static final Duration WRITE_DEADLINE = MockNode.LATE_WRITE_DELAY.multipliedBy(5);
-
-  private MockNode node;
-  private CurrantClient client;
-  private CheckpointFile checkpoint;
-  private int batchRowCount = 1;
-  private WriteMode mode = WriteMode.REPLACE;
-  private PurgedKeyPolicy purgedKeyPolicy = PurgedKeyPolicy.FAIL;
-  private long maxRowsPerSecond;
-  private Duration writeDeadline = WRITE_DEADLINE;
-
-  @BeforeEach
-  void startNode(@TempDir Path directory) throws IOException {
-    node = new MockNode(false);
-    client = CurrantClient.connect(node.getAddress());
-    checkpoint =
-        new CheckpointFile(directory, "mock", Files.createFile(directory.resolve("input")), "");
-  }
-
-  @AfterEach
-  void stopNode() throws IOException {
-    client.close();
-    node.close();
-  }
-
+/** How an import settles the rows whose outcome is unknown. */
+class ImporterTest extends ImportFixture {
   @ParameterizedTest
   @EnumSource(names = {"UNKNOWN_APPLIED", "UNKNOWN_LOST", "UNKNOWN_LATE"})
   void savesTheLastRowOfEachKeyDespiteUnknownOutcomes(Outcome outcome) throws Exception {
@@ -114,66 +77,23 @@ class ImporterTest {
 
   @Test
   void rerunSkipsConfirmedRowsAndReplacesTheirValuesWithLaterRows() throws Exception {
+    interruptAfterLostAttempts("a1", "b1", "a2");
     node.setValue("b", "live");
-    checkpoint.writeCheckpoint(2, 2, 3, new TreeMap<>(Map.of(0, node.setValue("a", "a1"))));
     assertThat(importRows("a1", "b1", "a2", "c1")).isEqualTo(new Importer.Summary(4, 2, 0, 0));
     assertThat(Stream.of("a", "b", "c").map(node::getValue)).containsExactly("a2", "live", "c1");
   }
 
   @ParameterizedTest
-  @CsvSource({"REPLACE,false", "REPLACE,true", "BACKFILL,false", "BACKFILL,true"})
-  void rerunStopsIfAShardHasLostItsConfirmedRows(WriteMode writeMode, boolean hasPurged)
-      throws Exception {
-    connectToTwoShards(1);
-    mode = writeMode;
-    confirmRows("\0", "a1", "b1");
-    node.eraseKey("a");
-    node.setValue("b", "live");
-    if (hasPurged) {
-      node.purgeKey("other");
-    }
-
-    assertThatThrownBy(() -> importRows("\0", "a1", "b1", "c1"))
-        .hasMessageContainingAll("the key 'a'", "--restart");
-    assertThat(node.getValue("c")).isNull();
-
-    checkpoint.ignoreCheckpoint();
-    importRows("\0", "a1", "b1", "c1");
-    assertThat(Stream.of("a", "c").map(node::getValue)).containsExactly("a1", "c1");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"FAIL,false", "SKIP,true", "WRITE,true"})
-  void rerunKeepsPurgedDeletesOfConfirmedRows(PurgedKeyPolicy policy, boolean deletesAllRows)
-      throws Exception {
+  @EnumSource
+  void rerunKeepsPurgedDeletesOfConfirmedRows(PurgedKeyPolicy policy) throws Exception {
     confirmRows("a1", "b1");
     node.purgeKey("a");
-    if (deletesAllRows) {
-      node.purgeKey("b");
-      assertThatThrownBy(() -> importRows("a1", "b1", "c1"))
-          .hasMessageContaining("pass --purged-keys");
-    }
+    node.purgeKey("b");
     purgedKeyPolicy = policy;
 
     importRows("a1", "b1", "c1");
 
-    assertThat(Stream.of("a", "c").map(node::getValue)).containsExactly(null, "c1");
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"WRITE", "SKIP"})
-  void repeatedCommandWithPurgedKeyPolicyStopsOnAnErasedShard(PurgedKeyPolicy policy)
-      throws Exception {
-    purgedKeyPolicy = policy;
-    confirmRows("a1");
-    node.eraseKey("a");
-    node.purgeKey("other");
-
-    for (int runIndex = 0; runIndex < 2; runIndex++) {
-      assertThatThrownBy(() -> importRows("a1", "b1"))
-          .hasMessageContainingAll("the key 'a'", "--restart", "without --purged-keys");
-    }
-    assertThat(node.getValue("b")).isNull();
+    assertThat(getValues("a", "b", "c")).containsExactly(null, null, "c1");
   }
 
   @Test
@@ -190,15 +110,15 @@ class ImporterTest {
   }
 
   @Test
-  void givesUpOnRowThatIsNeverConfirmed() {
+  void givesUpOnRowThatIsNeverConfirmed() throws Exception {
     node.outcomes = _ -> Outcome.UNKNOWN_LOST;
     assertThatThrownBy(() -> importRows("a1")).hasMessageContaining("1 rows are unconfirmed");
-    assertThat(checkpoint.readCheckpoint().confirmedRowCount()).isZero();
+    assertThat(openJob().getStartCheckpoint().confirmedRowCount()).isZero();
   }
 
   @Test
   void keepsLiveWriteAlthoughLaterRowsGotHigherVersions() throws Exception {
-    connectToTwoShards(1);
+    reconnectClient(1);
     maxRowsPerSecond = 10;
     CompletableFuture<Outcome> stalledOutcome = new CompletableFuture<>();
     node.outcomes =
@@ -217,7 +137,7 @@ class ImporterTest {
 
   @Test
   void rerunKeepsLiveWriteBehindAStalledRow() throws Exception {
-    connectToTwoShards(1);
+    reconnectClient(1);
     maxRowsPerSecond = 4;
     String[] values = {"\0", "a1", "b1", "c1", "d1", "e1", "f1", "g1", "h1"};
     CompletableFuture<Outcome> stalledOutcome = new CompletableFuture<>();
@@ -255,7 +175,7 @@ class ImporterTest {
   @EnumSource(names = {"REPLACE", "DELETE"})
   void keepsLiveWriteWhileAnotherShardsClockLeads(WriteMode writeMode) throws Exception {
     mode = writeMode;
-    connectToTwoShards(Duration.ofHours(1).toNanos());
+    reconnectClient(Duration.ofHours(1).toNanos());
     node.outcomes = value -> overwriteRow("a", value);
     importRows("a1");
     assertThat(node.getValue("a")).isEqualTo("live");
@@ -291,14 +211,12 @@ class ImporterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rerunWritesNothingBeforeTheInterruptedAttemptsExpire(boolean restarts) throws Exception {
+  void rerunWritesNothingBeforeTheInterruptedAttemptsExpire(boolean isRestart) throws Exception {
     interruptAtLastRow("a1", "b1");
-    if (restarts) {
-      checkpoint.ignoreCheckpoint();
-    }
-    writeDeadline = WRITE_DEADLINE;
-    long expiryNanos = System.nanoTime() + WRITE_DEADLINE.toNanos();
-    node.outcomes = _ -> System.nanoTime() - expiryNanos < 0 ? Outcome.REFUSED : Outcome.COMMITTED;
+    restarts = isRestart;
+    long expiryNanos = runtime.getMonotonicNanos() + BulkWriter.WRITE_DEADLINE.toNanos();
+    node.outcomes =
+        _ -> runtime.getMonotonicNanos() < expiryNanos ? Outcome.REFUSED : Outcome.COMMITTED;
     importRows("a1", "b1");
     assertThat(node.getValue("b")).isEqualTo("b1");
   }
@@ -307,8 +225,7 @@ class ImporterTest {
   @EnumSource
   void resendKeepsWriteThatFollowsTheReadOfItsKey(WriteMode writeMode) throws Exception {
     mode = writeMode;
-    writeDeadline = Duration.ZERO;
-    checkpoint.writeCheckpoint(0, 0, 1, new TreeMap<>(Map.of(0, node.setValue("b", "b1"))));
+    interruptAfterLostAttempts("a1");
     node.outcomes =
         _ -> {
           long _ =
@@ -323,32 +240,22 @@ class ImporterTest {
   }
 
   @Test
-  void rerunContinuesARestartThatWasInterruptedInItsWait(@TempDir Path directory) throws Exception {
-    Path input = Files.createFile(directory.resolve("input"));
-    checkpoint = new CheckpointFile(directory, "mock", input, "");
+  void rerunContinuesARestartThatWasInterruptedInItsWait() throws Exception {
     interruptAtLastRow("a1", "b1");
     node.setValue("a", "wrong");
-    checkpoint.ignoreCheckpoint();
-    writeDeadline = Duration.ofHours(1);
-    Thread.currentThread().interrupt();
-    assertThatThrownBy(() -> importRows("a1", "b1"))
-        .isInstanceOfAny(InterruptedException.class, IOException.class);
-    boolean _ = Thread.interrupted();
+    restarts = true;
+    expiryWaitAction =
+        () -> {
+          throw new IllegalStateException("killed");
+        };
+    assertThatThrownBy(() -> importRows("a1", "b1")).hasMessage("killed");
 
-    checkpoint = new CheckpointFile(directory, "mock", input, "");
-    assertThat(checkpoint.hasUnconfirmedRows()).isTrue();
-    writeDeadline = Duration.ZERO;
+    restarts = false;
+    expiryWaitAction = () -> {};
+    assertThat(openJob().mayHaveAttemptsInFlight()).isTrue();
     importRows("a1", "b1");
     assertThat(node.getValue("a")).isEqualTo("a1");
-    assertThat(checkpoint.hasUnconfirmedRows()).isFalse();
-  }
-
-  /** The key "\0" is in slot 0, and so has a shard of its own. */
-  private void connectToTwoShards(long firstSlotLeadNanos) {
-    writeDeadline = Duration.ZERO;
-    client.close();
-    node.firstSlotLeadNanos = firstSlotLeadNanos;
-    client = CurrantClient.connect(node.getAddress());
+    assertThat(openJob().mayHaveAttemptsInFlight()).isFalse();
   }
 
   /** Commits a row without confirming it, and then a live write of its key. */
@@ -359,32 +266,13 @@ class ImporterTest {
     return Outcome.UNKNOWN_LOST;
   }
 
-  /** Leaves a checkpoint that confirms these rows. */
-  private void confirmRows(String... values) throws Exception {
-    importRows(values);
-    assertThat(checkpoint.readCheckpoint().confirmedRowCount()).isEqualTo(values.length);
-  }
-
-  /** Runs an import that commits all rows but the last, and leaves its checkpoint. */
-  private void interruptAtLastRow(String... values) {
-    writeDeadline = Duration.ZERO;
+  /** Runs an import in which every attempt of the last row is lost, and leaves its checkpoint. */
+  private void interruptAfterLostAttempts(String... values) {
     String lastValue = values[values.length - 1];
-    node.outcomes = value -> value.equals(lastValue) ? Outcome.REFUSED : Outcome.COMMITTED;
-    assertThatThrownBy(() -> importRows(values)).hasMessageContaining("refused a row");
+    node.outcomes =
+        value ->
+            value == null || value.equals(lastValue) ? Outcome.UNKNOWN_LOST : Outcome.COMMITTED;
+    assertThatThrownBy(() -> importRows(values)).hasMessageContaining("rows are unconfirmed");
     node.outcomes = _ -> Outcome.COMMITTED;
-  }
-
-  /** Imports one row per value, whose key is its first character. */
-  private Importer.Summary importRows(String... values) throws Exception {
-    Iterator<Row> rows =
-        Stream.of(values)
-            .map(value -> new Row(value.substring(0, 1).getBytes(UTF_8), value.getBytes(UTF_8)))
-            .iterator();
-    return new Importer(
-            new RowSender(client, mode, purgedKeyPolicy, writeDeadline),
-            checkpoint,
-            maxRowsPerSecond,
-            batchRowCount)
-        .importRows(() -> rows.hasNext() ? rows.next() : null);
   }
 }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.JobKeys;
 import dev.currant.protocol.SessionToken;
+import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,9 +44,18 @@ final class MockNode implements AutoCloseable {
   }
 
   static final Duration LATE_WRITE_DELAY = Duration.ofMillis(200);
+  private static final String UNKNOWN_REPLY = "-ERR " + ImmediateUnknownClient.DETAIL + "\r\n";
   private static final String CLUSTER_ID = "mock";
 
   private record Stored(String value, long version) {}
+
+  /** The reply of every shard to {@code GENERATION}. */
+  volatile String generation = "1-0-0";
+
+  /** The values of the reserved keys, which {@link #outcomes} does not affect. */
+  final Map<String, String> jobRows = new ConcurrentHashMap<>();
+
+  volatile BooleanSupplier losesCheckpointWrite = () -> false;
 
   /** The version of a key without a row. */
   volatile long purgeBound;
@@ -106,6 +118,15 @@ final class MockNode implements AutoCloseable {
   /** Loses the key without a tombstone, as an erased shard does. */
   void eraseKey(String key) {
     rows.remove(key);
+  }
+
+  static int computeSlot(String key) {
+    return Slots.computeSlot(key.getBytes(ISO_8859_1));
+  }
+
+  String getCheckpointText() {
+    return jobRows.get(
+        jobRows.keySet().stream().filter(MockNode::isCheckpointKey).findAny().orElseThrow());
   }
 
   String getValue(String key) {
@@ -186,6 +207,10 @@ final class MockNode implements AutoCloseable {
                   .map(key -> executeWrite(key, null, command))
                   .collect(Collectors.joining())
               + token;
+      case "CSET" -> writeJobRow(command.get(1), command.get(2), token);
+      case "CDEL" -> writeJobRow(command.get(1), null, token);
+      case "HEALTH" -> "+READY " + clock.get() + "\r\n";
+      case "GENERATION" -> formatBulk(generation);
       case "CSCAN" ->
           "*3\r\n$1\r\n0\r\n*0\r\n"
               + formatBulk(createToken(command.get(1).equals("0") ? firstSlotLeadNanos : 0));
@@ -206,6 +231,21 @@ final class MockNode implements AutoCloseable {
                   : "*2\r\n" + formatShard(0, 0, "a0") + formatShard(1, 16383, "a1"));
       default -> "+PONG\r\n";
     };
+  }
+
+  private static boolean isCheckpointKey(String key) {
+    return key.contains("checkpoint:");
+  }
+
+  private String writeJobRow(String key, String value, String token) {
+    if (!JobKeys.isJobKey(key.getBytes(ISO_8859_1))) {
+      return "-ERR expected a reserved key\r\n";
+    }
+    if (isCheckpointKey(key) && losesCheckpointWrite.getAsBoolean()) {
+      return UNKNOWN_REPLY;
+    }
+    jobRows.compute(key, (_, _) -> value);
+    return "*2\r\n" + formatBulk(Versions.formatVersion(clock.get())) + token;
   }
 
   private String formatShard(int firstSlot, int lastSlot, String nodeId) {
@@ -233,7 +273,7 @@ final class MockNode implements AutoCloseable {
               CompletableFuture.delayedExecutor(
                   LATE_WRITE_DELAY.toMillis(), TimeUnit.MILLISECONDS)));
     }
-    return outcome == Outcome.REFUSED ? "-ERR injected\r\n" : "-UNKNOWN injected\r\n";
+    return outcome == Outcome.REFUSED ? "-ERR injected\r\n" : UNKNOWN_REPLY;
   }
 
   private long applyWrite(String key, String value, boolean isBackfill) {
@@ -245,7 +285,8 @@ final class MockNode implements AutoCloseable {
   }
 
   private String formatItem(String key) {
-    Stored row = getRow(key);
+    String jobValue = jobRows.get(key);
+    Stored row = jobValue == null ? getRow(key) : new Stored(jobValue, clock.get());
     return "*4\r\n"
         + formatBulk(row.value())
         + formatBulk(Versions.formatVersion(row.version()))

@@ -118,7 +118,7 @@ public final class RowScanner {
 
   /**
    * Returns the row count and a hash of all keys, versions and values, with the tombstones above
-   * {@code purgeBound}.
+   * {@code purgeBound}. Job records are hashed, but not counted.
    */
   public String computeDigest(long purgeBound) throws IOException {
     long[] countAndSum = {0, 0};
@@ -127,7 +127,7 @@ public final class RowScanner {
         RowCodec.END_POSITION,
         row -> {
           if (!row.isPurgedBy(purgeBound)) {
-            countAndSum[0]++;
+            countAndSum[0] += row.isJobRecord() ? 0 : 1;
             countAndSum[1] += row.hashRow(DIGEST_SEED);
           }
           return true;

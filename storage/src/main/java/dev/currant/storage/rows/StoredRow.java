@@ -34,7 +34,11 @@ public final class StoredRow {
 
   /** Returns whether scans and {@code DBSIZE} include this row. */
   public boolean isUserValue() {
-    return !isTombstone() && !JobKeys.isJobKey(key, RowCodec.POSITION_BYTES, keyLength);
+    return !isTombstone() && !isJobRecord();
+  }
+
+  boolean isJobRecord() {
+    return JobKeys.isJobKey(key, RowCodec.POSITION_BYTES, keyLength);
   }
 
   /** Returns whether a replica may have removed this row already. */

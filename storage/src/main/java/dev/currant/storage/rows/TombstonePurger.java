@@ -172,7 +172,10 @@ public final class TombstonePurger {
   }
 
   private static boolean isJobEntry(byte[] entry) {
-    byte[] storedKey = TombstoneIndex.decodeStoredKey(entry);
+    return isJobKey(TombstoneIndex.decodeStoredKey(entry));
+  }
+
+  private static boolean isJobKey(byte[] storedKey) {
     return JobKeys.isJobKey(storedKey, RowCodec.POSITION_BYTES, storedKey.length);
   }
 
@@ -236,7 +239,7 @@ public final class TombstonePurger {
       cache.evictTombstone(
           Arrays.copyOfRange(storedKey, RowCodec.POSITION_BYTES, storedKey.length), bound);
     }
-    purgedCount.add(removedKeys.size());
+    purgedCount.add(removedKeys.stream().filter(storedKey -> !isJobKey(storedKey)).count());
     return true;
   }
 

@@ -1,0 +1,139 @@
+package dev.currant.transfer;
+
+import dev.currant.client.CurrantClient;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One import, restore or bulk deletion, across all of its runs. It decides whether a run resumes an
+ * unfinished job or starts a new one. Not thread-safe. See journal/import-job-records.md.
+ */
+public final class ImportJob {
+  static final String RESTART_REMEDY =
+      "--restart, which starts at the first row and overwrites later writes (restore accepts it only on an empty cluster)";
+
+  private final JobStore store;
+  private final JobInput input;
+  private final Checkpoint startCheckpoint;
+
+  /** The unfinished jobs that {@link #beginRun} deletes. */
+  private final List<JobInput> replacedJobs;
+
+  private ImportJob(
+      JobStore store, JobInput input, Checkpoint startCheckpoint, List<JobInput> replacedJobs) {
+    this.store = store;
+    this.input = input;
+    this.startCheckpoint = startCheckpoint;
+    this.replacedJobs = replacedJobs;
+  }
+
+  /**
+   * Finds the unfinished job of {@code input}, or prepares a new one. Writes nothing.
+   *
+   * @param restarts whether a new job replaces an unfinished one
+   * @throws IllegalStateException if an unfinished job exists, but this run cannot resume it
+   */
+  public static ImportJob openJob(
+      CurrantClient client, TransferRuntime runtime, JobInput input, boolean restarts)
+      throws IOException, InterruptedException {
+    JobStore store = new JobStore(client, runtime);
+    List<JobInput> replacedJobs = new ArrayList<>();
+    boolean mayHaveAttemptsInFlight = false;
+    for (JobInput job : store.findJobs(input)) {
+      boolean isRerun = input.mayHaveContentOf(job);
+      if (!isRerun && !input.hasLocationOf(job)) {
+        // Another file that starts with the same key.
+        continue;
+      }
+      Checkpoint checkpoint = store.readCheckpoint(job);
+      if (isRerun && !restarts) {
+        Checkpoint existingCheckpoint = requireCheckpoint(checkpoint);
+        if (mustResume(input, job, existingCheckpoint)) {
+          return new ImportJob(store, job, existingCheckpoint, List.of());
+        }
+      }
+      replacedJobs.add(job);
+      mayHaveAttemptsInFlight |= checkpoint == null || checkpoint.mayHaveAttemptsInFlight();
+    }
+    return new ImportJob(
+        store, input, Checkpoint.createInitial(mayHaveAttemptsInFlight), replacedJobs);
+  }
+
+  private static Checkpoint requireCheckpoint(@Nullable Checkpoint checkpoint) {
+    if (checkpoint == null) {
+      throw new IllegalStateException(
+          "a shard has lost the checkpoint of an interrupted run of this input, and may have lost its rows too. Pass "
+              + RESTART_REMEDY);
+    }
+    return checkpoint;
+  }
+
+  /** Other options are accepted only after a run that an error in its input has ended. */
+  private static boolean mustResume(JobInput input, JobInput job, Checkpoint checkpoint) {
+    if (job.interpretation().equals(input.interpretation())) {
+      return checkpoint.reservedRowCount() > 0;
+    }
+    if (checkpoint.confirmedRowCount() < checkpoint.reservedRowCount()) {
+      throw new IllegalStateException(
+          "an interrupted run of this input had other options (%s). Repeat those to resume it, or pass %s"
+              .formatted(job.interpretation(), RESTART_REMEDY));
+    }
+    return false;
+  }
+
+  /** Returns whether an interrupted run may have written rows of this job. */
+  public boolean isResumed() {
+    return startCheckpoint.reservedRowCount() > 0;
+  }
+
+  /** Returns whether this job replaces an unfinished one with other content or options. */
+  public boolean replacesOtherInput() {
+    return !replacedJobs.stream().allMatch(input::equals);
+  }
+
+  /** Returns whether writes of an earlier run may still arrive, even if this one starts anew. */
+  public boolean mayHaveAttemptsInFlight() {
+    return startCheckpoint.mayHaveAttemptsInFlight();
+  }
+
+  /** Ends the job. The next run of its input starts at the first row. */
+  public void deleteRecord() throws IOException, InterruptedException {
+    store.deleteJob(input, null);
+  }
+
+  Checkpoint getStartCheckpoint() {
+    return startCheckpoint;
+  }
+
+  /** Call it before the run's first wait, so that a rerun finds this job and no replaced one. */
+  void beginRun() throws IOException, InterruptedException {
+    if (!isResumed()) {
+      store.writeCheckpoint(input, startCheckpoint);
+    }
+    store.writeIndexRows(input, replacedJobs);
+    for (JobInput job : replacedJobs) {
+      if (!job.equals(input)) {
+        store.deleteJob(job, input);
+      }
+    }
+  }
+
+  /** Throws if another run has changed the checkpoint since {@link #beginRun}. */
+  void requireNoOtherRun() throws IOException, InterruptedException {
+    if (!startCheckpoint.equals(store.readCheckpoint(input))) {
+      throw new IllegalStateException(
+          "another run of this input is in progress or has just finished; this run wrote no row");
+    }
+  }
+
+  void writeCheckpoint(Checkpoint checkpoint) throws IOException, InterruptedException {
+    store.writeCheckpoint(input, checkpoint);
+  }
+
+  CompletableFuture<?> writeCheckpointAsync(Checkpoint checkpoint) {
+    return store.writeCheckpointAsync(input, checkpoint);
+  }
+}

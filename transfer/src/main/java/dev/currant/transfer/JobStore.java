@@ -1,0 +1,141 @@
+package dev.currant.transfer;
+
+import dev.currant.client.CurrantClient;
+import dev.currant.protocol.JobKeys;
+import dev.currant.protocol.Slots;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Keeps the records of unfinished jobs in the cluster, as JSON under {@link JobKeys}. A job has one
+ * row with its {@link Checkpoint}, and <em>index rows</em> that map each of its names to its {@link
+ * JobInput}. An index row exists only while the checkpoint does, unless a shard has lost that.
+ */
+final class JobStore {
+  /**
+   * Each index row has a copy in this many evenly spaced slots, so that a job is still found after
+   * one shard has lost its rows. The slots do not depend on the slot map, which can change.
+   */
+  private static final int INDEX_COPY_COUNT = 8;
+
+  private static final List<String> INDEX_HASH_TAGS =
+      IntStream.range(0, INDEX_COPY_COUNT)
+          .mapToObj(index -> findHashTag(index * (Slots.SLOT_COUNT / INDEX_COPY_COUNT)))
+          .toList();
+
+  private final JsonMapper mapper = new JsonMapper();
+  private final CurrantClient client;
+  private final ClusterReader reader;
+  private final CallRetrier retrier;
+
+  JobStore(CurrantClient client, TransferRuntime runtime) {
+    this.client = client;
+    this.reader = new ClusterReader(client, runtime);
+    this.retrier = new CallRetrier(runtime);
+  }
+
+  /** Returns the jobs that share a name with {@code input}, in the order of its names. */
+  List<JobInput> findJobs(JobInput input) throws IOException, InterruptedException {
+    return reader.readValuesByQuorum(listIndexKeys(input)).stream()
+        .filter(Objects::nonNull)
+        .map(value -> mapper.readValue(value, JobInput.class))
+        .distinct()
+        .toList();
+  }
+
+  @Nullable Checkpoint readCheckpoint(JobInput job) throws IOException, InterruptedException {
+    byte[] value = reader.readValuesByQuorum(List.of(createCheckpointKey(job))).getFirst();
+    return value == null ? null : mapper.readValue(value, Checkpoint.class);
+  }
+
+  void writeCheckpoint(JobInput job, Checkpoint checkpoint)
+      throws IOException, InterruptedException {
+    writeRows(List.of(createCheckpointKey(job)), mapper.writeValueAsBytes(checkpoint));
+  }
+
+  /** Makes one attempt, and does not wait for it. */
+  CompletableFuture<?> writeCheckpointAsync(JobInput job, Checkpoint checkpoint) {
+    return writeRowAsync(createCheckpointKey(job), mapper.writeValueAsBytes(checkpoint));
+  }
+
+  /** Writes the index rows of {@code job} that are unused or belong to {@code replacedJobs}. */
+  void writeIndexRows(JobInput job, List<JobInput> replacedJobs)
+      throws IOException, InterruptedException {
+    writeRows(
+        selectIndexKeys(job, owner -> owner == null || replacedJobs.contains(owner)),
+        mapper.writeValueAsBytes(job));
+  }
+
+  /** Deletes the rows of {@code job}, except for a checkpoint that {@code successor} now uses. */
+  void deleteJob(JobInput job, @Nullable JobInput successor)
+      throws IOException, InterruptedException {
+    writeRows(selectIndexKeys(job, job::equals), null);
+    if (successor == null || !getCheckpointName(job).equals(getCheckpointName(successor))) {
+      writeRows(List.of(createCheckpointKey(job)), null);
+    }
+  }
+
+  private List<byte[]> selectIndexKeys(JobInput job, Predicate<@Nullable JobInput> ownerFilter)
+      throws IOException, InterruptedException {
+    List<byte[]> keys = listIndexKeys(job);
+    List<byte @Nullable []> values = reader.readValuesByQuorum(keys);
+    List<byte[]> selectedKeys = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] value = values.get(index);
+      if (ownerFilter.test(value == null ? null : mapper.readValue(value, JobInput.class))) {
+        selectedKeys.add(keys.get(index));
+      }
+    }
+    return selectedKeys;
+  }
+
+  /**
+   * A null {@code value} deletes the keys. Repeating a write after {@code UNKNOWN} is safe: only
+   * this client writes the keys, and its earlier attempt never replaces a later write of its own.
+   */
+  private void writeRows(List<byte[]> keys, byte @Nullable [] value)
+      throws IOException, InterruptedException {
+    retrier.retryAsyncCall(
+        "a write of the job record",
+        () ->
+            CompletableFuture.allOf(
+                keys.stream()
+                    .map(key -> writeRowAsync(key, value))
+                    .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<?> writeRowAsync(byte[] key, byte @Nullable [] value) {
+    return value == null
+        ? client.deleteAsync(key, ClusterReader.OPTIONS)
+        : client.setAsync(key, value, ClusterReader.OPTIONS);
+  }
+
+  private static String getCheckpointName(JobInput job) {
+    return "checkpoint:" + job.listJobNames().getFirst();
+  }
+
+  private static byte[] createCheckpointKey(JobInput job) {
+    return JobKeys.createKey(getCheckpointName(job));
+  }
+
+  private static List<byte[]> listIndexKeys(JobInput job) {
+    return job.listJobNames().stream()
+        .flatMap(name -> INDEX_HASH_TAGS.stream().map(tag -> JobKeys.createKey(tag + name)))
+        .toList();
+  }
+
+  private static String findHashTag(int slot) {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "{" + number + "}")
+        .filter(tag -> Slots.computeSlot(JobKeys.createKey(tag)) == slot)
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,32 @@
+package dev.currant.transfer;
+
+import java.util.concurrent.TimeUnit;
+
+/** The clock, sleeps and threads of a transfer. A simulation supplies its own. */
+public interface TransferRuntime {
+  TransferRuntime SYSTEM =
+      new TransferRuntime() {
+        @Override
+        public long getMonotonicNanos() {
+          return System.nanoTime();
+        }
+
+        @Override
+        public void sleepNanos(long durationNanos) throws InterruptedException {
+          TimeUnit.NANOSECONDS.sleep(durationNanos);
+        }
+
+        @Override
+        public boolean allowsReadAhead() {
+          return true;
+        }
+      };
+
+  long getMonotonicNanos();
+
+  /** Returns at once if {@code durationNanos} is not positive. */
+  void sleepNanos(long durationNanos) throws InterruptedException;
+
+  /** Returns whether other threads may parse the input. If not, the calling thread does. */
+  boolean allowsReadAhead();
+}

@@ -1,0 +1,258 @@
+package dev.currant.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.currant.protocol.Slots;
+import dev.currant.transfer.MockNode.Outcome;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Which runs resume a job, which start a new one, and which stop. */
+class ImportJobTest extends ImportFixture {
+  private static final JobInput PIPE = new JobInput(null, "key", "CSV");
+  private static final JobInput COPIED_FILE = createFileInput("other", "/copy.csv", "digest");
+  private static final String RECOVERED_GENERATION = "1-1-5";
+
+  static Stream<Arguments> listEquivalentInputs() {
+    return Stream.of(
+        Arguments.of(FILE, COPIED_FILE),
+        Arguments.of(FILE, PIPE),
+        Arguments.of(PIPE, FILE),
+        Arguments.of(PIPE, PIPE));
+  }
+
+  /** Bugs 17 and 503. */
+  @ParameterizedTest
+  @MethodSource("listEquivalentInputs")
+  void resumesFromAnotherMachineOrAPipe(JobInput first, JobInput second) throws Exception {
+    input = first;
+    interruptAtLastRow("a1", "b1");
+    node.setValue("a", "live");
+    input = second;
+
+    importRows("a1", "b1");
+    openJob().deleteRecord();
+
+    assertThat(getValues("a", "b")).containsExactly("live", "b1");
+    assertThat(node.jobRows).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAPipeThatWasCutInsideABatch(boolean readsAhead) throws Exception {
+    input = PIPE;
+    allowsReadAhead = readsAhead;
+    batchRowCount = 4;
+    assertThatThrownBy(() -> importRows("a1", "b1", "b2", "!")).hasMessageContaining("syntax");
+    node.setValue("a", "live");
+    interruptAtLastRow("a1", "b1", "b2", "b3", "c1", "c2", "d1");
+    node.setValue("c", "live");
+
+    assertThat(importRows("a1", "b1", "b2", "b3", "c1", "c2", "d1").rowCount()).isEqualTo(7);
+
+    assertThat(getValues("a", "b", "c", "d")).containsExactly("live", "b3", "live", "d1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a9 a2 b1 c1", "a1 a2 b9 c1", "a1 a2 b1 c9", "a1 a2", "a1 !", "!"})
+  void stopsIfAPipeHasOtherRows(String otherRows) throws Exception {
+    input = PIPE;
+    interruptAtLastRow("a1", "a2", "b1", "c1");
+    node.setValue("b", "live");
+
+    assertThatThrownBy(() -> importRows(otherRows.split(" ")))
+        .hasMessageContainingAll("differs", "--restart");
+
+    assertThat(getValues("a", "b", "c")).containsExactly("a2", "live", null);
+    importRows("a1", "a2", "b1", "c1");
+    assertThat(getValues("a", "b", "c")).containsExactly("a2", "live", "c1");
+  }
+
+  @Test
+  void changedFileReplacesTheJobOfItsPath() throws Exception {
+    interruptAtLastRow("a1", "b1");
+    input = new JobInput(new JobInput.InputFile("host", "/rows.csv", "new"), "other key", "CSV");
+    assertThat(openJob().replacesOtherInput()).isTrue();
+    assertThat(openJob().mayHaveAttemptsInFlight()).isTrue();
+
+    importRows("b2", "a2");
+    openJob().deleteRecord();
+
+    assertThat(getValues("a", "b")).containsExactly("a2", "b2");
+    assertThat(node.jobRows).isEmpty();
+  }
+
+  @Test
+  void otherFileWithTheSameFirstKeyLeavesTheJobAlone() throws Exception {
+    interruptAtLastRow("a1", "b1", "c1");
+    input = createFileInput("host", "/other.csv", "other digest");
+    importRows("a2");
+    openJob().deleteRecord();
+    input = PIPE;
+
+    importRows("a1", "b1", "c1");
+
+    assertThat(getValues("a", "c")).containsExactly("a2", "c1");
+  }
+
+  @Test
+  void acceptsOtherOptionsOnlyAfterAnInputError() throws Exception {
+    JobInput otherOptions = new JobInput(FILE.file(), "other key", "JSONL");
+    interruptAtLastRow("a1", "b1");
+    input = otherOptions;
+    assertThatThrownBy(this::openJob).hasMessageContainingAll("other options (CSV)", "--restart");
+    input = FILE;
+    assertThatThrownBy(() -> importRows("a1", "b1", "!")).hasMessageContaining("syntax");
+    input = otherOptions;
+
+    importRows("b2", "a2");
+    openJob().deleteRecord();
+
+    assertThat(getValues("a", "b")).containsExactly("a2", "b2");
+    assertThat(node.jobRows).isEmpty();
+  }
+
+  /**
+   * Bugs 392 and 450. No read of the keys shows this loss: the first row of each is still there.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "REPLACE,FAIL,1-1-5",
+    "REPLACE,WRITE,2-0-0",
+    "REPLACE,SKIP,2-1-0",
+    "BACKFILL,FAIL,1-1-5",
+    "DELETE,FAIL,1-1-5"
+  })
+  void stopsIfAShardHasANewGeneration(
+      WriteMode writeMode, PurgedKeyPolicy policy, String generation) throws Exception {
+    mode = writeMode;
+    confirmRows("a1", "a2");
+    node.eraseKey("a");
+    node.backfillValue("a", "a1");
+    node.backfillValue("b", "old");
+    node.generation = generation;
+
+    for (PurgedKeyPolicy runPolicy : List.of(PurgedKeyPolicy.FAIL, policy)) {
+      purgedKeyPolicy = runPolicy;
+      assertThatThrownBy(() -> importRows("a1", "a2", "b1"))
+          .hasMessageContainingAll("erased", generation, "--restart");
+      trustsRemovedShards = true;
+    }
+    assertThat(getValues("a", "b")).containsExactly("a1", "old");
+
+    restarts = true;
+    importRows("a1", "a2", "b1");
+    assertThat(node.getValue("a")).isEqualTo(mode == WriteMode.DELETE ? null : "a2");
+  }
+
+  @Test
+  void failsIfAShardGetsANewGenerationDuringTheRun() {
+    node.outcomes =
+        _ -> {
+          node.generation = RECOVERED_GENERATION;
+          return Outcome.COMMITTED;
+        };
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThatThrownBy(() -> importRows("a1", "b1")).hasMessageContaining("erased");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void stopsIfHalfOfTheSlotsHaveLostTheRecord(int erasedHalfIndex) throws Exception {
+    confirmRows("a1");
+    node.setValue("a", "live");
+    node.jobRows
+        .keySet()
+        .removeIf(key -> 2 * MockNode.computeSlot(key) / Slots.SLOT_COUNT == erasedHalfIndex);
+    node.generation = RECOVERED_GENERATION;
+
+    assertThatThrownBy(() -> importRows("a1")).hasMessageContainingAll("lost", "--restart");
+
+    assertThat(node.getValue("a")).isEqualTo("live");
+    restarts = true;
+    importRows("a1");
+    assertThat(node.getValue("a")).isEqualTo("a1");
+  }
+
+  @Test
+  void resumesAfterAShardWasAdded() throws Exception {
+    confirmRows("a1");
+    reconnectClient(1);
+    assertThat(importRows("a1", "b1").resumedRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void stopsIfAnAddedShardHasLostWrites() {
+    assertThatThrownBy(
+            () -> GenerationCheck.requireNoLoss(List.of("1-0-0"), List.of("1-0-0", "2-1-0"), true))
+        .hasMessageContaining("2-1-0");
+  }
+
+  @Test
+  void resumesAfterAShardWasRemovedOnlyWithTheOption() throws Exception {
+    reconnectClient(1);
+    confirmRows("a1");
+    reconnectClient(0);
+    assertThatThrownBy(() -> importRows("a1", "b1")).hasMessageContaining("--trust-removed-shards");
+    trustsRemovedShards = true;
+    assertThat(importRows("a1", "b1").resumedRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void stopsIfAnotherRunIsInProgress() {
+    interruptAtLastRow("a1", "b1");
+    expiryWaitAction =
+        () -> {
+          expiryWaitAction = () -> {};
+          assertThatCode(() -> importRows("a1", "b1", "c1")).doesNotThrowAnyException();
+          node.setValue("c", "live");
+        };
+    assertThatThrownBy(() -> importRows("a1", "b1", "c1")).hasMessageContaining("another run");
+    assertThat(node.getValue("c")).isEqualTo("live");
+  }
+
+  /** The input spans several read-ahead batches, so reservations are written within a segment. */
+  @Test
+  void sendsNoRowBeforeAStoredCheckpointReservesIt() throws Exception {
+    allowsReadAhead = false;
+    batchRowCount = 5000;
+    AtomicInteger writeCount = new AtomicInteger();
+    node.losesCheckpointWrite = () -> writeCount.incrementAndGet() % 3 != 0;
+    JsonMapper mapper = new JsonMapper();
+    List<Integer> unreservedIndexes = new CopyOnWriteArrayList<>();
+    node.outcomes =
+        value -> {
+          int index = Integer.parseInt(value.substring(value.indexOf(':') + 1));
+          if (index % batchRowCount == 0
+              && index
+                  >= mapper
+                      .readValue(node.getCheckpointText(), Checkpoint.class)
+                      .reservedRowCount()) {
+            unreservedIndexes.add(index);
+          }
+          return Outcome.COMMITTED;
+        };
+
+    Importer.Summary summary =
+        importRows(
+            IntStream.range(0, 25_000)
+                .mapToObj(index -> (char) (0x100 + index) + ":" + index)
+                .toArray(String[]::new));
+
+    assertThat(summary.rowCount()).isEqualTo(25_000);
+    assertThat(unreservedIndexes).isEmpty();
+  }
+}
