@@ -353,8 +353,16 @@ final class Link implements Target {
   private void handleClose() {
     channel = null;
     writer.clearBytes();
-    reportNanos = linkContext.getNanos();
-    detector.recordDisconnect(reportNanos);
+    long nowNanos = linkContext.getNanos();
+    boolean wasIdle = detector.isServing() && findNodeHealth(nowNanos) == null;
+    detector.recordDisconnect(nowNanos);
+    if (wasIdle) {
+      // The target may have rebooted long ago, so only a new connection shows its state.
+      detector.requestProbe(nowNanos);
+      maintainConnection(nowNanos);
+    } else {
+      reportNanos = nowNanos;
+    }
     listener.observeDisconnect(this);
   }
 

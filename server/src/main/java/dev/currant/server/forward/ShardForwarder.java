@@ -149,7 +149,7 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
     updateHealth(nowNanos);
     for (ForwardedRequest request : router.listRequests()) {
       if (endAttempt(request, link)) {
-        request.refusedMask |= link.bit;
+        request.refusedMask |= link.health == Link.Health.PROBING ? 0 : link.bit;
         if (request.write) {
           failRequest(request, ErrorCode.UNKNOWN, "the connection to " + link.nodeId + " closed");
         }
@@ -245,7 +245,8 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
 
   /**
    * Links open on demand, so a request waits for a local node's first answer before it takes a
-   * worse one.
+   * worse one. A write cannot be repeated, so it also waits for a probe of a connection that was
+   * idle.
    */
   @Override
   public long findStartNanos(ForwardedRequest request, Link link, long nowNanos) {
@@ -258,7 +259,11 @@ final class ShardForwarder implements Link.Listener, ShardRouter.Sender<Forwarde
                             other.isLocal()
                                 && other.health == Link.Health.PROBING
                                 && isEligible(request, other)));
-    return awaitsProbe || nowNanos >= request.deadlineNanos ? NEVER : nowNanos;
+    return awaitsProbe
+            || (request.write && link.nodeHealth == null)
+            || nowNanos >= request.deadlineNanos
+        ? NEVER
+        : nowNanos;
   }
 
   @Override
