@@ -20,7 +20,7 @@ public final class MemoryBudget {
   }
 
   /** A negative {@code byteCount} releases bytes. */
-  void chargeBytes(long byteCount) {
+  public void chargeBytes(long byteCount) {
     usedBytes.addAndGet(byteCount);
   }
 

@@ -58,7 +58,7 @@ public final class SeedRunner {
       long seed, @Nullable Consumer<String> traceConsumer) {
     if (seed % SERVER_SEED_INTERVAL == 0) {
       return ServerSimulation.runScenario(
-          ServerScenarioGenerator.generateScenario(seed), traceConsumer);
+          ServerScenarioGenerator.generateFocusedScenario(seed), traceConsumer);
     }
     return seed % JAVA_CLIENT_SEED_INTERVAL == 1
         ? ServerSimulation.runScenario(

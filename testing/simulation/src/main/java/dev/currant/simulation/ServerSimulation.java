@@ -90,6 +90,9 @@ public final class ServerSimulation {
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       failure = Objects.requireNonNullElse(cluster.getFailure(), error);
     } finally {
+      if (trace.isLogging()) {
+        cluster.listMachines().forEach(node -> trace.logLine(node + ": " + node.describeStatus()));
+      }
       cluster.killProcesses();
     }
     return new Result(

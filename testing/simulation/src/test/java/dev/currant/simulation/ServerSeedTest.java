@@ -25,6 +25,6 @@ final class ServerSeedTest {
 
   private static ServerSimulation.Result runSeed(long seed, Consumer<String> traceConsumer) {
     return ServerSimulation.runScenario(
-        ServerScenarioGenerator.generateScenario(seed), traceConsumer);
+        ServerScenarioGenerator.generateFocusedScenario(seed), traceConsumer);
   }
 }

@@ -158,6 +158,9 @@ public final class Cluster {
   void observeEnd(int shardIndex, Node node, boolean wasKilled) {
     if (servers != null) {
       servers.detachReplica(shardIndex, node.getIndex(), wasKilled);
+      if (!wasKilled) {
+        Objects.requireNonNull(node.getProcess()).finishRequests();
+      }
     }
   }
 

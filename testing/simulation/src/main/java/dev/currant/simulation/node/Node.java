@@ -61,6 +61,11 @@ public final class Node {
 
   /** Ends the process, if there is one. The supervisor starts another. */
   void killProcess() {
+    shard.getCluster().observeEnd(shard.getIndex(), this, /* wasKilled= */ true);
+    endReplica();
+  }
+
+  private void endReplica() {
     NodeProcess killedProcess = process;
     if (killedProcess != null) {
       process = null;
@@ -85,7 +90,7 @@ public final class Node {
   }
 
   /** A forced recovery may discard a voter's current disk. */
-  void allowDiscard() {
+  public void allowDiscard() {
     discardAllowed = true;
   }
 
@@ -110,7 +115,8 @@ public final class Node {
   /** Called by the process after each iteration of its replica thread. */
   void observeState(ReplicaState state) {
     if (state == ReplicaState.STOPPED) {
-      killProcess();
+      shard.getCluster().observeEnd(shard.getIndex(), this, /* wasKilled= */ false);
+      endReplica();
     } else if (diskLost && (state != ReplicaState.RECOVERING || disk.isProvenComplete())) {
       diskLost = false;
     }

@@ -38,6 +38,7 @@ public final class NodeProcess {
   private ReplicaState loggedState = ReplicaState.RECOVERING;
   private long timerNanos = Long.MAX_VALUE;
   private long faultPauseEndNanos;
+  private boolean outlivedByServer;
   private long newestPacketSendNanos;
 
   NodeProcess(Shard shard, Node node) {
@@ -87,7 +88,11 @@ public final class NodeProcess {
     replicaThread.scheduleIteration();
   }
 
-  private void executeOnReplicaThread(Runnable task) {
+  public void executeOnReplicaThread(Runnable task) {
+    if (outlivedByServer) {
+      context.events().scheduleAfter(0, task);
+      return;
+    }
     replicaThread.execute(task);
     scheduler.passPreemptionPoint();
   }
@@ -177,11 +182,17 @@ public final class NodeProcess {
     replicaThread.execute(replica::stopReplica);
   }
 
+  /** Follows the end of a stopped replica. Each request of its server must still get an outcome. */
+  void finishRequests() {
+    outlivedByServer = true;
+    context.events().scheduleAfter(0, replicaThread::runRemainingTasks);
+    context.events().scheduleAfter(0, storage.getRowStore()::failLoads);
+  }
+
   void killProcess() {
     scheduler.killThreads();
     storage.settleUnsyncedData();
     requestHandlers.forEach(RequestHandler::resetConnections);
-    shard.getCluster().observeEnd(shard.getIndex(), node, /* wasKilled= */ true);
   }
 
   /**
@@ -228,7 +239,7 @@ public final class NodeProcess {
     return node.getClock();
   }
 
-  public SimulatedThread getReplicaThread() {
+  SimulatedThread getReplicaThread() {
     return replicaThread;
   }
 

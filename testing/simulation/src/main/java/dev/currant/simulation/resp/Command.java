@@ -22,6 +22,9 @@ final class Command {
   boolean bulk;
   boolean zeroConfidence;
 
+  /** Without estimates it changes no answer, but many values make a node publish its counters. */
+  boolean variesConfidence;
+
   /** 0 for the default deadline. */
   long deadlineMillis;
 
@@ -70,6 +73,8 @@ final class Command {
     appendFlag("BULK", bulk);
     if (zeroConfidence) {
       addArguments("CONFIDENCE", 0);
+    } else if (variesConfidence) {
+      addArguments("CONFIDENCE", "0.9" + sequence % 100);
     }
     if (deadlineMillis > 0) {
       addArguments("DEADLINE", deadlineMillis);

@@ -42,7 +42,7 @@ final class FeedReader {
     this.connections = new NodeConnections(history, /* sendsClock= */ true);
     this.session = context.drawBoolean(0.5) ? history.createSession() : null;
     this.maxPassIntervalNanos =
-        Durations.drawLogUniform(context.random(), 50 * MILLISECOND, 4 * SECOND);
+        Durations.drawLogUniform(context.random(), 50 * MILLISECOND, 30 * SECOND);
     this.hopProbability = context.drawBoolean(0.5) ? 0.02 : 0.5;
     this.receivedVersions = new long[history.keys.size()];
     this.expectedVersions = receivedVersions.clone();
@@ -95,7 +95,9 @@ final class FeedReader {
   private void handleError(Command command) {
     if (command.reply.getErrorName().equals("ERR")) {
       Scenario scenario = history.cluster.getScenario().replicas;
-      if (!scenario.purgesTombstones() && scenario.storageProfile.truncateProbability() == 0) {
+      if (!scenario.purgesTombstones()
+          && scenario.storageProfile.truncateProbability() == 0
+          && history.cluster.getScenario().focus != ServerScenario.Focus.FORCED_RECOVERY) {
         throw new Violation("CHANGES", "no purge or retention explains the expiry: " + command);
       }
       cursor = START_CURSOR;

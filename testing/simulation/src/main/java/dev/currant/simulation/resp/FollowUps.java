@@ -43,6 +43,8 @@ final class FollowUps {
     }
     Command read = new Command(context.drawBoolean(0.2) ? "CSCAN" : "CGET");
     read.session = answered.session;
+    read.variesConfidence = true;
+    read.quorum = context.drawBoolean(0.1);
     read.zeroConfidence = read.session != null && read.name.equals("CGET");
     return read;
   }

@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,10 +33,11 @@ public final class History {
   /** By key index, the position that a scan's cursor is compared with. */
   final List<Long> keyPositions = new ArrayList<>();
 
-  private final ReplyCheck replyCheck;
+  final ReplyCheck replyCheck;
   private final List<TcpHost> hostsByRegion = new ArrayList<>();
   private final Map<Integer, List<KeyAccess>> accessesByKey = new TreeMap<>();
   private final long[] acknowledgedVersions;
+  private final Map<ServerMachine, Long> deliveredCountsByNode = new HashMap<>();
   private long commandCount;
   private long answeredCount;
 
@@ -118,6 +120,10 @@ public final class History {
   /** Returns the keys that have had a value ever since {@code versions} were acknowledged. */
   BitSet findKeysPresentSince(long[] versions) {
     BitSet presentKeys = new BitSet();
+    if (cluster.getScenario().replicas.stopsNodeClock()) {
+      // A node may then miss them in a command without CLOCK.
+      return presentKeys;
+    }
     for (int keyIndex = 0; keyIndex < versions.length; keyIndex++) {
       presentKeys.set(
           keyIndex,
@@ -137,6 +143,7 @@ public final class History {
 
   /** Throws a {@link Violation} for the first broken promise. Call it after the run. */
   public void checkHistory() {
+    checkCountedAnswers();
     List<OrderRule> rules = OrderPromises.listRules(cluster);
     accessesByKey.forEach(
         (keyIndex, accesses) -> {
@@ -149,6 +156,27 @@ public final class History {
           accesses.forEach(History::checkUnreadWrite);
           rules.forEach(rule -> rule.checkOrder(accesses));
         });
+  }
+
+  /** Only an answer that a client may have received can renew the error budget. */
+  private void checkCountedAnswers() {
+    for (ServerMachine node : cluster.listMachines()) {
+      long deliveredCount = deliveredCountsByNode.getOrDefault(node, 0L);
+      if (node.getCountedAnswerCount() > deliveredCount) {
+        throw new Violation(
+            "ERROR_BUDGET",
+            "%s counted %d answers, and its clients got at most %d"
+                .formatted(node, node.getCountedAnswerCount(), deliveredCount));
+      }
+    }
+  }
+
+  /** Counts an answer that {@code node} may have given from its own copy alone. */
+  void countDelivery(ServerMachine node, int keyIndex) {
+    if (!cluster.getScenario().replicas.moves.isEmpty()
+        || cluster.getReplicas().getOwner(keyIndex).getIndex() == node.getShardIndex()) {
+      deliveredCountsByNode.merge(node, 1L, Long::sum);
+    }
   }
 
   private static void checkUnreadWrite(KeyAccess access) {

@@ -24,6 +24,7 @@ final class OrderPromises {
 
   static List<OrderRule> listRules(ServerCluster cluster) {
     ServerScenario scenario = cluster.getScenario();
+    boolean stopsClocks = scenario.replicas.stopsNodeClock();
     List<OrderRule> rules = new ArrayList<>();
     rules.add(
         createConnectionRule(
@@ -64,7 +65,10 @@ final class OrderPromises {
         createRealTimeRule(
             "STALE_READ",
             access -> access.outcome == Outcome.ACKNOWLEDGED,
-            access -> access.isRead() && !access.command.zeroConfidence));
+            access ->
+                access.isRead()
+                    && !access.command.zeroConfidence
+                    && (!stopsClocks || revealsStoppedClock(access.command))));
     rules.add(
         createRealTimeRule(
             "WRITE_ORDER",
@@ -85,6 +89,9 @@ final class OrderPromises {
               "ABANDONED_WRITE",
               access -> access.outcome == Outcome.UNANSWERED && staysInRegion(access),
               access -> access.outcome == Outcome.ACKNOWLEDGED));
+    }
+    if (stopsClocks) {
+      return rules;
     }
     if (scenario.holdsTokenlessReads
         && 2 * scenario.replicas.writeQuorum <= scenario.replicas.replicaCount + 1) {
@@ -140,6 +147,10 @@ final class OrderPromises {
     long stampNanos = write.minVersion - MachineClock.EPOCH_NANOS;
     return write.command.reply.toString().contains("UNKNOWN shard ")
         && Math.abs(stampNanos - write.command.receivedNanos) < MAX_CLOCK_LAG_NANOS;
+  }
+
+  private static boolean revealsStoppedClock(Command read) {
+    return read.quorum || read.arguments.contains("CLOCK");
   }
 
   private static boolean staysInRegion(KeyAccess write) {

@@ -144,7 +144,9 @@ final class PipelineClient {
     } else {
       List<Integer> indexes = new ArrayList<>(List.of(keyIndex));
       if (command.name.contains("M") || command.name.equals("DEL")) {
-        IntStream.generate(keyIndexes).limit(context.random().nextInt(4)).forEach(indexes::add);
+        // A wide read takes several forwarded pages.
+        int maxExtraCount = !command.isWrite() && context.drawBoolean(0.02) ? 100 : 3;
+        IntStream.generate(keyIndexes).limit(context.drawUpTo(maxExtraCount)).forEach(indexes::add);
       }
       connection.addKeyCommand(command, indexes, onReply);
     }

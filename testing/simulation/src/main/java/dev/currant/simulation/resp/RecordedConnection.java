@@ -65,6 +65,8 @@ final class RecordedConnection {
             }
             if (command.isWrite()) {
               recordWrite(command, keyIndexes.get(index), index, values.get(index));
+            } else if (!command.quorum && (!reply.isError() || reply.equals(RespValue.CLOSED))) {
+              history.countDelivery(node, keyIndexes.get(index));
             }
           }
           onReply.run();
@@ -164,13 +166,14 @@ final class RecordedConnection {
   /** Adds any command, and appends its options. */
   void addCommand(Command command, Consumer<RespValue> callback) {
     command.setConnection(this);
+    history.recordSend(command);
     command.appendOptions();
     if (sendsClock && command.takesOptions()) {
       command.addArguments("CLOCK", MachineClock.EPOCH_NANOS + history.context.getNowNanos());
     }
     command.pipelined = connection.hasUntaggedCommands();
     command.followsForeignKey = hasNamedForeignKey;
-    history.recordSend(command);
+
     busySinceNanos = command.pipelined ? busySinceNanos : command.sentNanos;
     command.busySinceNanos = busySinceNanos;
     connection.addCommand(

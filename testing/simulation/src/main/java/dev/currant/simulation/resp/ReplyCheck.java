@@ -4,9 +4,11 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.simulation.check.Violation;
+import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerFaultInjector;
+import dev.currant.simulation.server.ServerMachine;
 
 /** Checks that a command got an error, or a late reply, only where the documentation allows it. */
 record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
@@ -41,7 +43,7 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
               command.getConnection().closedByClient
                   || isDisturbedSince(command.getConnection().openedNanos);
           case "BUSY", "DEADLINE", "UNAVAILABLE", "UNKNOWN" ->
-              mayFail(command)
+              mayFail(command, reply)
                   && !reply.getErrorName().equals(command.isWrite() ? "DEADLINE" : "UNKNOWN");
           default -> false;
         };
@@ -51,11 +53,18 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
   }
 
   /** With {@code CLOCK}, a wait behind the commands of a paused connection counts too. */
-  private boolean mayFail(Command command) {
-    return command.deadlineMillis > 0
+  private boolean mayFail(Command command, RespValue error) {
+    // After a stop of its clock, a node takes its rows for unsettled for as long as the stop
+    // lasted.
+    boolean mayAwaitStoppedClock =
+        scenario.replicas.stopsNodeClock()
+            && command.session == null
+            && error.getText().startsWith("DEADLINE the confidence");
+    return mayAwaitStoppedClock
+        || command.deadlineMillis > 0
         || command.misrouted
         || (command.pipelined && command.arguments.contains("CLOCK"))
-        || isDisturbedSince(command.busySinceNanos);
+        || (isDisturbedSince(command.busySinceNanos) && !mustSurviveFault(command, error));
   }
 
   private static boolean mayRedirect(Command command) {
@@ -66,7 +75,28 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
         && command.getConnection().node.hasBeenStoppingSince(command.sentNanos);
   }
 
-  private boolean isDisturbedSince(long timeNanos) {
+  /**
+   * One faulty node fails only the writes that it holds, and the commands that only it can take.
+   */
+  private boolean mustSurviveFault(Command command, RespValue error) {
+    if (scenario.focus != ServerScenario.Focus.ONE_FAULTY_NODE) {
+      return false;
+    }
+    Fault fault = scenario.streamReplicaFaults().findFirst().orElseThrow();
+    ServerMachine node = command.getConnection().node;
+    boolean isAtFaultyNode =
+        node.getNodeIndex() == fault.nodeIndex()
+            && (node.getShardIndex() == 0) == scenario.secondShardFaults.isEmpty();
+    return command.busySinceNanos > fault.startNanos()
+        && !command.local
+        && !error.getErrorName().equals("UNKNOWN")
+        && !(isAtFaultyNode
+            && (fault.kind() == FaultKind.FREEZE
+                || command.name.equals("DBSIZE")
+                || command.name.equals("SCAN")));
+  }
+
+  boolean isDisturbedSince(long timeNanos) {
     return faults.getDisturbedUntilNanos() + SETTLING_NANOS > timeNanos;
   }
 }

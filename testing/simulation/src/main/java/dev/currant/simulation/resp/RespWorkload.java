@@ -1,5 +1,6 @@
 package dev.currant.simulation.resp;
 
+import dev.currant.simulation.scenario.ServerFault;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerFaultInjector;
@@ -22,7 +23,11 @@ public final class RespWorkload implements ServerWorkload {
   @Override
   public void scheduleTraffic() {
     ServerScenario scenario = history.cluster.getScenario();
-    new Operator(history).followTopologies();
+    Operator operator = new Operator(history);
+    operator.followTopologies();
+    scenario.serverFaults.stream()
+        .filter(fault -> fault.kind() == ServerFault.Kind.FORCED_RECOVERY)
+        .forEach(operator::scheduleForcedRecovery);
     FollowUps followUps = new FollowUps(history);
     for (int count = 0; count < scenario.clientCount; count++) {
       new PipelineClient(history, followUps).scheduleTraffic();
@@ -31,6 +36,7 @@ public final class RespWorkload implements ServerWorkload {
       new LocalWriter(history).scheduleTraffic();
     }
     new ShardScanner(history).scheduleTraffic();
+    new LateWriter(history).scheduleTraffic();
     feedReader.startPass();
   }
 

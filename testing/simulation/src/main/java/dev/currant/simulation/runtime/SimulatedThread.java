@@ -62,6 +62,11 @@ public final class SimulatedThread implements Executor {
     pausedUntilNanos = Math.max(pausedUntilNanos, timeNanos);
   }
 
+  /** Runs the queued tasks of a killed thread on the caller's. */
+  public void runRemainingTasks() {
+    runQueued(tasks, Integer.MAX_VALUE);
+  }
+
   /** Returns whether the caller runs on this thread. */
   public boolean isCurrent() {
     return equals(scheduler.getCurrentThread());

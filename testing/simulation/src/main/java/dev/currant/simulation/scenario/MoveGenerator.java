@@ -89,7 +89,7 @@ final class MoveGenerator {
     }
   }
 
-  long drawDelayNanos() {
+  private long drawDelayNanos() {
     return choices.drawLogUniform(MILLISECOND / 10, 300 * MILLISECOND);
   }
 

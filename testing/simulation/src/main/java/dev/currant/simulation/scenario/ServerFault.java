@@ -18,7 +18,19 @@ public record ServerFault(
     CONNECTION_FLOOD,
 
     /** The node moves its clients away as after SIGTERM, and is then down for the duration. */
-    GRACEFUL_STOP
+    GRACEFUL_STOP,
+
+    /** Other clients hold most of {@code client_memory_mb}. */
+    MEMORY_PRESSURE,
+
+    /** The node cannot store a topology. */
+    FULL_TOPOLOGY_DISK,
+
+    /** The machine is gone. After the duration, a node with another id and address replaces it. */
+    REPLACEMENT,
+
+    /** The operator sends {@code FORCERECOVERY}. The node must be ready within the duration. */
+    FORCED_RECOVERY
   }
 
   public long getEndNanos() {

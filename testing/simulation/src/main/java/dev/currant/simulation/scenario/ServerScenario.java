@@ -4,6 +4,7 @@ import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Defines a run in which clients reach the replicas through the real servers. */
@@ -19,9 +20,22 @@ public final class ServerScenario {
     ADDED_SHARD
   }
 
+  /** What the faults are built around. {@link ServerFaultGenerator} describes each. */
+  public enum Focus {
+    INDEPENDENT_FAULTS,
+    ONE_FAULTY_NODE,
+    TAKEOVERS,
+    STOPPED_REGION,
+    WRONG_WALL_CLOCK,
+    QUEUED_WRITES,
+    DISKS_IN_TURN,
+    FORCED_RECOVERY
+  }
+
   /** The replicas, their links and moves, and the faults of shard 0. Its traffic is unused. */
   public final Scenario replicas;
 
+  public Focus focus = Focus.INDEPENDENT_FAULTS;
   public Layout layout = Layout.TWO_SHARDS;
   public final List<Fault> secondShardFaults = new ArrayList<>();
   public final List<ServerFault> serverFaults = new ArrayList<>();
@@ -30,6 +44,9 @@ public final class ServerScenario {
   public boolean holdsTokenlessReads = true;
   public int tcpWindowBytes = 1 << 20;
   public int maxSegmentBytes = 64 << 10;
+
+  /** In each shard, the operator does not reach the node with this index; -1 for none. */
+  public int omittedNodeIndex = -1;
 
   public long trafficEndNanos;
   public int clientCount = 8;
@@ -68,6 +85,15 @@ public final class ServerScenario {
         .flatMap(List::stream);
   }
 
+  public long getFaultsEndNanos() {
+    return LongStream.concat(
+            Stream.concat(replicas.faults.stream(), secondShardFaults.stream())
+                .mapToLong(Fault::getEndNanos),
+            serverFaults.stream().mapToLong(ServerFault::getEndNanos))
+        .max()
+        .orElse(0);
+  }
+
   public boolean hasFault(FaultKind... kinds) {
     return streamReplicaFaults().map(Fault::kind).anyMatch(List.of(kinds)::contains);
   }
@@ -85,9 +111,14 @@ public final class ServerScenario {
   public List<String> describeScenario() {
     List<String> lines = new ArrayList<>(replicas.describeScenario());
     lines.add(
-        "%s, ioThreadCount=%d, holdsTokenlessReads=%b, tcpWindowBytes=%d, maxSegmentBytes=%d"
+        "%s, %s, ioThreadCount=%d, holdsTokenlessReads=%b, tcpWindowBytes=%d, maxSegmentBytes=%d"
             .formatted(
-                layout, ioThreadCount, holdsTokenlessReads, tcpWindowBytes, maxSegmentBytes));
+                focus,
+                layout,
+                ioThreadCount,
+                holdsTokenlessReads,
+                tcpWindowBytes,
+                maxSegmentBytes));
     lines.add(
         "trafficEndNanos=%d, clientCount=%d, pipelineIntervalNanos=%d, maxPipelineLength=%d, idle from %d to %d"
             .formatted(

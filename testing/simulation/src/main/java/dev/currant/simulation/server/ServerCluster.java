@@ -143,6 +143,11 @@ public final class ServerCluster implements ServerLayer {
     machines.forEach(machine -> machine.detachReplica(/* wasKilled= */ true));
   }
 
+  void replaceNode(ServerMachine machine) {
+    topologies.add(machine.replaceNode(getTopology()));
+    topologyListener.run();
+  }
+
   /** Ends the run. */
   void reportFailure(Throwable cause) {
     failure = Objects.requireNonNullElse(failure, cause);

@@ -1,8 +1,14 @@
 package dev.currant.simulation.server;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
 
+import dev.currant.server.io.ClientResources;
+import dev.currant.server.io.MemoryBudget;
 import dev.currant.simulation.node.MoveFaultInjector;
+import dev.currant.simulation.node.Node;
+import dev.currant.simulation.node.Shard;
+import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.scenario.FaultKind;
@@ -16,6 +22,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class ServerFaultInjector {
   private static final long SAMPLE_INTERVAL_NANOS = 20 * MILLISECOND;
+
+  /** A forwarding link waits this long for a machine that has gone down without a word. */
+  private static final long RECONNECT_SILENCE_NANOS = 3 * SECOND;
 
   private final ServerCluster cluster;
   private final SimulationContext context;
@@ -45,13 +54,26 @@ public final class ServerFaultInjector {
     return Math.max(faultsEndNanos, moveFaults.getFaultsEndNanos());
   }
 
-  /** Returns the latest time so far with a fault, a move, or a node that was not ready. */
+  /**
+   * Returns the latest time so far with a fault, a move, or a node that was not ready or had an old
+   * topology.
+   */
   public long getDisturbedUntilNanos() {
     if (!cluster.getTopology().listActiveMoves().isEmpty()
-        || !cluster.listMachines().stream().allMatch(ServerMachine::isReady)) {
+        || !cluster.listMachines().stream().allMatch(this::isCurrent)) {
       disturbedUntilNanos = Math.max(disturbedUntilNanos, context.getNowNanos());
     }
+    for (ServerMachine machine : cluster.listMachines()) {
+      disturbedUntilNanos =
+          Math.max(
+              disturbedUntilNanos, machine.getLastSilentCrashNanos() + RECONNECT_SILENCE_NANOS);
+    }
     return Math.max(disturbedUntilNanos, moveFaults.getFaultsEndNanos());
+  }
+
+  private boolean isCurrent(ServerMachine machine) {
+    return machine.isReady()
+        && machine.getTopologyVersion() >= cluster.getTopology().topologyVersion();
   }
 
   private void sampleNodes() {
@@ -60,7 +82,13 @@ public final class ServerFaultInjector {
   }
 
   private void scheduleFault(int shardIndex, Fault fault) {
-    recordInterval(fault.startNanos(), fault.getEndNanos());
+    if (fault.kind() == FaultKind.WALL_CLOCK_STEP) {
+      // The other voters correct one wrong wall clock, so only its two steps disturb.
+      recordInterval(fault.startNanos(), fault.startNanos());
+      recordInterval(fault.getEndNanos(), fault.getEndNanos());
+    } else {
+      recordInterval(fault.startNanos(), fault.getEndNanos());
+    }
     cluster.getReplicas().scheduleFault(shardIndex, fault);
   }
 
@@ -74,6 +102,9 @@ public final class ServerFaultInjector {
 
   private void startFault(ServerFault fault) {
     ServerMachine machine = cluster.getMachine(fault.shardIndex(), fault.nodeIndex());
+    if (fault.kind() == ServerFault.Kind.FORCED_RECOVERY) {
+      cluster.getReplicas().getShard(fault.shardIndex()).getNodes().forEach(Node::allowDiscard);
+    }
     ServerProcess process = machine.getProcess();
     if (process == null) {
       return;
@@ -86,6 +117,12 @@ public final class ServerFaultInjector {
               .get(context.random().nextInt(process.ioLoops.size()))
               .pauseUntil(fault.getEndNanos());
       case WORKER_PAUSE -> process.workerLoop.pauseUntil(fault.getEndNanos());
+      case MEMORY_PRESSURE ->
+          occupyMemory(process.server.getServices().resources(), fault.getEndNanos());
+      case FULL_TOPOLOGY_DISK -> machine.fillDiskUntil(fault.getEndNanos());
+      case REPLACEMENT -> replaceNode(machine, fault.durationNanos());
+      // The operator is a client. The excluded voter discards its disk when it returns.
+      case FORCED_RECOVERY -> {}
       case CONNECTION_RESETS -> resetConnections(machine);
       case CONNECTION_FLOOD -> floodListener(machine, process, fault.getEndNanos());
       case GRACEFUL_STOP ->
@@ -115,5 +152,26 @@ public final class ServerFaultInjector {
         .events()
         .scheduleAt(endNanos, () -> connectionCount.addAndGet(-ServerMachine.MAX_CONNECTION_COUNT));
     resetConnections(machine);
+  }
+
+  private void occupyMemory(ClientResources resources, long endNanos) {
+    MemoryBudget budget =
+        context.drawBoolean(0.7) ? resources.requestBudget : resources.bufferBudget;
+    long byteCount =
+        budget.getLimitBytes() - Durations.drawLogUniform(context.random(), 1 << 10, 1 << 17);
+    budget.chargeBytes(byteCount);
+    context.events().scheduleAt(endNanos, () -> budget.chargeBytes(-byteCount));
+  }
+
+  /** Does nothing if one more lost disk would make W of them. */
+  private void replaceNode(ServerMachine machine, long downNanos) {
+    Shard shard = cluster.getReplicas().getShard(machine.getShardIndex());
+    if (shard.countLostDisks() < shard.getScenario().writeQuorum - 1) {
+      scheduleFault(
+          shard.getIndex(),
+          new Fault(
+              FaultKind.EMPTY_DISK, context.getNowNanos(), downNanos, machine.getNodeIndex()));
+      context.events().scheduleAfter(0, () -> cluster.replaceNode(machine));
+    }
   }
 }

@@ -14,6 +14,7 @@ import dev.currant.simulation.node.Shard;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.tcp.TcpHost;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -31,12 +32,13 @@ public final class ServerMachine {
   private final SimulationContext context;
   private final int shardIndex;
   private final int nodeIndex;
-  private final TcpHost host;
-  private final Topology.Node entry;
+  private TcpHost host;
+  private Topology.Node entry;
+  private long diskFullUntilNanos;
   private @Nullable Topology storedTopology;
   private @Nullable ServerProcess process;
   private boolean stopping;
-  private boolean crashedSilently;
+  private long lastSilentCrashNanos = Long.MIN_VALUE;
   private long lastStopNanos = Long.MIN_VALUE;
 
   ServerMachine(ServerCluster cluster, int shardIndex, int nodeIndex) {
@@ -45,18 +47,31 @@ public final class ServerMachine {
     this.shardIndex = shardIndex;
     this.nodeIndex = nodeIndex;
     this.host = cluster.getTcpNetwork().addHost(nodeIndex);
+    this.entry = createEntry(0);
+  }
+
+  /**
+   * Becomes the successor of this node, which must have no process, and returns the next topology.
+   */
+  Topology replaceNode(Topology topology) {
+    host = cluster.getTcpNetwork().addHost(nodeIndex);
+    entry = createEntry(topology.topologyVersion() + 1);
+    storedTopology = topology.putNode(entry);
+    return storedTopology;
+  }
+
+  private Topology.Node createEntry(long joinedVersion) {
     String region = ServerCluster.formatRegion(getRegionIndex());
     Topology.Position position =
         new Topology.Position(
             shardIndex, region, nodeIndex / cluster.getScenario().replicas.replicaCount);
     InetSocketAddress address = host.getAddress();
-    this.entry =
-        new Topology.Node(
-            position.formatNodeId(),
-            position,
-            Map.of(region, new Address(address.getHostString(), address.getPort())),
-            Map.of(region, new Address(address.getHostString(), address.getPort() + 1)),
-            0);
+    return new Topology.Node(
+        position.formatNodeId() + (joinedVersion == 0 ? "" : ".v" + joinedVersion),
+        position,
+        Map.of(region, new Address(address.getHostString(), address.getPort())),
+        Map.of(region, new Address(address.getHostString(), address.getPort() + 1)),
+        joinedVersion);
   }
 
   void attachReplica(NodeProcess replicaProcess) {
@@ -81,8 +96,10 @@ public final class ServerMachine {
     if (wasKilled) {
       process.killProcess();
       process = null;
-      if (!stopping && context.drawBoolean(SILENT_CRASH_PROBABILITY)) {
-        crashedSilently = true;
+      if (!stopping
+          && cluster.getScenario().focus == ServerScenario.Focus.INDEPENDENT_FAULTS
+          && context.drawBoolean(SILENT_CRASH_PROBABILITY)) {
+        lastSilentCrashNanos = context.getNowNanos();
         host.powerOff();
       } else {
         host.closeSockets();
@@ -153,6 +170,24 @@ public final class ServerMachine {
     return mask;
   }
 
+  void fillDiskUntil(long endNanos) {
+    diskFullUntilNanos = endNanos;
+  }
+
+  /** Returns the version by which the node routes, or 0 without a process. */
+  public long getTopologyVersion() {
+    return process == null
+        ? 0
+        : process.server.getServices().config().getTopology().topologyVersion();
+  }
+
+  /** Returns how many answers have renewed the error budget of the current replica. */
+  public long getCountedAnswerCount() {
+    return process == null
+        ? 0
+        : Long.parseLong(process.describeStatus().getOrDefault("audit_counted_reads", "0"));
+  }
+
   /** Returns whether the node reports itself as healthy. */
   public boolean isReady() {
     return process != null && process.server.getServices().isPreferred();
@@ -180,7 +215,11 @@ public final class ServerMachine {
 
   /** Returns whether the machine has ever gone down without closing its connections. */
   public boolean hasCrashedSilently() {
-    return crashedSilently;
+    return lastSilentCrashNanos > Long.MIN_VALUE;
+  }
+
+  long getLastSilentCrashNanos() {
+    return lastSilentCrashNanos;
   }
 
   public int getShardIndex() {
@@ -220,6 +259,9 @@ public final class ServerMachine {
   private final class TopologyDisk implements Membership.TopologyWriter {
     @Override
     public Future<Topology> startWrite(Topology topology) {
+      if (context.getNowNanos() < diskFullUntilNanos) {
+        return CompletableFuture.failedFuture(new IOException("No space left on device"));
+      }
       storedTopology = topology;
       return CompletableFuture.completedFuture(topology);
     }

@@ -107,7 +107,7 @@ final class ServerProcess implements ReplicaProvider, Connector {
             process.getReplica(),
             StorageView.createReplicaStorage(
                 process.getStorage(), threads.context.random().nextLong()),
-            process.getReplicaThread(),
+            process::executeOnReplicaThread,
             () -> false);
     applyTopology();
   }

@@ -53,9 +53,12 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
   private void runTimers() {
     long nowNanos = ticker.nanoTime();
     for (Runnable task = pollScheduledTask(nowNanos);
-        task != null && !threads.isKilled();
+        task != null;
         task = pollScheduledTask(nowNanos)) {
       runFutureTask(task);
+      if (threads.isKilled()) {
+        return;
+      }
     }
     long deadlineNanos = nextScheduledTaskDeadlineNanos();
     if (deadlineNanos >= 0) {

@@ -9,6 +9,9 @@ import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.ProcessScheduler;
 import dev.currant.simulation.runtime.SimulatedThread;
 import dev.currant.simulation.runtime.SimulationContext;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,8 @@ public final class SimulatedRowStore implements RowStore {
   private final RowTable visibleRows;
   private long purgedBound;
   private boolean removalBlocked;
+  private final Set<Runnable> loadFailures = new LinkedHashSet<>();
+  private boolean closed;
   private final SlotCopies slotCopies;
   private final boolean[] cachedFlags;
   private final long[] writeHistories;
@@ -132,8 +137,14 @@ public final class SimulatedRowStore implements RowStore {
       cacheRow(keyIndex);
       copyRow(keyIndex, row);
     }
+    Runnable failure = () -> callback.accept(null);
+    loadFailures.add(failure);
+    if (closed) {
+      context.events().scheduleAfter(0, this::failLoads);
+    }
     Runnable completion =
         () -> {
+          loadFailures.remove(failure);
           if (row != null && !copiesAtOnce) {
             cacheRow(keyIndex);
             copyRow(keyIndex, row);
@@ -230,6 +241,14 @@ public final class SimulatedRowStore implements RowStore {
     if (context.drawBoolean(0.9)) {
       disk.markForDiscard(state);
     }
+  }
+
+  /** Fails the loads in progress and later ones, as a closed store does. */
+  public void failLoads() {
+    closed = true;
+    List<Runnable> failures = List.copyOf(loadFailures);
+    loadFailures.clear();
+    failures.forEach(Runnable::run);
   }
 
   public RowTable getVisibleRows() {
