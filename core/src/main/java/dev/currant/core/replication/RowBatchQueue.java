@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import java.util.stream.Stream;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 
