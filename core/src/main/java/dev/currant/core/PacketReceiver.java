@@ -16,6 +16,7 @@ import dev.currant.core.wire.PacketHeader;
 import dev.currant.core.wire.PacketSection;
 import dev.currant.core.wire.PeerStatus;
 import dev.currant.core.wire.PurgeStep;
+import dev.currant.core.wire.ReservationConflict;
 import dev.currant.core.wire.StagedRecord;
 import dev.currant.core.wire.StreamAck;
 import dev.currant.core.wire.StreamRecord;
@@ -222,6 +223,8 @@ final class PacketReceiver {
           parts.stagedBatches.receiveReference(peer, reference, nowNanos);
       case StagedRecord staged ->
           peer.getIncoming().recordStagedBatch(staged.stagingId(), nowNanos);
+      case ReservationConflict conflict ->
+          parts.replicator.receiveConflict(peer, conflict.version());
       case HoldRecord hold -> peer.getIncoming().requestedHolds.applyRecord(hold);
     }
   }

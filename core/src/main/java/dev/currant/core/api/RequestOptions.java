@@ -75,6 +75,11 @@ public final class RequestOptions {
   /** A write is refused if its key has a higher version. A batch must keep the default. */
   public long maxReplacedVersion = Versions.MAX_VERSION;
 
+  /**
+   * If not 0, each peer that answers a {@link #quorum} read reserves the key for this stamp first.
+   */
+  public long reservedStamp;
+
   /** See {@link Row#maxValueBytes}. For {@link ReplicaReader#readAsync} only. */
   public int maxValueBytes = Integer.MAX_VALUE;
 
@@ -105,6 +110,7 @@ public final class RequestOptions {
     copy.afterClock = afterClock;
     copy.beforeClock = beforeClock;
     copy.maxReplacedVersion = maxReplacedVersion;
+    copy.reservedStamp = reservedStamp;
     copy.maxValueBytes = maxValueBytes;
     copy.clientId = clientId;
     return copy;

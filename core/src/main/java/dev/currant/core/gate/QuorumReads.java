@@ -51,6 +51,7 @@ public final class QuorumReads {
     final List<Listener> listeners = new ArrayList<>(1);
     long id;
 
+    long reservedStamp;
     long knownVersion;
     int answeredPeerMask;
     int attemptCount;
@@ -89,6 +90,7 @@ public final class QuorumReads {
   /** Follows a quorum read of {@code key} that starts after this call. */
   void joinQuorumRead(WaitingRead reader, byte[] key, IntConsumer onAnswer) {
     QuorumRead read = unsentByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new QuorumRead(key));
+    read.reservedStamp = Math.max(read.reservedStamp, reader.reservedStamp);
     read.listeners.add(new Listener(reader, onAnswer));
   }
 
@@ -199,9 +201,10 @@ public final class QuorumReads {
       if ((read.answeredPeerMask & (1 << peer.index)) == 0 && peer.isReachableVoter(nowNanos)) {
         peer.writer
             .beginSection(
-                Section.QUORUM_REQUEST, 2 * Long.BYTES + 2 * Integer.BYTES + read.key.length)
+                Section.QUORUM_REQUEST, 3 * Long.BYTES + 2 * Integer.BYTES + read.key.length)
             .putLong(read.id)
             .putLong(read.knownVersion)
+            .putLong(read.reservedStamp)
             .putInt(local.slots.getCommittedEpoch(Slots.computeSlot(read.key)))
             .putInt(read.key.length)
             .put(read.key);

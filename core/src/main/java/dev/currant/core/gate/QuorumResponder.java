@@ -45,6 +45,7 @@ public final class QuorumResponder {
     if (local.slots.copies.defersRows(slot)) {
       return;
     }
+    table.reservations.reserveKey(key, request.reservedStamp());
     // Pending entries are read first: one that becomes visible meanwhile is then in the row.
     InFlightEntry highest = table.findHighestPending(key, Times.DISTANT_FUTURE, Long.MAX_VALUE);
     EntryRecord pending =

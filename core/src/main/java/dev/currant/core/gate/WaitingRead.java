@@ -41,6 +41,7 @@ final class WaitingRead {
   final long deadlineNanos;
   final long toleratedGapNanos;
   final long sessionClock;
+  final long reservedStamp;
   final boolean quorumRequired;
 
   /** See {@link RequestOptions#includesSettledRows}. */
@@ -78,6 +79,7 @@ final class WaitingRead {
     // Like a session that may have seen every pending entry.
     this.sessionClock =
         quorumRequired && options.awaitsOwnWrites ? Long.MAX_VALUE : options.sessionClock;
+    this.reservedStamp = options.reservedStamp;
     this.awaitsPurgeBound = awaitsPurgeBound;
     this.callback = callback;
   }

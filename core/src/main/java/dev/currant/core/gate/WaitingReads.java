@@ -42,7 +42,7 @@ final class WaitingReads {
   void addRead(WaitingRead read) {
     long nowNanos = local.getNowNanos();
     GateSnapshot snapshot = gate.getSnapshot();
-    read.escalated = local.config.readFanOut() == ReadFanOut.EAGER;
+    read.escalated = local.config.readFanOut() == ReadFanOut.EAGER || mustAskPeers(read);
     if (!read.escalated && !read.quorumRequired) {
       long expectedWaitNanos =
           Math.max(
@@ -92,7 +92,7 @@ final class WaitingReads {
     boolean ready = serving && !(read.awaitsPurgeBound && local.purgeBound.isPending());
     if (ready && read.isCovered(horizonNanos, snapshot.streamClock())) {
       releaseRead(read, read.createPermit(horizonNanos), snapshot);
-    } else if (ready && read.arrivalNanos < snapshot.causalHorizonNanos()) {
+    } else if (ready && !mustAskPeers(read) && read.arrivalNanos < snapshot.causalHorizonNanos()) {
       releaseRead(read, WaitingRead.Permit.QUORUM, snapshot);
     } else if (!serving || nowNanos >= read.deadlineNanos) {
       if (read.tryClaim()) {
@@ -102,6 +102,11 @@ final class WaitingReads {
       escalateIfOverdue(read, snapshot, nowNanos);
     }
     return !read.needsProof();
+  }
+
+  /** A watermark reserves no key. */
+  private boolean mustAskPeers(WaitingRead read) {
+    return read.reservedStamp != 0 && local.config.getRequiredPeerCount() > 0;
   }
 
   private long findHorizonNanos(WaitingRead read) {

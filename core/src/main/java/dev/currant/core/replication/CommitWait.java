@@ -23,6 +23,7 @@ final class CommitWait {
   private final GroupCommit commit;
   private final Replicator replicator;
   private final SendBacklog backlog;
+  private final KeyReservations reservations;
   private final ConditionalWrites conditionalWrites;
 
   /** In order of stamp. */
@@ -36,13 +37,15 @@ final class CommitWait {
       GroupCommit commit,
       Replicator replicator,
       SendBacklog backlog,
+      KeyReservations reservations,
       ReplicaReader reader) {
     this.local = local;
     this.clockQuorum = clockQuorum;
     this.commit = commit;
     this.replicator = replicator;
     this.backlog = backlog;
-    this.conditionalWrites = new ConditionalWrites(reader);
+    this.reservations = reservations;
+    this.conditionalWrites = new ConditionalWrites(reservations, reader);
   }
 
   /** The deadline timer of {@code request} must be set. */
@@ -125,7 +128,10 @@ final class CommitWait {
   }
 
   private void releaseWrite(WriteRequest request, Payload payload, long nowNanos) {
-    if (local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
+    if (reservations.hasConflict(payload)) {
+      request.reportFailure(
+          ErrorCode.UNAVAILABLE, "a conditional write of the key overtook the write");
+    } else if (local.purgeBound.tryIntroduceEntry(payload.getVersion())) {
       request.replicating = true;
       replicator.replicateWrite(payload, request, nowNanos);
     } else if (Versions.isBackfill(payload.getVersion())) {

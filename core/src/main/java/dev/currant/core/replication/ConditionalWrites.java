@@ -8,17 +8,18 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
+import dev.currant.protocol.Versions;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 
 /**
  * Checks stamped writes against their {@link RequestOptions#maxReplacedVersion}. The stamp comes
- * first, so a write that the check misses for being later has the higher version. The check then
- * waits until the writes with lower versions have been acknowledged, and reads the key by quorum.
- * Owned by the replica thread. See journal/bug-12-import-resends-committed-row.md.
+ * first, so a write that the check misses for being later has the higher version. The check reads
+ * the key by quorum, and {@linkplain KeyReservations reserves} it at each voter that answers, so a
+ * lower write that it misses is never acknowledged. Owned by the replica thread.
  */
 final class ConditionalWrites {
-  /** Covers the default deadline of the last write that can have a lower version. */
+  /** Lets the lower writes with the default deadline end, so that a reservation fails none. */
   private static final long CHECK_DELAY_NANOS = Times.SECOND;
 
   /** Leaves half of the quorum reads in flight to the clients. */
@@ -50,13 +51,15 @@ final class ConditionalWrites {
     }
   }
 
+  private final KeyReservations reservations;
   private final ReplicaReader reader;
   private final RequestOptions readOptions = new RequestOptions();
   private final ArrayDeque<Check> delayedChecks = new ArrayDeque<>();
   private final ArrayDeque<Check> startedChecks = new ArrayDeque<>();
 
   /** The callbacks of {@code reader} must run on the replica thread. */
-  ConditionalWrites(ReplicaReader reader) {
+  ConditionalWrites(KeyReservations reservations, ReplicaReader reader) {
+    this.reservations = reservations;
     this.reader = reader;
     readOptions.quorum = true;
     readOptions.awaitsOwnWrites = true;
@@ -85,6 +88,8 @@ final class ConditionalWrites {
       if (nowNanos < check.request.deadlineNanos) {
         startedChecks.add(check);
         readOptions.timeoutNanos = check.request.deadlineNanos - nowNanos;
+        readOptions.reservedStamp = Versions.getStamp(check.row.getVersion());
+        reservations.reserveKey(check.row.getKey(), readOptions.reservedStamp);
         reader.beginPipeline();
         reader.readAsync(check.row.getKey(), check.row.getSlot(), readOptions, check);
       }

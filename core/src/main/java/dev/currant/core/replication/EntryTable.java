@@ -7,6 +7,7 @@ import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Payload;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.ReservationConflict;
 import dev.currant.protocol.Slots;
 import dev.currant.protocol.Versions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -50,6 +51,8 @@ public final class EntryTable {
 
   /** Empty on a voter. */
   public final ReadReplicaGates readReplicaGates;
+
+  public final KeyReservations reservations = new KeyReservations();
 
   private final ArrayDeque<InFlightEntry> extendedEntries = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<InFlightEntry> entriesByVersion =
@@ -349,6 +352,25 @@ public final class EntryTable {
         .toList();
   }
 
+  /** Replaces the reservations of earlier incarnations, whose stamps are below {@code clock}. */
+  void inheritReservations(long clock) {
+    reservations.reserveAllKeys(clock);
+    for (InFlightEntry inFlight : getAllEntries()) {
+      inFlight.conflicting = inFlight.payload != null && reservations.hasConflict(inFlight.payload);
+    }
+  }
+
+  /**
+   * Returns the records that must precede this replica's votes in a new stream to a coordinator.
+   */
+  List<ReservationConflict> describeConflicts(int coordinatorIndex) {
+    return getAllEntries().stream()
+        .filter(inFlight -> inFlight.conflicting)
+        .filter(inFlight -> Versions.getCoordinatorIndex(inFlight.version) == coordinatorIndex)
+        .map(inFlight -> new ReservationConflict(inFlight.version))
+        .toList();
+  }
+
   /** Adds an entry that this replica coordinates. */
   InFlightEntry addOwnPending(Payload payload, long nowNanos) {
     InFlightEntry inFlight = addPending(payload, nowNanos);
@@ -363,6 +385,7 @@ public final class EntryTable {
         entriesByVersion.put(inFlight.version, inFlight) == null,
         "versions are unique",
         inFlight.version);
+    inFlight.conflicting = reservations.hasConflict(payload);
     pendingByVersion.addEntry(inFlight);
     pendingBytes += payload.getSizeBytes();
     if (payload instanceof EntryBatch) {

@@ -56,6 +56,9 @@ public final class InFlightEntry {
   /** Whether the entry is a row of a discarded batch, which may have had votes that it lacks. */
   boolean splitFromBatch;
 
+  /** Whether the entry arrived below a {@linkplain KeyReservations reservation} of its key. */
+  boolean conflicting;
+
   /** Whether a slot move kept the last flush from being a vote. */
   boolean voteWithheld;
 
@@ -140,8 +143,10 @@ public final class InFlightEntry {
   public EntryRecord describePending(byte[] key, int localIndex) {
     Entry row = Objects.requireNonNull(findRow(key), "the payload has no row of the key");
     sentBeforeVote |= !hasVoteOf(localIndex);
+    // A reply can overtake the stream that reports the conflict.
+    long countableNanos = conflicting ? Times.DISTANT_FUTURE : firmNanos;
     return new EntryRecord(
-        row.getVersion(), hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, firmNanos, row);
+        row.getVersion(), hasVoteOf(localIndex), false, Times.DISTANT_FUTURE, countableNanos, row);
   }
 
   /** Returns the version of {@link #findRow}, or {@link Versions#NEVER_WRITTEN}. */

@@ -18,6 +18,7 @@ final class PendingWrite {
   private final int writeQuorum;
   private final long[] maturityByVoter;
   private final long[] firmNanosByVoter;
+  private int conflictingVoterMask;
   private long leaseEndNanos = Times.DISTANT_PAST;
   private long scheduledNanos = Times.DISTANT_FUTURE;
 
@@ -34,8 +35,17 @@ final class PendingWrite {
   }
 
   void recordVote(int voterIndex, long maturityNanos, long firmNanos) {
+    if ((conflictingVoterMask & (1 << voterIndex)) != 0) {
+      return;
+    }
     firmNanosByVoter[voterIndex] = Math.min(firmNanosByVoter[voterIndex], firmNanos);
     maturityByVoter[voterIndex] = Math.min(maturityByVoter[voterIndex], maturityNanos);
+  }
+
+  /** Ignores the voter from now on, and returns whether W others remain. */
+  boolean tryExcludeVoter(int voterIndex) {
+    conflictingVoterMask |= 1 << voterIndex;
+    return maturityByVoter.length - Integer.bitCount(conflictingVoterMask) >= writeQuorum;
   }
 
   void voidVote(int voterIndex) {

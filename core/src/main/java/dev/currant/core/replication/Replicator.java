@@ -152,6 +152,17 @@ public final class Replicator {
         && local.slots.hasRowAcquiredAfter(payload, voter.getIncoming().settledEpoch);
   }
 
+  /** Handles a {@code ReservationConflict}. */
+  public void receiveConflict(Peer voter, long version) {
+    InFlightEntry inFlight = table.findEntry(version);
+    if (inFlight != null
+        && inFlight.write != null
+        && !inFlight.write.tryExcludeVoter(voter.index)) {
+      inFlight.abandonWrite(
+          "a conditional write of the key, or a voter's restart, overtook the write");
+    }
+  }
+
   /** Handles an entry that is overdue at a read replica. Nothing else in its record counts. */
   public void receiveRelay(Peer readReplica, EntryRecord record, long nowNanos) {
     Payload payload = record.payload();
@@ -275,6 +286,7 @@ public final class Replicator {
 
   /** Restarts every stream as a voting one, and votes for what arrived during recovery. */
   void startVoting() {
+    table.inheritReservations(local.clock.getLastClock() | Versions.REPLICA_INDEX_MASK);
     peers.getAllPeers().forEach(peer -> peer.outgoing.closeStream());
     table.listPendingEntries().forEach(commit::enqueueEntry);
     commit.requestBatch();
@@ -305,6 +317,9 @@ public final class Replicator {
   }
 
   private void onFlushed(InFlightEntry inFlight, boolean votes, boolean committed) {
+    if (inFlight.conflicting) {
+      publisher.publishConflict(inFlight);
+    }
     boolean castsVote = votes && !inFlight.hasVoteOf(localIndex);
     if (castsVote) {
       inFlight.voterMask |= 1 << localIndex;

@@ -1,6 +1,5 @@
 package dev.currant.core.replication;
 
-import java.util.stream.Stream;
 import static dev.currant.core.time.Times.MILLISECOND;
 import static dev.currant.core.time.Times.SECOND;
 

@@ -12,7 +12,9 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.DueBounds;
 import dev.currant.core.wire.EntryRecord;
+import dev.currant.core.wire.ReservationConflict;
 import dev.currant.core.wire.StreamRecord;
+import dev.currant.protocol.Versions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -139,6 +141,14 @@ public final class VotePublisher {
     return EntryRecord.createCommittedNotice(row.getVersion()).replacePayload(row);
   }
 
+  /** Call it before {@link #publishVote}. */
+  void publishConflict(InFlightEntry inFlight) {
+    int coordinatorIndex = Versions.getCoordinatorIndex(inFlight.version);
+    if (peers.containsPeer(coordinatorIndex)) {
+      peers.getPeer(coordinatorIndex).appendRecord(new ReservationConflict(inFlight.version));
+    }
+  }
+
   void openMissingStreams(long nowNanos) {
     if (mayBeBehindAPurge(nowNanos)) {
       return;
@@ -168,6 +178,7 @@ public final class VotePublisher {
     if (!local.config.isReadReplica()) {
       local.slots.getControlRows().forEach(row -> head.add(describeCommittedRow(row)));
     }
+    head.addAll(table.describeConflicts(peer.index));
     head.addAll(table.describeRecentVotes(localIndex, peer.index));
     head.addAll(describePendingEntries(peer, nowNanos));
     peer.outgoing.openStream(head, local.clock.advanceClock(nowNanos, 0));

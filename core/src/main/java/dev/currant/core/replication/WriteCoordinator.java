@@ -94,7 +94,8 @@ public final class WriteCoordinator {
     this.clockQuorum = new ClockQuorum(local, peers, commit);
     this.floorWait = new FloorWait(clockQuorum);
     this.commitWait =
-        new CommitWait(local, clockQuorum, commit, replicator, admission.backlog, reader);
+        new CommitWait(
+            local, clockQuorum, commit, replicator, admission.backlog, table.reservations, reader);
     this.appliedView = local.slots.getView();
     this.lastActivityNanos = local.getNowNanos();
   }

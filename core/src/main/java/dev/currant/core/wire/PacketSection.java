@@ -28,9 +28,12 @@ public sealed interface PacketSection
   /** See {@link Section#STREAM_RESET}. */
   record StreamReset(int streamId) implements PacketSection {}
 
-  /** Asks for the highest version of {@code key}, and for its value above {@code knownVersion}. */
+  /**
+   * Asks for the highest version of {@code key}, and for its value above {@code knownVersion}. The
+   * receiver first reserves the key for {@code reservedStamp}, unless that is 0.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record QuorumRequest(long id, long knownVersion, int slotEpoch, byte[] key)
+  record QuorumRequest(long id, long knownVersion, long reservedStamp, int slotEpoch, byte[] key)
       implements PacketSection {}
 
   /**
@@ -62,6 +65,7 @@ public sealed interface PacketSection
             case STREAM_RESET -> new StreamReset(buffer.getInt());
             case QUORUM_REQUEST ->
                 new QuorumRequest(
+                    buffer.getLong(),
                     buffer.getLong(),
                     buffer.getLong(),
                     buffer.getInt(),

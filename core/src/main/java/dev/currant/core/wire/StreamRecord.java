@@ -3,7 +3,8 @@ package dev.currant.core.wire;
 import java.nio.ByteBuffer;
 
 /** One record of a stream. Its first byte tells the kinds apart. */
-public sealed interface StreamRecord permits EntryRecord, HoldRecord, StagedRecord, BatchReference {
+public sealed interface StreamRecord
+    permits EntryRecord, HoldRecord, StagedRecord, BatchReference, ReservationConflict {
   int getEncodedBytes();
 
   void encodeTo(ByteBuffer buffer);
@@ -13,6 +14,7 @@ public sealed interface StreamRecord permits EntryRecord, HoldRecord, StagedReco
       case HoldRecord.TAG -> HoldRecord.decodeFrom(buffer);
       case StagedRecord.TAG -> StagedRecord.decodeFrom(buffer);
       case BatchReference.TAG -> BatchReference.decodeFrom(buffer);
+      case ReservationConflict.TAG -> ReservationConflict.decodeFrom(buffer);
       default -> EntryRecord.decodeFrom(buffer);
     };
   }

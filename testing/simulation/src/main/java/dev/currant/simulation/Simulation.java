@@ -13,6 +13,7 @@ import dev.currant.simulation.client.AbandoningClient;
 import dev.currant.simulation.client.BurstClients;
 import dev.currant.simulation.client.CachingWorkload;
 import dev.currant.simulation.client.Clients;
+import dev.currant.simulation.client.ConditionalWorkload;
 import dev.currant.simulation.client.FinalProbes;
 import dev.currant.simulation.client.Workload;
 import dev.currant.simulation.node.Cluster;
@@ -82,6 +83,7 @@ public final class Simulation {
     try {
       simulation.runEvents();
       simulation.checkHistory();
+      simulation.clients.getWriteOrderCheck().checkAllWrites();
       simulation.diskCopyCheck.checkAllKeys();
       simulation.availabilityCheck.checkSuccessRate();
     } catch (Violation violation) {
@@ -103,6 +105,9 @@ public final class Simulation {
       for (int regionIndex = 0; regionIndex < scenario.replicaCount; regionIndex++) {
         new AbandoningClient(shard, clients, regionIndex).scheduleTraffic();
       }
+    }
+    if (scenario.conditionalKeyCount > 0) {
+      new ConditionalWorkload(shard, clients).scheduleTraffic();
     }
     if (scenario.cachedCallsPerSecond > 0) {
       new CachingWorkload(shard, clients).scheduleTraffic();

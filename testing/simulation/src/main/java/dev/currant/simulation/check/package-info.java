@@ -25,8 +25,10 @@
  *       replica has belonged to W serving, unimpaired and connected nodes for one second.
  *   <li>{@code EXCEPTION}: all seeds. Condition: The replica throws nothing and keeps the contracts
  *       of its log and transport.
- *   <li>{@code DURABILITY}: seeds that keep the timing assumption. Condition: A write sent after an
- *       acknowledgement gets the higher version.
+ *   <li>{@code WRITE_ORDER}: all seeds. Condition: A write gets a higher stamp than every write of
+ *       its shard that had been acknowledged, or had got {@code UNKNOWN}, before it was sent.
+ *   <li>{@code CONDITIONAL_WRITES}: all seeds. Condition: A write with {@code MAXVERSION} replaces
+ *       no acknowledged write above that version.
  *   <li>{@code CERTAIN_READS}: seeds that keep the timing assumption. Condition: Path {@code
  *       watermark} and confidence 1 are never stale.
  *   <li>{@code LINEARIZABILITY}: seeds that keep the timing assumption. Condition: The writes of a

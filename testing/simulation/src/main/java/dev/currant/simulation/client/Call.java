@@ -34,6 +34,7 @@ final class Call extends RecordedCall {
   long timeoutNanos = DEFAULT_TIMEOUT_NANOS;
   int batchId = NO_BATCH;
   boolean isBackfill;
+  long maxReplacedVersion = Versions.MAX_VERSION;
   Consumer<Call> completionListener = _ -> {};
 
   // Clients.sendCall sets these.
@@ -77,6 +78,7 @@ final class Call extends RecordedCall {
     options.quorum = mode != ReadRecord.Mode.DYNAMIC;
     options.tokenless = isTokenless;
     options.backfill = isBackfill;
+    options.maxReplacedVersion = maxReplacedVersion;
     options.timeoutNanos = timeoutNanos;
     options.sessionClock = foreignSessionClock;
   }

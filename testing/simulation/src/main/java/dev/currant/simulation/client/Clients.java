@@ -9,6 +9,7 @@ import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.check.AvailabilityCheck;
 import dev.currant.simulation.check.DiskCopyCheck;
 import dev.currant.simulation.check.LinearizabilityCheck;
+import dev.currant.simulation.check.WriteOrderCheck;
 import dev.currant.simulation.node.Node;
 import dev.currant.simulation.node.NodeProcess;
 import dev.currant.simulation.node.Request;
@@ -36,6 +37,7 @@ public final class Clients {
   private final DiskCopyCheck diskCopyCheck;
   private final AvailabilityCheck availabilityCheck;
   private final LinearizabilityCheck linearizability = new LinearizabilityCheck();
+  private final WriteOrderCheck writeOrderCheck = new WriteOrderCheck();
   private final WrittenValues writtenValues;
   private final OperationBuffer history = new OperationBuffer();
   private final long[] clockSkewNanos;
@@ -134,6 +136,7 @@ public final class Clients {
 
   /** Called on the node, at the moment at which it replies. */
   void transmitReply(Call call) {
+    recordWriteOrder(call);
     if (call.hasSucceeded()) {
       diskCopyCheck.checkExposedVersion(call.keyIndex, call.version, call.isWrite);
       if (!shard.getScenario().clientsSendClock && hasJustResumed(call)) {
@@ -180,6 +183,23 @@ public final class Clients {
     } else if (call.isTokenless && (call.confidence == 1 || call.path != ReadPath.ESTIMATE)) {
       LinearizabilityCheck.checkRead(
           call.startPosition, call.version, call.writeId != ReadRecord.MISSING_VALUE, call);
+    }
+  }
+
+  private void recordWriteOrder(Call call) {
+    if (call.hasSucceeded()) {
+      writeOrderCheck.recordVersion(call.writeId, call.version);
+    }
+    if (call.isWrite && (call.hasSucceeded() || call.errorCode == ErrorCode.UNKNOWN)) {
+      writeOrderCheck.addWrite(
+          new WriteOrderCheck.Write(
+              call.writeId,
+              call.shardIndex,
+              call.keyIndex,
+              call.sentNanos,
+              context.getNowNanos(),
+              call.maxReplacedVersion,
+              call.hasSucceeded()));
     }
   }
 
@@ -293,6 +313,10 @@ public final class Clients {
 
   WrittenValues getWrittenValues() {
     return writtenValues;
+  }
+
+  public WriteOrderCheck getWriteOrderCheck() {
+    return writeOrderCheck;
   }
 
   public OperationBuffer getHistory() {

@@ -110,6 +110,9 @@ public final class Scenario {
   /** Whether reads without a session are ordered among themselves, as those of stock clients. */
   public boolean sendsTokenlessReads;
 
+  /** The number of keys, at the end of the key space, on which conditional writes race others. */
+  public int conditionalKeyCount;
+
   /** If positive, further clients give up on writes, and this share stalls on a new connection. */
   public double stalledWriteProbability;
 

@@ -33,6 +33,8 @@ public final class ScenarioGenerator {
   private static final double CLOCK_PATTERN_PROBABILITY = 0.15;
   private static final double TOKENLESS_READ_PROBABILITY = 0.8;
   private static final double BUSY_PROBABILITY = 0.2;
+  private static final double CONDITIONAL_WRITE_PROBABILITY = 0.25;
+  private static final int CONDITIONAL_KEY_COUNT = 256;
   private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5);
   private static final List<Double> CONFIDENCES = List.of(0.0, 0.9, 0.99, 0.999, 0.9999, 1.0);
   private static final List<double[]> NAMED_ROUND_TRIPS_MILLIS =
@@ -119,6 +121,10 @@ public final class ScenarioGenerator {
       generator.scenario.busyReadsPerSecond = generator.choices.drawLogUniform(10, 1000);
     }
     generator.scenario.hidesSuspends = generator.choices.drawBoolean(0.75);
+    if (generator.choices.drawBoolean(CONDITIONAL_WRITE_PROBABILITY)) {
+      generator.scenario.conditionalKeyCount = CONDITIONAL_KEY_COUNT;
+      generator.scenario.keyCount += CONDITIONAL_KEY_COUNT;
+    }
     return generator.scenario;
   }
 

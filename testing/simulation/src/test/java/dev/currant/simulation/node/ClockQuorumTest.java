@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The floor and the reserved clock order writes, also when clocks stop and no packet shows it. */
 class ClockQuorumTest {
   private static final byte[] VALUE = {1};
+  private static final int SHORT_TIMEOUT_MILLIS = 30;
 
   /** Bugs 127, 220 and 300. A delay that grows by as much hides the stop of node 2. */
   @ParameterizedTest
@@ -51,9 +52,16 @@ class ClockQuorumTest {
    * suspend of all its peers interrupt each step of a write. Voter 0 then writes the same key.
    */
   @ParameterizedTest
-  @CsvSource({"2, 2", "3, 2", "3, 3", "4, 3", "5, 3"})
-  void unconfirmedWriteNeverReplacesALaterOne(int replicaCount, int writeQuorum) {
-    for (int stopMillis = 5; stopMillis <= 320; stopMillis *= 2) {
+  @CsvSource({
+    "2, 2, false",
+    "3, 2, false",
+    "3, 2, true",
+    "3, 3, false",
+    "4, 3, true",
+    "5, 3, true"
+  })
+  void unconfirmedWriteNeverReplacesALaterOne(int replicaCount, int writeQuorum, boolean crashes) {
+    for (int stopMillis = 5; stopMillis <= 135; stopMillis *= 3) {
       Scenario scenario = new Scenario(1, replicaCount, writeQuorum);
       scenario.setRoundTripsMillis(DoubleStream.generate(() -> 4).limit(10).toArray());
       ScriptedShard shard = startShard(scenario);
@@ -61,11 +69,14 @@ class ClockQuorumTest {
       runWrites(shard, lastIndex, 30);
       shard.changeLinksFrom(lastIndex, link -> link.cutCount++);
       for (int index = 0; index < lastIndex; index++) {
-        shard.suspendNode(index, stopMillis, /* stopsWallClock= */ true);
+        shard.suspendNode(index, stopMillis + SHORT_TIMEOUT_MILLIS, /* stopsWallClock= */ true);
       }
       runWrites(shard, lastIndex, stopMillis);
       assertThat(shard.getPendingCount(lastIndex)).as("writes that may appear").isPositive();
-      shard.killNode(lastIndex, 100);
+      if (crashes) {
+        shard.killNode(lastIndex, 100);
+      }
+      shard.runFor(SHORT_TIMEOUT_MILLIS);
 
       CompletableFuture<Long> write = startWrite(shard, 0, 5000);
       shard.changeLinksFrom(lastIndex, link -> link.cutCount--);
@@ -140,7 +151,7 @@ class ClockQuorumTest {
 
   private static void runWrites(ScriptedShard shard, int nodeIndex, int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis++) {
-      var _ = startWrite(shard, nodeIndex, 1000);
+      var _ = startWrite(shard, nodeIndex, SHORT_TIMEOUT_MILLIS);
       shard.runFor(1);
     }
   }

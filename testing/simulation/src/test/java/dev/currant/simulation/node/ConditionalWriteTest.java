@@ -3,13 +3,14 @@ package dev.currant.simulation.node;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.storage.Disk;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +18,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A write with {@code maxReplacedVersion} replaces no acknowledged write above that version. */
 class ConditionalWriteTest {
   private static final byte[] VALUE = {1};
+
+  enum VoterFault {
+    NONE,
+    RESTART,
+    EMPTY_DISK
+  }
 
   private static ScriptedShard startShard(int replicaCount, int writeQuorum) {
     ScriptedShard shard = new ScriptedShard(new Scenario(1, replicaCount, writeQuorum));
@@ -68,38 +75,108 @@ class ConditionalWriteTest {
   @Test
   void waitsForALowerVersionThatOnlyItsCoordinatorHolds() {
     ScriptedShard shard = startShard(3, 2);
-    assertDelayedWriteIsKept(shard, delayMillis -> setLinkDelays(shard, delayMillis), 700);
-  }
-
-  /** Known issue: see journal/bug-12-import-resends-committed-row.md. */
-  @Test
-  void expectedFailureReplacesALowerVersionThatIsDelayedPastTheCheck() {
-    ScriptedShard shard = startShard(3, 2);
-    LongConsumer flushDelaySetter =
-        delayMillis ->
-            shard.getNode(2).getDiskConditions().throttleNanos = delayMillis * MILLISECOND;
-    assertThatThrownBy(() -> assertDelayedWriteIsKept(shard, flushDelaySetter, 2000))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("version of the key");
-  }
-
-  private static void setLinkDelays(ScriptedShard shard, long delayMillis) {
-    shard.changeLinksFrom(2, link -> link.extraDelayNanos = delayMillis * MILLISECOND);
-  }
-
-  private static void assertDelayedWriteIsKept(
-      ScriptedShard shard, LongConsumer delaySetter, long delayMillis) {
     long version = shard.writeKey(0, VALUE);
-    delaySetter.accept(delayMillis);
+    shard.changeLinksFrom(2, link -> link.extraDelayNanos = 700 * MILLISECOND);
     CompletableFuture<Long> live = shard.startPendingWrite(2, 0, null, createLongDeadlineOptions());
     shard.runFor(50);
     CompletableFuture<Long> attempt = startConditionalWrite(shard, version);
     shard.runUntil(attempt::isDone);
-    delaySetter.accept(0);
+    shard.changeLinksFrom(2, link -> link.extraDelayNanos = 0);
     long liveVersion = shard.awaitSuccess(live);
 
     assertThat(getSettledVersion(shard)).as("version of the key").isEqualTo(liveVersion);
     assertThat(attempt.exceptionNow()).hasMessage("ERR " + ErrorDetails.MAX_VERSION_EXCEEDED);
+  }
+
+  /** Bug 12. The last voter's disk delays a lower write until the conditional one has committed. */
+  @ParameterizedTest
+  @CsvSource({"3, 2", "4, 3", "5, 3"})
+  void lowerWriteThatTheCheckMissesIsNotAcknowledged(int replicaCount, int writeQuorum) {
+    ScriptedShard shard = startShard(replicaCount, writeQuorum);
+    int lastIndex = replicaCount - 1;
+    shard.getNode(lastIndex).getDiskConditions().throttleNanos = 2 * SECOND;
+    shard.changeLinksFrom(lastIndex, link -> link.extraDelayNanos = 100 * MILLISECOND);
+    CompletableFuture<Long> live =
+        shard.startPendingWrite(lastIndex, 0, null, createLongDeadlineOptions());
+
+    shard.awaitSuccess(startConditionalWrite(shard, 0));
+
+    assertIsUnknown(shard, live);
+    assertThat(live.exceptionNow()).hasMessageContaining("overtook the write");
+  }
+
+  /** Only one voter of the check hears the lower write, so its reservation alone must hold. */
+  @ParameterizedTest
+  @CsvSource({"0, NONE", "1, NONE", "1, RESTART", "1, EMPTY_DISK"})
+  void eachVoterOfTheCheckKeepsItsReservation(int voterIndex, VoterFault fault) {
+    Scenario scenario = new Scenario(1, 3, 2);
+    ScriptedShard shard = VersionOrderTest.startShard(scenario);
+    CompletableFuture<Long> live = shard.startPendingWrite(2, 0, null, createLongDeadlineOptions());
+    shard.changeLinksFrom(2, link -> link.cutCount++);
+    shard.awaitSuccess(startConditionalWrite(shard, 0));
+
+    switch (fault) {
+      case NONE -> {}
+      case RESTART -> shard.killNode(voterIndex, 1);
+      case EMPTY_DISK -> shard.restartWithDisk(voterIndex, new Disk(scenario.keyCount));
+    }
+    shard.getLink(2, voterIndex).cutCount--;
+
+    assertIsUnknown(shard, live);
+  }
+
+  @Test
+  void newStreamRepeatsTheConflictOfAVote() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.streamBufferBytes = 64 << 10;
+    ScriptedShard shard = VersionOrderTest.startShard(scenario);
+    CompletableFuture<Long> live = shard.startPendingWrite(2, 0, null, createLongDeadlineOptions());
+    shard.changeLinksFrom(2, link -> link.extraDelayNanos = 1500 * MILLISECOND);
+    shard.awaitSuccess(startConditionalWrite(shard, 0));
+
+    shard.changeLinksTo(2, link -> link.cutCount++);
+    shard.runFor(600);
+    shard.writeKey(1, new byte[2 * scenario.streamBufferBytes]);
+    shard.changeLinksTo(2, link -> link.cutCount--);
+    shard.changeLinksFrom(2, link -> link.extraDelayNanos = 0);
+
+    assertIsUnknown(shard, live);
+  }
+
+  @Test
+  void reservationFailsNoDelayedWriteOfAnotherKey() {
+    ScriptedShard shard = startShard(3, 2);
+    CompletableFuture<Long> live = shard.startPendingWrite(2, 1, null, createLongDeadlineOptions());
+    shard.changeLinksFrom(2, link -> link.cutCount++);
+    shard.awaitSuccess(startConditionalWrite(shard, 0));
+    shard.changeLinksFrom(2, link -> link.cutCount--);
+
+    shard.awaitSuccess(live);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,2", "3,2", "3,3", "5,3"})
+  void atMostOneOfConcurrentConditionalWritesIsAcknowledged(int replicaCount, int writeQuorum) {
+    ScriptedShard shard = startShard(replicaCount, writeQuorum);
+    RequestOptions options = createLongDeadlineOptions();
+    options.maxReplacedVersion = shard.writeKey(0, VALUE);
+
+    List<CompletableFuture<Long>> attempts =
+        IntStream.range(0, 6)
+            .mapToObj(index -> shard.startWrite(index % replicaCount, 0, VALUE, options))
+            .toList();
+    shard.runUntil(() -> attempts.stream().allMatch(CompletableFuture::isDone));
+
+    long version = getSettledVersion(shard);
+    assertThat(version).isGreaterThan(options.maxReplacedVersion);
+    assertThat(attempts)
+        .allMatch(attempt -> attempt.isCompletedExceptionally() || attempt.join() == version);
+  }
+
+  private static void assertIsUnknown(ScriptedShard shard, CompletableFuture<Long> write) {
+    shard.runUntil(write::isDone);
+    assertThat(write).isCompletedExceptionally();
+    assertThat(write.exceptionNow()).hasMessageStartingWith("UNKNOWN");
   }
 
   @Test
