@@ -1,6 +1,6 @@
-"""Bug 220: a write that got UNKNOWN must not replace one that a resumed voter acknowledges afterwards.
+"""Bug 220: a write that timed out must not replace one that a resumed voter acknowledges afterwards.
 
-No peer hears a0, whose write gets UNKNOWN while c0 is suspended with its clocks. c0 then stamps a write of the
+No peer hears a0, whose write times out while c0 is suspended with its clocks. c0 then stamps a write of the
 same key behind a cut, and slews forward by the lost time before the cut ends.
 --control lets the clocks run during the pause.
 """
@@ -17,7 +17,7 @@ FIRST_DEADLINE_MS = 20
 
 
 def run_trial(cluster, key, stop_seconds, is_control):
-    """Returns whether the UNKNOWN write replaced an acknowledged one, or None if no write got UNKNOWN at a0."""
+    """Returns whether the first write replaced an acknowledged one, or None if it did not time out."""
     first, second = cluster.connect_node("a0"), cluster.connect_node("c0")
     execute_until_success(second, "CSET", key, "initial")
     cluster.set_links(["ab", "ac", "bc", "cb"], cut=True)
@@ -38,7 +38,7 @@ def run_trial(cluster, key, stop_seconds, is_control):
     time.sleep(3)
     value = execute_until_success(second, "CGET", key, "QUORUM")[0]
     print(f"lost_ms={lost_nanos // 1_000_000} first_reply={first_reply[:11]} second_reply={second_reply[:1] if isinstance(second_reply, list) else second_reply} final_value={value}")
-    if not (isinstance(first_reply, ErrorReply) and first_reply.startswith("UNKNOWN")):
+    if not isinstance(first_reply, ErrorReply):
         return None
     return value == "unknown" and not isinstance(second_reply, ErrorReply)
 
@@ -50,7 +50,7 @@ def check_hidden_suspend(base_port, directory, is_control):
     trial_count = len(results) - results.count(None)
     print(f"{results.count(True)} of {trial_count} trials failed")
     if not trial_count:
-        raise RuntimeError("no write at a0 got UNKNOWN")
+        raise RuntimeError("no write at a0 timed out")
     return True in results
 
 

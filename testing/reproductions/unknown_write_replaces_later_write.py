@@ -1,7 +1,7 @@
 """Bug 5: a write that got UNKNOWN must not replace its session's later, acknowledged write at another node.
 
-The links from region c are slow, so c0 stamps versions ahead of a0's. Timing holds: the wall clocks agree.
-A write that times out before its stamp has passed gets UNAVAILABLE, and counts as a trial too. The
+The links from region c are slow, so a stamp from an estimate of the peers' clocks would be ahead of a0's.
+A write that times out before its stamp is reserved gets UNAVAILABLE, and counts as a trial too. The
 deadlines range from 50 ms to past that wait, and at least one write must get UNKNOWN.
 --control sends the writes with BEFORE and AFTER (docs/commands.md, "Giving up on a write").
 """
@@ -10,7 +10,7 @@ import time
 from harness import ErrorReply
 from history_script import execute_until_success, run_script
 
-DEADLINES_MS = (50, 50, 100, 125, 130, 134, 136, 138, 140, 145, 160, 200)
+DEADLINES_MS = (50, 130, 140, 200, 330, 335, 340, 345, 350, 360, 400, 500)
 first_replies = set()
 FENCE_SECONDS = 0.4
 
