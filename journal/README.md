@@ -45,6 +45,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Overload](overload.md)
 - [Write order without clocks](write-order.md)
 - [Due times for reads without a token](due-times.md)
+- [Key reservations](key-reservations.md)
 - [Write admission](write-admission.md)
 - [CPU time of the replica and log threads](cpu-time.md)
 - [Poll pacing](poll-pacing.md)

@@ -60,6 +60,6 @@ Nor was any with a pause of 4 s, a reshard, two regions, or five regions and a k
 **Cost.** A new option and a method of `BulkWriter`; the new tool cannot resend to older nodes. Resends go singly, take a second longer and need a second quorum read, but no longer wait for each other.
 Settling 60,000 rows took 13 to 14 s after the wait of 20 s, on a shared machine.
 
-**What remains.** A write that was stamped before the resend, has reached no voter of the read's quorum a second later, and is still acknowledged. That takes a longer deadline than the default and a fault
+**What remained,** until [key reservations](key-reservations.md) fixed it. A write that was stamped before the resend, has reached no voter of the read's quorum a second later, and is still acknowledged. That takes a longer deadline than the default and a fault
 at its coordinator. The resend's coordinator cannot tell that voter from a dead one, so it would have to wait out the longest deadline, 60 s, which is also the limit of its own.
-Such a write never follows a read of the imported row, since the check would find that row. `ConditionalWriteTest.expectedFailureReplacesALowerVersionThatIsDelayedPastTheCheck` shows it with a slow disk. Over links that turn as slow, that write [gets `UNKNOWN`](bug-220-slew-confirms-low-stamp.md).
+Such a write never follows a read of the imported row, since the check would find that row. `ConditionalWriteTest.lowerWriteThatTheCheckMissesIsNotAcknowledged` shows it with a slow disk, and fails at e6180f52.

@@ -24,7 +24,7 @@ public final class VoteHold {
    * No vote matures this soon after a start, even if the previous incarnation had a longer {@code
    * max_hold_ms}. A write with the default deadline can wait this long.
    */
-  public static final long ORDER_HORIZON_NANOS = 500 * MILLISECOND;
+  public static final long START_HOLD_NANOS = 500 * MILLISECOND;
 
   public final ReadReplicaHold readReplicas;
 
@@ -48,7 +48,7 @@ public final class VoteHold {
     Arrays.fill(promises, new HoldPromise(Times.DISTANT_PAST, Times.DISTANT_PAST, 0));
     Arrays.fill(promisedKeys, new RequestedHolds());
     this.inheritedSafeUntil =
-        local.getNowNanos() + Math.max(local.config.maxHoldNanos(), ORDER_HORIZON_NANOS);
+        local.getNowNanos() + Math.max(local.config.maxHoldNanos(), START_HOLD_NANOS);
     this.readReplicas = new ReadReplicaHold(local, peers, inheritedSafeUntil);
   }
 

@@ -59,7 +59,7 @@ public final class Recovery {
     this.quorum = new RecoveryQuorum(local, peers);
     this.wallClocks = new WallClockQuorum(local, peers);
     this.earliestVotingNanos =
-        local.getNowNanos() + local.config.maxHoldNanos() - VoteHold.ORDER_HORIZON_NANOS;
+        local.getNowNanos() + local.config.maxHoldNanos() - VoteHold.START_HOLD_NANOS;
     this.nextReportNanos = local.getNowNanos() + REPORT_INTERVAL_NANOS;
   }
 
