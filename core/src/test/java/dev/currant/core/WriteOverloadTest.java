@@ -34,7 +34,7 @@ class WriteOverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 1000", "10, 1000"})
+  @CsvSource({"4, 1000", "10, 1000", "10, 300"})
   void excessWritesAreRefusedAndGoodputStays(int overloadFactor, int timeoutMillis) {
     shard.maxPacketsPerStep = PACKETS_PER_MILLI;
     Writer writer = new Writer(0, SATURATING_WINDOW_SIZE, 100);
@@ -60,12 +60,7 @@ class WriteOverloadTest {
     assertThat(otherWriter.failureCounts).isEmpty();
   }
 
-  /** An expected failure: see journal/bug-540-short-deadlines-under-overload.md. */
-  @Test
-  void knownIssueWritesWithAShortDeadlineTimeOutUnderOverload() {
-    assertThatThrownBy(() -> excessWritesAreRefusedAndGoodputStays(10, 300))
-        .hasMessageContaining("to be less than or equal to");
-  }
+  
 
   @ParameterizedTest
   @ValueSource(ints = {0, 110, 220, 550})

@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.peer.Peer;
 import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.peer.LocalReplica;
@@ -24,7 +25,10 @@ final class WriteAdmission {
   /** A write that the head of its queue delays by no more than this needs no timer. */
   private static final long EXPIRY_TOLERANCE_NANOS = 10 * MILLISECOND;
 
-  private final TimerQueue timers;
+  /** A shorter delay may be only the wait for a heartbeat in each direction. */
+private static final long MIN_OVERLOAD_QUEUE_NANOS = 30 * MILLISECOND;
+
+private final TimerQueue timers;
   private final PeerSet peers;
   final SendBacklog backlog;
   private final EntryTable table;
@@ -116,12 +120,22 @@ final class WriteAdmission {
     while (!ordinaryWrites.isEmpty()) {
       WriteRequest write = ordinaryWrites.element();
       if (isTooLateUnderOverload(write, nowNanos)) {
-        ordinaryWrites.remove().refuseIfQueued();
+        slowQueuedLinks(write, nowNanos); ordinaryWrites.remove().refuseIfQueued();
       } else if (tryAdmitOrdinaryWrite(write, nowNanos)) {
         write.queued = false;
         consumer.accept(ordinaryWrites.remove());
       } else {
         return;
+      }
+    }
+  }
+
+  /** Lowers the rate of each link whose queue takes an eighth of the time that {@code write} had. */
+  private void slowQueuedLinks(WriteRequest write, long nowNanos) {
+    long maxQueueNanos = Math.max(MIN_OVERLOAD_QUEUE_NANOS, (write.deadlineNanos - write.submitNanos) / 8);
+    for (Peer peer : peers) {
+      if (peer.pacer.getQueueNanos(nowNanos) > maxQueueNanos && !peer.isSuspectedVoter(nowNanos)) {
+        peer.pacer.recordOverload();
       }
     }
   }

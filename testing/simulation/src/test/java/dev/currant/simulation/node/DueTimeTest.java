@@ -67,6 +67,20 @@ class DueTimeTest {
     checkAllReads(shard);
   }
 
+  /** Writes take effect at the near voters while voter 2 still holds unexpired watermarks. */
+  @Test
+  void readWithoutATokenReliesOnlyOnTheBaseHold() {
+    scenario.busyReadsPerSecond = 1;
+    ScriptedShard shard = startShard();
+    countSlowReads(shard, 1500, VOTERS, VOTERS);
+
+    shard.changeLinksTo(2, link -> link.cutCount++);
+    countSlowReads(shard, 200, new int[] {0}, VOTERS);
+    shard.changeLinksTo(2, link -> link.cutCount--);
+
+    checkAllReads(shard);
+  }
+
   /** A stop of 5 ms voids no clock offset, and one of 20 ms does. */
   @ParameterizedTest
   @ValueSource(ints = {5, 20})
