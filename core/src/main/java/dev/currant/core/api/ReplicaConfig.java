@@ -96,9 +96,9 @@ public record ReplicaConfig(
     return Math.max(0, idlePolicy.heartbeatNanos() - heartbeatNanos);
   }
 
-  /** Returns whether writes get due times. With W = 1, a row is visible before any vote has one. */
+  /** Returns whether writes get due times. At W = N, no voter's read depends on its clock, so no peer confirms that clock. */
   public boolean usesDueTimes() {
-    return ackHold == AckHold.ALWAYS && writeQuorum > 1;
+    return ackHold == AckHold.ALWAYS && writeQuorum < replicaCount;
   }
 
   /** Returns whether this member follows the voters' streams, and never votes. */

@@ -128,23 +128,22 @@ final class DueTimes {
 
   /** Predicts how long W-1 peers' votes for an entry that is sent now take to arrive and mature. */
   private long predictLeadNanos(Payload payload, long nowNanos) {
-    long longestRoundTripNanos = 0;
+    
     long marginNanos = local.batchIntervalNanos;
     for (Peer peer : peers) {
-      longestRoundTripNanos = Math.max(longestRoundTripNanos, peer.getRoundTripNanos());
+      
       if (payload instanceof EntryBatch || peer.getBaseSafeUntilNanos(nowNanos) < nowNanos) {
         marginNanos = local.batchIntervalNanos + DEGRADED_LEAD_NANOS;
       }
     }
-    // At W = N, no hold covers the time in which a vote reaches the other voters.
-    long minHoldNanos = local.config.getRequiredPeerCount() == 0 ? longestRoundTripNanos / 2 : 0;
+    
     long leadNanos =
         -peers.getRankedValue(
             peer ->
                 peer.isSuspectedVoter(nowNanos)
                     ? -DISTANT_FUTURE
                     : -peer.getRoundTripNanos() / 2
-                        - Math.max(minHoldNanos, peer.getPromisedHoldNanos()),
+                        - peer.getPromisedHoldNanos(),
             local.config.getWriteQuorumPeerCount());
     return leadNanos == DISTANT_FUTURE
         ? 0
