@@ -1,5 +1,6 @@
 package dev.currant.core;
 
+import dev.currant.core.api.ReaderTimer;
 import dev.currant.core.api.Replica;
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.api.ReplicaReader;
@@ -266,6 +267,9 @@ public final class ReplicaNode implements Replica {
   public ReplicaReader createReader(Executor readerExecutor) {
     return parts.readers.createReader(readerExecutor);
   }
+
+  @Override
+  public ReplicaReader createReader(Executor readerExecutor, ReaderTimer readerTimer) { return parts.readers.createReader(readerExecutor, readerTimer); }
 
   @Override
   public void submitWrite(

@@ -145,6 +145,9 @@ public interface Replica {
   /** Creates the reader of the thread behind {@code readerExecutor}. Thread-safe. */
   ReplicaReader createReader(Executor readerExecutor);
 
+  /** As the other overload. The reader's own timer ends its waits, even while the replica thread is busy. */
+  ReplicaReader createReader(Executor readerExecutor, ReaderTimer readerTimer);
+
   /**
    * Coordinates a write, or a delete if {@code value} is null. Thread-safe. Writes submitted by one
    * thread with equal options get increasing versions. The callback gets the version on the replica

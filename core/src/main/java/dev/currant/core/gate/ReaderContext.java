@@ -1,5 +1,6 @@
 package dev.currant.core.gate;
 
+import dev.currant.core.api.ReaderTimer;
 import dev.currant.core.api.RequestCallback;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Row;
@@ -22,13 +23,13 @@ final class ReaderContext {
   private final WaitingReads waitingReads;
   int asyncReadCount;
 
-  ReaderContext(ReaderFactory shared, ReadCounters counters, Executor executor) {
+  ReaderContext(ReaderFactory shared, ReadCounters counters, Executor executor, ReaderTimer timer) {
     this.shared = shared;
     this.rowStore = shared.local.environment.rowStore();
     this.counters = counters;
     this.executor = executor;
     this.scorer = new ReadScorer(this, shared.estimator);
-    this.unsettledReads = new UnsettledReads(this);
+    this.unsettledReads = new UnsettledReads(this, timer);
     this.waitingReads = new WaitingReads(this);
   }
 

@@ -1,5 +1,6 @@
 package dev.currant.core.gate;
 
+import dev.currant.core.api.ReaderTimer;
 import dev.currant.core.api.ReplicaReader;
 import dev.currant.core.estimator.Estimator;
 import dev.currant.core.peer.LocalReplica;
@@ -34,9 +35,13 @@ public final class ReaderFactory {
   }
 
   public ReplicaReader createReader(Executor readerExecutor) {
+    return createReader(readerExecutor, (task, delayNanos) -> coordinator.awaitProgress(gate.getSnapshot(), local.getNowNanos() + delayNanos, () -> readerExecutor.execute(task)));
+  }
+
+  public ReplicaReader createReader(Executor readerExecutor, ReaderTimer readerTimer) {
     ReadCounters counters = new ReadCounters();
     readerCounters.add(counters);
-    return new GatedReader(new ReaderContext(this, counters, readerExecutor));
+    return new GatedReader(new ReaderContext(this, counters, readerExecutor, readerTimer));
   }
 
   public long getAnswerCount(ReadPath path) {

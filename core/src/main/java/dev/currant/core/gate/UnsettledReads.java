@@ -1,5 +1,6 @@
 package dev.currant.core.gate;
 
+import dev.currant.core.api.ReaderTimer;
 import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.time.Times;
@@ -14,7 +15,7 @@ import java.util.function.LongSupplier;
  * dev.currant.core.due}. Owned by the reader's thread.
  */
 final class UnsettledReads {
-  /** Limits the wake-ups of the replica thread, which runs the timer. */
+  /** Limits the wake-ups of the reader's thread. */
   private static final long MIN_CHECK_INTERVAL_NANOS = Times.MILLISECOND / 4;
 
   private record Read(
@@ -27,7 +28,7 @@ final class UnsettledReads {
   private record ScheduledRead(long dueNanos, Read read) {}
 
   private final ReaderContext context;
-  private final LocalReplica local;
+  private final LocalReplica local; private final ReaderTimer timer;
 
   /** A pipeline whose reads ended out of order would fetch its large values one at a time. */
   private final PriorityQueue<ScheduledRead> reads =
@@ -37,10 +38,10 @@ final class UnsettledReads {
 
   private long lastSequence;
 
-  /** When the newest subscription ends at the latest, or the distant future without one. */
-  private long subscribedNanos = Times.DISTANT_FUTURE;
+  /** When the newest timer fires, or the distant future without one. */
+  private long timerNanos = Times.DISTANT_FUTURE;
 
-  UnsettledReads(ReaderContext context) {
+  UnsettledReads(ReaderContext context, ReaderTimer timer) { this.timer = timer;
     this.context = context;
     this.local = context.shared.local;
   }
@@ -86,19 +87,16 @@ final class UnsettledReads {
     if (reads.isEmpty()) {
       return;
     }
-    long checkNanos = Math.max(reads.element().dueNanos, nowNanos + MIN_CHECK_INTERVAL_NANOS);
-    if (checkNanos + MIN_CHECK_INTERVAL_NANOS < subscribedNanos) {
-      subscribedNanos = checkNanos;
-      context.shared.coordinator.awaitProgress(
-          context.shared.gate.getSnapshot(),
-          checkNanos,
-          () -> context.executor.execute(() -> checkDueReads(checkNanos)));
+    long checkNanos = Math.max(Math.min(reads.element().dueNanos, nowNanos + local.config.heartbeatNanos()), nowNanos + MIN_CHECK_INTERVAL_NANOS);
+    if (checkNanos + MIN_CHECK_INTERVAL_NANOS < timerNanos) {
+      timerNanos = checkNanos;
+      timer.scheduleTask(() -> checkDueReads(checkNanos), checkNanos - nowNanos);
     }
   }
 
   private void checkDueReads(long checkNanos) {
-    if (checkNanos == subscribedNanos) {
-      subscribedNanos = Times.DISTANT_FUTURE;
+    if (checkNanos == timerNanos) {
+      timerNanos = Times.DISTANT_FUTURE;
     }
     long nowNanos = local.getNowNanos();
     while (!reads.isEmpty() && (reads.element().dueNanos <= nowNanos || !isServing())) {

@@ -1,5 +1,7 @@
 package dev.currant.server.request;
 
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.SessionToken;
@@ -20,7 +22,7 @@ public final class LocalShard {
   private static final int STALE_COUNT_BITS = 40;
 
   private final ReplicaProvider supervisor;
-  private final Executor ioExecutor;
+  private final ScheduledExecutorService ioExecutor;
   private final Forwarder forwarder;
 
   /** The fence of this node's own shard, whose writes may also be forwarded. */
@@ -45,7 +47,7 @@ public final class LocalShard {
   LocalShard(
       NodeConfig config,
       ReplicaProvider supervisor,
-      Executor ioExecutor,
+      ScheduledExecutorService ioExecutor,
       Forwarder forwarder,
       HandbackFence handbackFence) {
     this.supervisor = supervisor;
@@ -76,7 +78,7 @@ public final class LocalShard {
       view =
           new LocalReplicaView(
               instance,
-              instance.replica().createReader(ioExecutor),
+              instance.replica().createReader(ioExecutor, this::scheduleTask),
               instance.storage().prefetcherFactory().get(),
               instance.replica().getSlotAccess());
     }
@@ -199,4 +201,6 @@ public final class LocalShard {
   boolean isReadReplica() {
     return isReadReplica;
   }
+
+private void scheduleTask(Runnable task, long delayNanos) { var _ = ioExecutor.schedule(task, delayNanos, TimeUnit.NANOSECONDS); }
 }
