@@ -46,3 +46,5 @@ A converted lower bound is too late if the local clock stops afterwards. `DueClo
 | With one late stream, the far region counted its own vote as the second, which matures 20 to 35 ms after the due time. | p99 of 17 to 40 ms on a shared connection, in one seed of six | The coordinator tells the peers that have not voted when the write takes effect. That seed then had 8.4 ms. |
 | The bounds took 16 bytes per vote, and that notice went to every peer. | A shard limited by packets lost about a fifth of its writes | 8 bytes, and the notice goes only to peers with reads without a token. |
 | Watermarks were taken to cover the votes for a batch. | `LINEARIZABILITY` in a scripted test: a quorum read commits one row with votes that the coordinator ignores | Only the due time bounds a batch. |
+| Due times also applied at W = N. No voter's read depended on its clock there, so no peer confirms that clock. | `LINEARIZABILITY` after a suspend, in one of about 300 seeds | No due times at W = N. |
+| A connection with a lease could get the previous version after the lease had listed the change, and would cache it for good. | From reading; the Java client always passes a token | Such a connection selects the newest version. |

@@ -269,7 +269,9 @@ public final class ReplicaNode implements Replica {
   }
 
   @Override
-  public ReplicaReader createReader(Executor readerExecutor, ReaderTimer readerTimer) { return parts.readers.createReader(readerExecutor, readerTimer); }
+  public ReplicaReader createReader(Executor readerExecutor, ReaderTimer readerTimer) {
+    return parts.readers.createReader(readerExecutor, readerTimer);
+  }
 
   @Override
   public void submitWrite(

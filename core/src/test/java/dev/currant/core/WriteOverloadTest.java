@@ -2,7 +2,6 @@ package dev.currant.core;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.RequestCallback;
@@ -59,8 +58,6 @@ class WriteOverloadTest {
         .isLessThan(109);
     assertThat(otherWriter.failureCounts).isEmpty();
   }
-
-  
 
   @ParameterizedTest
   @ValueSource(ints = {0, 110, 220, 550})

@@ -85,6 +85,20 @@ final class DueTimeCommandTest {
     }
   }
 
+  /** The lease has listed the change already, so nothing would invalidate the previous value. */
+  @Test
+  void connectionWithALeaseReadsTheNewestRow() throws Exception {
+    try (TestClient reader = cluster.connectTo("b0")) {
+      String key = startOverwrite("old");
+
+      reader.runCommand("TAG", "1", "LEASE");
+      Object reply = reader.getList("TAG", "2", "GET", key).getLast();
+
+      writer.readReply();
+      assertThat(reply).isEqualTo("new");
+    }
+  }
+
   @Test
   void explanationNamesTheWaitForADueTime() throws Exception {
     try (TestClient reader = cluster.connectTo("b0")) {

@@ -145,7 +145,10 @@ public interface Replica {
   /** Creates the reader of the thread behind {@code readerExecutor}. Thread-safe. */
   ReplicaReader createReader(Executor readerExecutor);
 
-  /** As the other overload. The reader's own timer ends its waits, even while the replica thread is busy. */
+  /**
+   * As the other overload. The reader's own timer ends its waits, even while the replica thread is
+   * busy.
+   */
   ReplicaReader createReader(Executor readerExecutor, ReaderTimer readerTimer);
 
   /**

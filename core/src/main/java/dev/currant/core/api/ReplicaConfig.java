@@ -96,7 +96,10 @@ public record ReplicaConfig(
     return Math.max(0, idlePolicy.heartbeatNanos() - heartbeatNanos);
   }
 
-  /** Returns whether writes get due times. At W = N, no voter's read depends on its clock, so no peer confirms that clock. */
+  /**
+   * Returns whether writes get due times. At W = N, no voter's read depends on its clock, so no
+   * peer confirms that clock.
+   */
   public boolean usesDueTimes() {
     return ackHold == AckHold.ALWAYS && writeQuorum < replicaCount;
   }

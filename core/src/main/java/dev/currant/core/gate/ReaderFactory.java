@@ -35,7 +35,13 @@ public final class ReaderFactory {
   }
 
   public ReplicaReader createReader(Executor readerExecutor) {
-    return createReader(readerExecutor, (task, delayNanos) -> coordinator.awaitProgress(gate.getSnapshot(), local.getNowNanos() + delayNanos, () -> readerExecutor.execute(task)));
+    return createReader(
+        readerExecutor,
+        (task, delayNanos) ->
+            coordinator.awaitProgress(
+                gate.getSnapshot(),
+                local.getNowNanos() + delayNanos,
+                () -> readerExecutor.execute(task)));
   }
 
   public ReplicaReader createReader(Executor readerExecutor, ReaderTimer readerTimer) {

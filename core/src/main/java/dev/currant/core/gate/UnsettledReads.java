@@ -28,7 +28,8 @@ final class UnsettledReads {
   private record ScheduledRead(long dueNanos, Read read) {}
 
   private final ReaderContext context;
-  private final LocalReplica local; private final ReaderTimer timer;
+  private final LocalReplica local;
+  private final ReaderTimer timer;
 
   /** A pipeline whose reads ended out of order would fetch its large values one at a time. */
   private final PriorityQueue<ScheduledRead> reads =
@@ -41,7 +42,8 @@ final class UnsettledReads {
   /** When the newest timer fires, or the distant future without one. */
   private long timerNanos = Times.DISTANT_FUTURE;
 
-  UnsettledReads(ReaderContext context, ReaderTimer timer) { this.timer = timer;
+  UnsettledReads(ReaderContext context, ReaderTimer timer) {
+    this.timer = timer;
     this.context = context;
     this.local = context.shared.local;
   }
@@ -87,7 +89,10 @@ final class UnsettledReads {
     if (reads.isEmpty()) {
       return;
     }
-    long checkNanos = Math.max(Math.min(reads.element().dueNanos, nowNanos + local.config.heartbeatNanos()), nowNanos + MIN_CHECK_INTERVAL_NANOS);
+    long checkNanos =
+        Math.max(
+            Math.min(reads.element().dueNanos, nowNanos + local.config.heartbeatNanos()),
+            nowNanos + MIN_CHECK_INTERVAL_NANOS);
     if (checkNanos + MIN_CHECK_INTERVAL_NANOS < timerNanos) {
       timerNanos = checkNanos;
       timer.scheduleTask(() -> checkDueReads(checkNanos), checkNanos - nowNanos);

@@ -128,22 +128,21 @@ final class DueTimes {
 
   /** Predicts how long W-1 peers' votes for an entry that is sent now take to arrive and mature. */
   private long predictLeadNanos(Payload payload, long nowNanos) {
-    
+
     long marginNanos = local.batchIntervalNanos;
     for (Peer peer : peers) {
-      
+
       if (payload instanceof EntryBatch || peer.getBaseSafeUntilNanos(nowNanos) < nowNanos) {
         marginNanos = local.batchIntervalNanos + DEGRADED_LEAD_NANOS;
       }
     }
-    
+
     long leadNanos =
         -peers.getRankedValue(
             peer ->
                 peer.isSuspectedVoter(nowNanos)
                     ? -DISTANT_FUTURE
-                    : -peer.getRoundTripNanos() / 2
-                        - peer.getPromisedHoldNanos(),
+                    : -peer.getRoundTripNanos() / 2 - peer.getPromisedHoldNanos(),
             local.config.getWriteQuorumPeerCount());
     return leadNanos == DISTANT_FUTURE
         ? 0

@@ -1,9 +1,9 @@
 package dev.currant.core.replication;
 
-import dev.currant.core.peer.Peer;
 import static dev.currant.core.time.Times.MILLISECOND;
 
 import dev.currant.core.peer.LocalReplica;
+import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.SendBacklog.Congestion;
 import dev.currant.core.time.TimerQueue;
@@ -26,9 +26,9 @@ final class WriteAdmission {
   private static final long EXPIRY_TOLERANCE_NANOS = 10 * MILLISECOND;
 
   /** A shorter delay may be only the wait for a heartbeat in each direction. */
-private static final long MIN_OVERLOAD_QUEUE_NANOS = 30 * MILLISECOND;
+  private static final long MIN_OVERLOAD_QUEUE_NANOS = 30 * MILLISECOND;
 
-private final TimerQueue timers;
+  private final TimerQueue timers;
   private final PeerSet peers;
   final SendBacklog backlog;
   private final EntryTable table;
@@ -120,7 +120,8 @@ private final TimerQueue timers;
     while (!ordinaryWrites.isEmpty()) {
       WriteRequest write = ordinaryWrites.element();
       if (isTooLateUnderOverload(write, nowNanos)) {
-        slowQueuedLinks(write, nowNanos); ordinaryWrites.remove().refuseIfQueued();
+        slowQueuedLinks(write, nowNanos);
+        ordinaryWrites.remove().refuseIfQueued();
       } else if (tryAdmitOrdinaryWrite(write, nowNanos)) {
         write.queued = false;
         consumer.accept(ordinaryWrites.remove());
@@ -130,9 +131,12 @@ private final TimerQueue timers;
     }
   }
 
-  /** Lowers the rate of each link whose queue takes an eighth of the time that {@code write} had. */
+  /**
+   * Lowers the rate of each link whose queue takes an eighth of the time that {@code write} had.
+   */
   private void slowQueuedLinks(WriteRequest write, long nowNanos) {
-    long maxQueueNanos = Math.max(MIN_OVERLOAD_QUEUE_NANOS, (write.deadlineNanos - write.submitNanos) / 8);
+    long maxQueueNanos =
+        Math.max(MIN_OVERLOAD_QUEUE_NANOS, (write.deadlineNanos - write.submitNanos) / 8);
     for (Peer peer : peers) {
       if (peer.pacer.getQueueNanos(nowNanos) > maxQueueNanos && !peer.isSuspectedVoter(nowNanos)) {
         peer.pacer.recordOverload();

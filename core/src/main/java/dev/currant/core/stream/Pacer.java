@@ -90,7 +90,8 @@ public final class Pacer {
   private long intervalEchoedBytes;
   private long intervalShortestEchoNanos;
   private long previousShortestEchoNanos;
-  private boolean intervalLimited; private boolean intervalOverloaded;
+  private boolean intervalLimited;
+  private boolean intervalOverloaded;
 
   /** Returns the latest send time of a packet that the peer has received. */
   public long getEchoNanos() {
@@ -117,10 +118,12 @@ public final class Pacer {
   }
 
   /**
-   * Records that this link's queue has made a write too late. Refusing writes drains the queue before it
-   * counts as standing, and the next burst would fill it again.
+   * Records that this link's queue has made a write too late. Refusing writes drains the queue
+   * before it counts as standing, and the next burst would fill it again.
    */
-  public void recordOverload() { intervalOverloaded = true; }
+  public void recordOverload() {
+    intervalOverloaded = true;
+  }
 
   /** Returns the delay of every queue that a watermark and its echo meet, in links and threads. */
   public long getQueueNanos(long nowNanos) {
@@ -194,7 +197,8 @@ public final class Pacer {
     intervalEchoedBytes = 0;
     previousShortestEchoNanos = intervalShortestEchoNanos;
     intervalShortestEchoNanos = Long.MAX_VALUE;
-    intervalLimited = false; intervalOverloaded = false;
+    intervalLimited = false;
+    intervalOverloaded = false;
   }
 
   private void adjustLink(double loss, double elapsedSeconds, long nowNanos) {
@@ -227,7 +231,8 @@ public final class Pacer {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, 0.7 * bytesPerSecond);
     } else if (intervalOverloaded) {
       lastQueueGrowthNanos = nowNanos;
-      bytesPerSecond = Math.min(bytesPerSecond, Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.8 * bytesPerSecond));
+      bytesPerSecond =
+          Math.min(bytesPerSecond, Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.8 * bytesPerSecond));
     } else if (queued) {
       // A nearly idle link did not cause the delay, and needs its rate for the next large value.
       boolean loaded = intervalLimited || newBytesPerSecond * getCopyCount() > MIN_BYTES_PER_SECOND;

@@ -1,7 +1,5 @@
 package dev.currant.server.request;
 
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.SessionToken;
@@ -11,7 +9,8 @@ import dev.currant.server.config.SlotMap;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.replica.ReplicaInstance;
 import dev.currant.server.replica.ReplicaProvider;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,5 +201,7 @@ public final class LocalShard {
     return isReadReplica;
   }
 
-private void scheduleTask(Runnable task, long delayNanos) { var _ = ioExecutor.schedule(task, delayNanos, TimeUnit.NANOSECONDS); }
+  private void scheduleTask(Runnable task, long delayNanos) {
+    var _ = ioExecutor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  }
 }

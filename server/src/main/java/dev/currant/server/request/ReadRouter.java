@@ -60,6 +60,10 @@ public final class ReadRouter {
     settings.options.tokenless = hasNoToken && (holdsTokenlessReads || isTakeover);
     settings.options.awaitsSettledEntries =
         settings.holdsInTakeover && !isReadReplica && handbackFence.isEnabled();
+    if (settings.usesLeases) {
+      // A lease lists a change when its row becomes visible, and not again at its due time.
+      settings.options.seenClock = Long.MAX_VALUE;
+    }
     if (isTakeover
         || (settings.monotonic
             && !isReadReplica
