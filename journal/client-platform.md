@@ -23,7 +23,9 @@ The packages are layers now: `platform`, `system`, `config`, the public API, `re
 A lower one reaches a higher one through a small interface, such as `Request.Owner` and `Connection.Listener`. `ShardState` holds what requests and sessions used to take from the router.
 
 The last edge was `CurrantClient.connect`, which named the class that implements it. Keeping the implementation free of the API's types would have wrapped every result and future. One package for all would only hide the cycle.
-So `connect` finds it with `ServiceLoader`. A repackaged jar must keep `META-INF/services`.
+So `connect` loads it by a literal name. That removes the edge at compile time only; the two still share a jar.
+
+`ServiceLoader` came first, and broke the documented example, which compiles the client's sources without its resources. Users who repackage the jar could have met the same failure.
 
 ## Cost
 

@@ -5,7 +5,6 @@ import dev.currant.client.internal.system.Blocking;
 import dev.currant.protocol.ChangeCursor;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,14 +29,7 @@ public interface CurrantClient extends Commands, AutoCloseable {
    * @throws CurrantException if no seed answers within the connect timeout
    */
   static CurrantClient connect(ClientConfig config) {
-    ClientFactory factory =
-        ServiceLoader.load(ClientFactory.class, ClientFactory.class.getClassLoader())
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalStateException(
-                        "the class path lacks META-INF/services of the currant-client jar"));
-    return (CurrantClient) factory.connectClient(config.settings);
+    return (CurrantClient) ClientFactory.loadFactory().connectClient(config.settings);
   }
 
   /** Creates an empty session that is independent of the default session. */
