@@ -9,6 +9,7 @@
 **Fix.** The purge also waits for one retention after the stamp of the opening, which is in the destination's time.
 
 **Open.** At a move to a shard that has purged before, a cursor's lifetime is shorter by the lead, and the reader gets the explicit error. The same holds if the destination begins to give slots away within that retention. Cursors would need a separate bound for each period of ownership. Stepping the source's clock to the destination's was rejected: it spreads a wrong time, and does not help once the source is removed.
+The [interval clock](interval-clock.md) does not help either, by reasoning: the lead comes from a majority of wrong wall clocks, and the purge bound has passed the cursor before the move begins.
 
 **Test.** `LeadingDestinationTest`, with an expected failure for the earlier purge.
 

@@ -18,10 +18,8 @@ public final class WallClockQuorum {
   private final LocalReplica local;
   private final PeerSet peers;
 
-  /** For each replica: the bounds of its wall time minus the local monotonic time. */
+  /** For each replica: a lower bound of its wall time minus the local monotonic time. */
   private final long[] lowestOffsets;
-
-  private final long[] highestOffsets;
 
   /** Until a majority has agreed, the time may lack the shard's downtime, and steps forward. */
   private long steppingEndNanos = Times.DISTANT_FUTURE;
@@ -32,7 +30,6 @@ public final class WallClockQuorum {
     this.local = local;
     this.peers = peers;
     this.lowestOffsets = new long[local.config.replicaCount()];
-    this.highestOffsets = new long[local.config.replicaCount()];
   }
 
   public void adjustShardTime(long nowNanos) {
@@ -46,10 +43,10 @@ public final class WallClockQuorum {
     if (majorityIndex < 0) {
       return;
     }
-    // The local clock has no link delay in it, so it is preferred while the majority allows it.
+    // A peer's bound lacks the clock error, so the local clock is preferred while it agrees.
     long localOffset = local.clock.getWallOffsetNanos();
     long targetOffset = lowestOffsets[majorityIndex];
-    if (localOffset <= highestOffsets[majorityIndex]) {
+    if (localOffset <= targetOffset + 2 * local.config.clockErrorNanos()) {
       targetOffset = Math.max(targetOffset, localOffset);
     }
     local.clock.setTargetOffset(targetOffset);
@@ -70,21 +67,17 @@ public final class WallClockQuorum {
   /** Returns the number of replicas whose wall clock is known. */
   private int collectSortedOffsets(long nowNanos) {
     lowestOffsets[0] = local.clock.getWallOffsetNanos();
-    highestOffsets[0] = lowestOffsets[0];
     int knownCount = 1;
     for (Peer peer : peers) {
       PeerStatus status = peer.getStatus();
       long sample = peer.clock.getReport(nowNanos);
       if (status != null && sample != WindowedMaximum.EMPTY) {
-        lowestOffsets[knownCount] = status.wallOffsetNanos() + sample;
-        highestOffsets[knownCount] =
-            lowestOffsets[knownCount]
-                + (peer.clock.hasOffset(nowNanos) ? peer.clock.getRoundTripNanos() : 0);
+        lowestOffsets[knownCount] =
+            status.wallOffsetNanos() + peer.clock.raiseToLowestOffset(sample, nowNanos);
         knownCount++;
       }
     }
     Arrays.sort(lowestOffsets, 0, knownCount);
-    Arrays.sort(highestOffsets, 0, knownCount);
     return knownCount;
   }
 }

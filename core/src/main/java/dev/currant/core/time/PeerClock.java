@@ -211,6 +211,16 @@ public final class PeerClock {
     return computeLowestOffset(adoptedSample, nowNanos);
   }
 
+  /**
+   * Returns the higher of {@code sample} and {@link #getLowestOffsetAtSample}. Needs no adopted
+   * offset.
+   */
+  public long raiseToLowestOffset(long sample, long nowNanos) {
+    return hasOffset(nowNanos)
+        ? Math.max(sample, getLowestOffsetAtSample(sample, nowNanos))
+        : sample;
+  }
+
   private long computeLowestOffset(long sample, long nowNanos) {
     long estimate = combineEstimates(Math::min, nowNanos);
     return Math.max(sample, estimate - clockErrorNanos) - getDrift(nowNanos);

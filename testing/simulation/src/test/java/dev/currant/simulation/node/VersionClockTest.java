@@ -131,6 +131,18 @@ class VersionClockTest {
     assertClocksNearTrueTime(shard);
   }
 
+  /** Bug 36. The lead is below the one-way delay. */
+  @Test
+  void wallClockThatIsSlightlyAheadMovesNoVersion() {
+    scenario.wallSkewNanos[FAR_NODE] = 25 * MILLISECOND;
+    ScriptedShard shard = new ScriptedShard(scenario);
+    shard.runFor(2000);
+    assertClocksNearTrueTime(shard);
+
+    shard.runFor(60_000);
+    assertClocksNearTrueTime(shard);
+  }
+
   /** Bug 225. */
   @Test
   void slewOfAnIsolatedNodeMovesNoVersion() {
