@@ -34,7 +34,7 @@ A second model tester broke the first fix in two ways:
 ## Reads after a suspend that the kernel sees: fixed
 The [interval clock](interval-clock.md) includes the suspended time, so such a suspend is now an ordinary pause. `read_after_suspend_is_stale.py` fails at e6180f52, and passes now.
 
-The simulation used to check the reads after any resume as if at confidence 0, and skipped staleness altogether in such seeds with near caches. Both exemptions now apply only where every clock stops.
+The simulation used to check the reads after any resume as if at confidence 0, and skipped staleness altogether in such seeds with near caches. The first exemption now applies only where every clock stops, and the second is gone.
 
 ## Reads after a stop of every clock: no fix short of a round trip
 Take two runs in which a node has just applied a watermark that reaches 5 ms ahead, and a `GET` arrives 1 ms later by its clock. In the first nothing else happens. In the second the

@@ -6,11 +6,24 @@
 
 **Cause.** c0 took the majority's lag for its own lead, and deducted it from the write's age.
 
-**Fix.** A `CLOCK` that is over half the deadline ahead of the majority's time contradicts that majority. The node then deducts no lead.
+**First fix.** A `CLOCK` that is over half the deadline ahead of a clock contradicts that clock. That left the writes that are late by as much as the majority lags.
 
-**What remains.** A write that is late by the majority's lag, within half its deadline, is accepted. The node gets the same input if its own clock leads by as much and the write is timely, so only the refusals of bug 219 would prevent it.
-That fix was kept: its bug needs one wrong clock, while this needs two, and the two lagging nodes accept such a write with or without it.
+**Fix for the Java client and forwarding nodes.** They send no write until they can add `BEFORE`, so no wall clock judges their writes.
 
-**Test.** `KnownIssuesEndToEndTest` runs `reproductions/late_write_beside_lagging_wall_clock.py`, and expects it to fail with `--matching-lag`.
+**Fix for senders of `CLOCK` alone.** With two clocks 3 s behind and a write 3 s late, the clocks read the same as with one clock 3 s ahead and a timely write. The connection is a further witness:
+a write cannot be older than the connection that it was sent on. `VoterWallClocks` takes the highest age that any voter's clock gives, unless both a majority and the connection's age contradict it.
+The shard's version clock was tried as a further witness, since it keeps the old time if all wall clocks step back. But it can lead by over a second without any clock fault, and 3 of about 240 seeds then refused timely writes.
 
-**Cost.** By reasoning, a node whose wall clock leads again refuses the first writes of a client whose clock leads by over half the deadline, and by less than the node's.
+| rule | late write beside a lagging majority | timely write beside one leading clock |
+| --- | --- | --- |
+| The majority's time, as before | Accepted | Accepted |
+| The latest clock; reasoned | Refused | Refused by every node |
+| The connection's age alone; reasoned | Refused, but accepted behind a proxy even with correct clocks | Refused on every idle connection |
+| **The latest clock that a majority and the connection do not both contradict** | Refused, except behind a proxy | Accepted, unless the connection was idle for longer than the lead |
+
+**What remains.** A proxy can hold a write and connect only afterwards. If most wall clocks also lag by that delay, within half the deadline, the write is accepted.
+The node's input then equals that of a timely write beside one leading clock, so no rule can serve both.
+
+**Tests.** The case `matching` of `late_write_beside_lagging_wall_clock.py` fails at e6180f52, and `--proxy` is the expected failure. `WriteAgeTest` and `VoterWallClocksTest` cover the rule.
+
+**Cost.** One leading clock now makes all nodes of its shard refuse the first 5 s of `CLOCK` writes without `BEFORE` on a connection that had been idle for longer than the lead. A refusal loses nothing, so that side was chosen.

@@ -29,6 +29,9 @@ fleet was measured. It adds under 0.2 ms to each bound of a measurement that is 
 The version clock used to slew back by only 100 ppm. The shard follows its fastest oscillator, so at 250 ppm it would have left the wall clocks by 13 s a day. It now slews by 500 ppm both ways,
 and `WriteFence` allows for that.
 
+A connection's `CLOCK` baseline must fall by what the node's clock gains on the client's, or an idle connection would hide a later stop. That gain used to be measured against the peers, which can now all be fast together.
+`OscillatorGain` measures it against the wall clock instead. Charging the full drift bound would have delayed the first read after an idle minute by about 20 ms, and was not built.
+
 ## What was deleted
 The three deductions for unseen slews in `Peer` and `PeerClock`, the extension of the hold for them, and the deduction of gained time in `HybridClock` and `WallClockQuorum`.
 The allowances for clients' clocks stay, since leases and `CLOCK` run on `System.nanoTime`.

@@ -4,7 +4,6 @@ import dev.currant.core.api.ReplicaState;
 import dev.currant.core.peer.IncomingStream;
 import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
-import dev.currant.core.peer.WallClockLead;
 import dev.currant.core.replication.GenerationFilter.Verdict;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
@@ -35,7 +34,6 @@ final class PacketReceiver {
 
   private final ReplicaParts parts;
   private final LocalReplica local;
-  private final WallClockLead wallClockLead;
   private final Runnable stopAction;
   private final PacketHeader header;
   private long nextWarningNanos = Times.DISTANT_PAST;
@@ -43,7 +41,6 @@ final class PacketReceiver {
   PacketReceiver(ReplicaParts parts, Runnable stopAction) {
     this.parts = parts;
     this.local = parts.local;
-    this.wallClockLead = new WallClockLead(local, parts.peers);
     this.stopAction = stopAction;
     this.header = new PacketHeader(local.config.replicaCount());
   }
@@ -200,7 +197,6 @@ final class PacketReceiver {
     switch (section) {
       case PeerStatus status -> {
         peer.recordStatus(header, status, nowNanos);
-        wallClockLead.updateLead(nowNanos);
       }
       case HoldReport report -> peer.recordHoldReport(report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);

@@ -19,6 +19,7 @@ import dev.currant.core.spi.RecoveredState;
 import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.spi.RowBatch;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.VoterWallClocks;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SequencedMap;
@@ -251,6 +252,12 @@ public final class ReplicaNode implements Replica {
   @Override
   public long getPurgeBound() {
     return local.purgeBound.getKnownBound();
+  }
+
+  @Override
+  public long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write) {
+    return local.wallClocks.estimateAgeNanos(
+        write, local.getNowNanos(), local.environment.clock().getWallNanos());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.currant.core.spi.Entry;
 import dev.currant.core.spi.EntryBatch;
 import dev.currant.core.spi.Generation;
 import dev.currant.core.spi.RowBatch;
+import dev.currant.core.time.VoterWallClocks;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -128,6 +129,9 @@ public interface Replica {
    * Returns the clock from which senders compute {@link RequestOptions#beforeClock}. Thread-safe.
    */
   long getShardClock();
+
+  /** Returns how long ago the client sent {@code write}. Works in every state. Thread-safe. */
+  long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write);
 
   /** Returns the highest purge bound that the replica knows, committed or not. Thread-safe. */
   long getPurgeBound();

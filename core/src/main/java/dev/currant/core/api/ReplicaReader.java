@@ -17,6 +17,9 @@ public interface ReplicaReader {
    */
   void beginPipeline();
 
+  /** As {@link #beginPipeline()}, with a reading of the replica's clock from after the arrival. */
+  void beginPipeline(long nowNanos);
+
   /**
    * Answers from the row cache if the gate allows it at once. Takes no lock and allocates nothing.
    *
@@ -86,10 +89,4 @@ public interface ReplicaReader {
 
   /** Returns how many of this replica's estimates have failed the audit. */
   long getStaleEstimateCount();
-
-  /** Returns how far the voters show the local wall clock to be ahead, or 0. */
-  long getWallLeadNanos();
-
-  /** Returns how far the voters show the local wall clock to be behind, or 0. */
-  long getWallLagNanos();
 }

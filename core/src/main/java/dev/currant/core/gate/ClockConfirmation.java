@@ -2,9 +2,12 @@ package dev.currant.core.gate;
 
 import dev.currant.core.api.ReplicaConfig;
 import dev.currant.core.due.DueClock;
+import dev.currant.core.peer.LocalReplica;
 import dev.currant.core.peer.Peer;
 import dev.currant.core.peer.PeerSet;
 import dev.currant.core.replication.ReadReplicaGates;
+import dev.currant.core.time.HybridClock;
+import dev.currant.core.time.OscillatorGain;
 import dev.currant.core.time.Times;
 import java.util.Arrays;
 
@@ -20,6 +23,8 @@ final class ClockConfirmation {
   private final PeerSet peers;
   private final ReadReplicaGates readReplicaGates;
   private final DueClock dueClock;
+  private final HybridClock clock;
+  private final OscillatorGain oscillatorGain;
   private final long toleranceNanos;
 
   /** By replica index. The horizon keeps a watermark's effect after its peer is reset. */
@@ -31,7 +36,10 @@ final class ClockConfirmation {
   private long gainedNanos;
 
   ClockConfirmation(
-      PeerSet peers, ReadReplicaGates readReplicaGates, DueClock dueClock, ReplicaConfig config) {
+      PeerSet peers, ReadReplicaGates readReplicaGates, DueClock dueClock, LocalReplica local) {
+    ReplicaConfig config = local.config;
+    this.clock = local.clock;
+    this.oscillatorGain = new OscillatorGain(clock.getWallOffsetNanos(), local.getNowNanos());
     this.dueClock = dueClock;
     this.peers = peers;
     this.readReplicaGates = readReplicaGates;
@@ -57,8 +65,8 @@ final class ClockConfirmation {
   }
 
   void updateConfirmation(long horizonNanos, long holdSequence, long nowNanos) {
+    gainedNanos = oscillatorGain.recordWallOffset(clock.getWallOffsetNanos(), nowNanos);
     for (Peer peer : peers) {
-      gainedNanos += peer.clock.takeGainedNanos();
       latestSafeUntilNanos[peer.index] =
           Math.max(
               latestSafeUntilNanos[peer.index], peer.getHeldSafeUntilNanos(holdSequence, nowNanos));

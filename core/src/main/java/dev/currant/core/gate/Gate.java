@@ -47,8 +47,7 @@ public final class Gate {
     this.estimator = estimator;
     this.roundTripSource = peers::getLiveRoundTripNanos;
     this.clockConfirmation =
-        new ClockConfirmation(
-            peers, table.readReplicaGates, local.recentVersions.clock, local.config);
+        new ClockConfirmation(peers, table.readReplicaGates, local.recentVersions.clock, local);
     this.sessionBound = new SessionBound(local, peers, table);
     this.dueClockUpdater =
         new DueClockUpdater(local.recentVersions.clock, peers, local.config.replicaCount());

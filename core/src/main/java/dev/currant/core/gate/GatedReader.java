@@ -33,7 +33,7 @@ final class GatedReader implements ReplicaReader {
   private final VersionSelector selector;
   private final boolean lazy;
 
-  private long batchNanos;
+  private long batchNanos = Times.DISTANT_PAST;
   private boolean serving;
   private boolean hasTokenlessReads;
   private GateSnapshot snapshot;
@@ -49,7 +49,12 @@ final class GatedReader implements ReplicaReader {
 
   @Override
   public void beginPipeline() {
-    batchNanos = local.getNowNanos();
+    beginPipeline(local.getNowNanos());
+  }
+
+  @Override
+  public void beginPipeline(long nowNanos) {
+    batchNanos = Math.max(batchNanos, nowNanos);
     serving = local.getState() == ReplicaState.SERVING;
     snapshot = context.shared.gate.getSnapshot();
     context.scorer.audit.verifyEstimates(snapshot);
@@ -195,18 +200,8 @@ final class GatedReader implements ReplicaReader {
   }
 
   @Override
-  public long getWallLeadNanos() {
-    return local.clock.getWallLeadNanos();
-  }
-
-  @Override
   public long getStaleEstimateCount() {
     return context.shared.estimator.getErrorBudget().getTotalStaleCount();
-  }
-
-  @Override
-  public long getWallLagNanos() {
-    return local.clock.getWallLagNanos();
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.currant.core.spi.ReplicaEnvironment;
 import dev.currant.core.time.HybridClock;
 import dev.currant.core.time.TimerQueue;
 import dev.currant.core.time.Times;
+import dev.currant.core.time.VoterWallClocks;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The state that all parts of a replica share. Owned by the replica thread, except the state. */
@@ -21,6 +22,7 @@ public final class LocalReplica {
   public final ReplicaConfig config;
   public final ReplicaEnvironment environment;
   public final HybridClock clock;
+  public final VoterWallClocks wallClocks;
   public final LeaseGrantor leases;
   public final PurgeBound purgeBound;
   public final LocalSlots slots;
@@ -59,6 +61,7 @@ public final class LocalReplica {
     this.config = config;
     this.environment = environment;
     this.clock = new HybridClock(environment.clock(), recovered.clock());
+    this.wallClocks = new VoterWallClocks(config.replicaCount(), config.replicaIndex());
     this.startClock = recovered.clock() + HybridClock.RESERVATION_NANOS;
     this.leases = new LeaseGrantor(config, getNowNanos());
     this.purgeBound = new PurgeBound(recovered.purgeState());

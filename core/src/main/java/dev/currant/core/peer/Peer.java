@@ -175,8 +175,20 @@ public final class Peer {
 
     if (!isReadReplica()) {
       followShardTime(newStatus, header.sendNanos - nowNanos, nowNanos);
+      recordWallClock(newStatus, nowNanos);
     }
     pacer.recordDelivery(newStatus, roundTripNanos, nowNanos);
+  }
+
+  private void recordWallClock(PeerStatus newStatus, long nowNanos) {
+    long lowestOffset = clock.raiseToLowestOffset(clock.getReport(nowNanos), nowNanos);
+    local.wallClocks.recordReading(
+        index,
+        newStatus.wallOffsetNanos() + lowestOffset,
+        newStatus.wallOffsetNanos() - newStatus.echoSample(),
+        newStatus.echoNanos(),
+        local.clock.getWallOffsetNanos(),
+        nowNanos);
   }
 
   /** No estimate builds on another, or their errors would push the clocks ahead without end. */

@@ -35,8 +35,6 @@ public final class HybridClock {
   private long lastSlewNanos;
   private long targetOffsetNanos = NO_TARGET;
   private volatile long wallOffsetNanos;
-  private volatile long wallLeadNanos;
-  private volatile long wallLagNanos;
 
   public HybridClock(Clock source, long durableClock) {
     this.source = source;
@@ -99,24 +97,6 @@ public final class HybridClock {
   /** Returns wall time minus monotonic time. Thread-safe. */
   public long getWallOffsetNanos() {
     return wallOffsetNanos;
-  }
-
-  /** See {@code ReplicaReader.getWallLeadNanos}. Thread-safe. */
-  public long getWallLeadNanos() {
-    return wallLeadNanos;
-  }
-
-  public void setWallLeadNanos(long leadNanos) {
-    wallLeadNanos = leadNanos;
-  }
-
-  /** See {@code ReplicaReader.getWallLagNanos}. Thread-safe. */
-  public long getWallLagNanos() {
-    return wallLagNanos;
-  }
-
-  public void setWallLagNanos(long lagNanos) {
-    wallLagNanos = lagNanos;
   }
 
   public long getCausalOffsetNanos() {

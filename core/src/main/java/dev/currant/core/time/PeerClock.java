@@ -51,10 +51,6 @@ public final class PeerClock {
   private long validSincePeerNanos;
   private long reportedNanos = Times.DISTANT_PAST;
 
-  /** The highest adopted sample since the last fall that counted toward {@link #gainedNanos}. */
-  private long peakSample = WindowedMaximum.EMPTY;
-
-  private long gainedNanos;
   private long confirmedNanos = Times.DISTANT_PAST;
 
   public PeerClock(long clockErrorNanos, long heartbeatNanos) {
@@ -119,7 +115,6 @@ public final class PeerClock {
           || sample < adoptedSample - getMaxShiftNanos(nowNanos)) {
         validSincePeerNanos = anchorNanos + anchorSample;
       }
-      recordGain(sample);
       adoptedWallEstimate.resetRange(localWallOffsets.lowestNanos - peerWallOffsets.highestNanos);
       adoptedWallEstimate.addOffset(localWallOffsets.highestNanos - peerWallOffsets.lowestNanos);
       adoptedSample = sample;
@@ -165,13 +160,6 @@ public final class PeerClock {
    */
   public long getCoveredNanos() {
     return Math.max(confirmedNanos, reportedNanos);
-  }
-
-  /** Returns how far the local clock may have run ahead in the measurements since the last call. */
-  public long takeGainedNanos() {
-    long takenNanos = gainedNanos;
-    gainedNanos = 0;
-    return takenNanos;
   }
 
   /** Returns the peer's time before which its clock may have had another offset. */
@@ -261,14 +249,6 @@ public final class PeerClock {
     long unseenRiseNanos =
         adoptedReport - latestReport - (highestSampleSinceAdoption - adoptedSample);
     return getHighestOffset(nowNanos) + Math.max(0, unseenRiseNanos - getMaxShiftNanos(nowNanos));
-  }
-
-  private void recordGain(long sample) {
-    peakSample = Math.max(peakSample, sample);
-    if (peakSample - sample > toleranceNanos) {
-      gainedNanos += peakSample - sample;
-      peakSample = sample;
-    }
   }
 
   private boolean matchesAdoptedReport(long report, long nowNanos) {

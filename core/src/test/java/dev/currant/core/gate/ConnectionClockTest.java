@@ -51,6 +51,17 @@ class ConnectionClockTest {
     assertThat(measureLost(8 * SECOND, 2 * SECOND, SECOND + 11)).isZero();
   }
 
+  /** The local oscillator gains 200 ms while the connection is idle, and then stops for as long. */
+  @Test
+  void gainedTimeDoesNotHideAStop() {
+    long gainedNanos = SECOND / 5;
+    measureLost(0, SECOND, 0);
+    ClockSnapshot snapshot = new ClockSnapshot(999 * SECOND, gainedNanos, 0, 0);
+
+    assertThat(applyClock(1000 * SECOND + CLIENT_OFFSET, 1000 * SECOND, snapshot).lostNanos)
+        .isEqualTo(gainedNanos);
+  }
+
   @Test
   void boundsExtremeClientClocks() {
     measureLost(0, SECOND, 0);

@@ -1,6 +1,5 @@
 package dev.currant.server.command;
 
-import dev.currant.core.api.ClientClockTracker;
 import dev.currant.core.time.Times;
 import java.util.OptionalLong;
 
@@ -61,16 +60,17 @@ final class ClientClockBaseline {
     lastProbeNanos = arrivalNanos;
   }
 
-  /**
-   * Returns a request's age by the wall clock, as far as the probes allow it, or 0 after the first
-   * window. Call it after {@link #measureQueuedNanos}.
-   */
-  long measureInitialAgeNanos(long arrivalNanos, long clientClockNanos, long wallNanos) {
-    long ageNanos = wallNanos - clientClockNanos;
-    if (arrivalNanos - firstArrivalNanos > WINDOW_NANOS
-        || ageNanos > ClientClockTracker.MAX_NETWORK_DELAY_NANOS) {
-      return 0;
-    }
+  /** Returns whether the first window has passed. Call it after {@link #measureQueuedNanos}. */
+  boolean isEstablished(long arrivalNanos) {
+    return arrivalNanos - firstArrivalNanos > WINDOW_NANOS;
+  }
+
+  long getFirstArrivalNanos() {
+    return firstArrivalNanos;
+  }
+
+  /** Returns a request's age by the wall clocks, as far as the probes allow it. */
+  long deductProvenSkew(long arrivalNanos, long ageNanos) {
     if (ageNanos > 0) {
       provenSkewNanos = Math.max(provenSkewNanos, ageNanos - (arrivalNanos - earliestSendNanos));
     }

@@ -95,7 +95,7 @@ public final class CommandExecutor {
     settings.options.clientId = session.id;
     settings.stallCount = session.connection.getStalledInput().getDrainedStallCount();
     draining = services.draining().getAsBoolean();
-    dispatcher.beginPipeline();
+    dispatcher.beginPipeline(nowNanos);
     if (!session.connection.hasDelayedInput(nowNanos)) {
       session.staleEstimateMark = dispatcher.getStaleEstimateMark();
     }

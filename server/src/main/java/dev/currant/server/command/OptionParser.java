@@ -1,7 +1,7 @@
 package dev.currant.server.command;
 
-import dev.currant.core.api.ClientClockTracker;
 import dev.currant.core.api.RequestOptions;
+import dev.currant.core.time.VoterWallClocks;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Limits;
@@ -194,37 +194,25 @@ final class OptionParser {
   }
 
   private void chargeInitialAge(ClientSession session) {
+    ClientClockBaseline baseline = session.clockBaseline;
+    if (baseline.isEstablished(settings.arrivalNanos)) {
+      return;
+    }
+    long connectionAgeNanos =
+        baseline.getFirstArrivalNanos() - session.activity.openedNanos + queuedNanos;
     long ageNanos =
-        session.clockBaseline.measureInitialAgeNanos(
-            settings.arrivalNanos, clientClockNanos, estimateWallNanos());
+        baseline.deductProvenSkew(
+            settings.arrivalNanos,
+            dispatcher.estimateWriteAgeNanos(
+                new VoterWallClocks.TimedWrite(
+                    clientClockNanos, settings.options.timeoutNanos, connectionAgeNanos)));
     if (ageNanos >= settings.options.timeoutNanos) {
       throw new CommandException(
           ErrorCode.UNAVAILABLE,
-          "the deadline has passed: CLOCK is %d ms behind this node's wall clock"
+          "the deadline has passed: CLOCK is %d ms behind the wall clocks of this node's shard"
               .formatted(TimeUnit.NANOSECONDS.toMillis(ageNanos)));
     }
     queuedNanos = Math.max(queuedNanos, ageNanos);
-  }
-
-  /**
-   * Returns the wall time, corrected by the majority of the shard's voters. A {@code CLOCK} that is
-   * over half the deadline ahead of the majority shows that it may lag, so no lead is deducted.
-   */
-  private long estimateWallNanos() {
-    long wallNanos = dispatcher.getClock().getWallNanos();
-    LocalReplicaView replica = dispatcher.getServingView();
-    if (replica == null) {
-      return wallNanos;
-    }
-    long majorityNanos =
-        wallNanos - replica.reader().getWallLeadNanos() + replica.reader().getWallLagNanos();
-    // Such an age is taken for a clock offset, which must not hide the age by the local clock.
-    if (majorityNanos - clientClockNanos > ClientClockTracker.MAX_NETWORK_DELAY_NANOS) {
-      return Math.min(wallNanos, majorityNanos);
-    }
-    return clientClockNanos - majorityNanos > settings.options.timeoutNanos / 2
-        ? Math.max(wallNanos, majorityNanos)
-        : majorityNanos;
   }
 
   private void parseConfidence(int index) {

@@ -1,7 +1,9 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.Replica;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Clock;
+import dev.currant.core.time.VoterWallClocks;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.SessionToken;
 import dev.currant.server.config.NodeConfig;
@@ -64,6 +66,10 @@ public final class Dispatcher implements KeyLane.Runner {
     shard.beginPipeline();
   }
 
+  public void beginPipeline(long nowNanos) {
+    shard.beginPipeline(nowNanos);
+  }
+
   @Override
   public void startRead(Operation read) {
     reads.startRead(read);
@@ -81,6 +87,13 @@ public final class Dispatcher implements KeyLane.Runner {
 
   public @Nullable LocalReplicaView getServingView() {
     return shard.getServingView();
+  }
+
+  public long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write) {
+    Replica replica = shard.getReplica();
+    return replica == null
+        ? write.computeAgeNanos(getClock().getWallNanos())
+        : replica.estimateWriteAgeNanos(write);
   }
 
   public long getStaleEstimateMark() {

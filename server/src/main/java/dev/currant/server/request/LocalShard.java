@@ -1,5 +1,6 @@
 package dev.currant.server.request;
 
+import dev.currant.core.api.Replica;
 import dev.currant.core.api.RequestOptions;
 import dev.currant.protocol.ChangeCursor;
 import dev.currant.protocol.SessionToken;
@@ -69,6 +70,26 @@ public final class LocalShard {
    * first, because the storage of an earlier task's replica may have been closed.
    */
   public void beginPipeline() {
+    LocalReplicaView servingView = refreshView();
+    if (servingView != null) {
+      servingView.reader().beginPipeline();
+    }
+  }
+
+  /** See {@link dev.currant.core.api.ReplicaReader#beginPipeline(long)}. */
+  void beginPipeline(long nowNanos) {
+    LocalReplicaView servingView = refreshView();
+    if (servingView != null) {
+      servingView.reader().beginPipeline(nowNanos);
+    }
+  }
+
+  /** Returns the local replica as of {@link #beginPipeline}, even if it is not serving. */
+  @Nullable Replica getReplica() {
+    return view == null ? null : view.instance().replica();
+  }
+
+  private @Nullable LocalReplicaView refreshView() {
     ReplicaInstance instance = supervisor.getInstance();
     if (instance == null) {
       view = null;
@@ -82,9 +103,7 @@ public final class LocalShard {
               instance.replica().getSlotAccess());
     }
     serving = view != null && view.instance().isServing();
-    if (view != null && serving) {
-      view.reader().beginPipeline();
-    }
+    return getServingView();
   }
 
   /** Returns the local replica if it was serving at {@link #beginPipeline}. */

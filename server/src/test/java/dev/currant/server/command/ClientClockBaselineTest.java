@@ -39,12 +39,10 @@ final class ClientClockBaselineTest {
     baseline.recordProbe(0);
     baseline.recordProbe(2 * SECOND);
     baseline.measureQueuedNanos(2 * SECOND, OFFSET);
-    assertThat(baseline.measureInitialAgeNanos(2 * SECOND, OFFSET, OFFSET + SECOND))
-        .isEqualTo(SECOND);
-    assertThat(baseline.measureInitialAgeNanos(2 * SECOND, OFFSET, OFFSET + 60 * SECOND))
-        .isEqualTo(2 * SECOND);
+    assertThat(baseline.deductProvenSkew(2 * SECOND, SECOND)).isEqualTo(SECOND);
+    assertThat(baseline.deductProvenSkew(2 * SECOND, 60 * SECOND)).isEqualTo(2 * SECOND);
     baseline.recordProbe(2 * SECOND);
-    assertThat(baseline.measureInitialAgeNanos(2 * SECOND, OFFSET, OFFSET + 60 * SECOND)).isZero();
+    assertThat(baseline.deductProvenSkew(2 * SECOND, 60 * SECOND)).isZero();
   }
 
   /** Bug 223. */

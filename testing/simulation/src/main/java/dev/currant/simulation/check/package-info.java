@@ -3,8 +3,8 @@
  *
  * <p>Four seeds in five keep the timing assumption: either wall clocks agree within the clock
  * error, or link delays are symmetric within it. A stopped clock is within the assumption if the
- * clients send their own. Otherwise only the reads at that node in the next two seconds are exempt,
- * unless the seed has near caches.
+ * clients send their own. Otherwise, and only if the kernel missed the stop, the reads at that node
+ * are exempt until it hears a peer.
  *
  * <ul>
  *   <li>{@code DISK_COPIES}: all seeds. Condition: When a version is acknowledged or read, and

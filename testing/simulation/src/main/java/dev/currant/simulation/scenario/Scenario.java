@@ -227,13 +227,9 @@ public final class Scenario {
         .orElse(0);
   }
 
-  /**
-   * Returns whether the promises about staleness apply. Without {@link #clientsSendClock}, the
-   * clocks of caching clients may stop together with a node's.
-   */
+  /** Returns whether the promises about staleness apply. */
   public boolean isWithinTimingAssumption() {
-    return timingModel != TimingModel.UNCONSTRAINED
-        && (clientsSendClock || cachedCallsPerSecond == 0 || !stopsNodeClock());
+    return timingModel != TimingModel.UNCONSTRAINED;
   }
 
   public boolean purgesTombstones() {
