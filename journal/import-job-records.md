@@ -79,3 +79,7 @@ All by reasoning.
 ## Simulation
 
 `TransferRuntime` supplies the clock and the sleeps, and can turn off the two read-ahead threads. The tests use it to skip the waits of 20 s. The importer still blocks on the client's futures.
+
+## Tests of the tests
+
+`ImportJobTest` caught each of four planted mistakes: a row sent before its reservation is stored, no generation check at a resumption, no comparison of the digests, and a single copy of the index rows.
