@@ -17,6 +17,8 @@ The times are for one reading, in four alternating loops of 10 million on a busy
 | Measure the suspended time on a timer | | The first read after a resume can precede the timer, and that is the stale one. Not built. |
 | **The raw clock and `CLOCK_REALTIME_COARSE`; the suspended time only when the latter has changed** | 68 to 75 | A resume updates the coarse clock before any process runs. |
 
+A socket read with cached reads used to take two readings, and the gate now reuses the first. By these figures that is about 70 ns instead of 90. Throughput was not compared.
+
 The simulation runs the same class on simulated kernel clocks, and gives clients the slewed one.
 
 The first build passed every script for the wrong reason. The foreign function API's default lookup takes `clock_gettime` straight from the C library, so the scripts' `LD_PRELOAD` faults never reached the node.
