@@ -53,6 +53,18 @@ All by reasoning; none was built.
 - **The wait of a new directory outside shard 0** for a confirmed topology ([8](bug-08-removed-shard-serves.md)), for the same reason.
 - **Shard 1's call to shard 0.** `cluster init` with a one-shard file waits 2.5 s for it. With an outdated file, no `cluster-created`, and shard 1 unreachable, the command does what it was told.
 
+## Two leads that the design removes
+
+Both came from reading e6180f52, and neither was reproduced there.
+
+- A voter could raise the read replica epoch from the start time of an earlier conflict. In a script, an isolated voter had a raised epoch, but no rebuild followed. The epoch is gone.
+- A read replica that lost only its log forgot its loss record, and could pass for a new one. With live rows its clock still showed otherwise. The database now stores the generation.
+
+## Seeded schedules
+
+`OperatorScheduleTest` draws erasures, old disks, cuts, `FORCERECOVERY` and forced creations under writes. Its first version passed 300 seeds, but also a planted bug in its 10 default seeds, since
+independent faults rarely lose a write. It now has a step that does.
+
 ## Cost
 
 - A replica flushes its database when its generation changes, and when it first has data.

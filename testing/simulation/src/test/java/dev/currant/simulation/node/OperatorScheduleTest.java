@@ -41,6 +41,7 @@ class OperatorScheduleTest {
     RESTORE_ERASED_DISK,
     ISOLATE_NODE,
     HEAL_LINKS,
+    LOSE_WRITES,
     SEND_COMMANDS
   }
 
@@ -98,7 +99,7 @@ class OperatorScheduleTest {
     random = new SplittableRandom(seed);
     int voterCount = random.nextInt(4) == 0 ? 5 : 3;
     scenario = new Scenario(seed, voterCount, voterCount / 2 + 1);
-    scenario.keyCount = STEP_COUNT * MAX_STEP_MILLIS / WRITE_INTERVAL_MILLIS + 1;
+    scenario.keyCount = 2 * STEP_COUNT * MAX_STEP_MILLIS / WRITE_INTERVAL_MILLIS + 1;
     scenario.setRoundTripsMillis(DoubleStream.generate(() -> 20).limit(10).toArray());
     scenario.purgePolicy = new PurgePolicy(random.nextBoolean(), SECOND);
     scenario.addReadReplica(0);
@@ -126,12 +127,12 @@ class OperatorScheduleTest {
         }
       }
       case ISOLATE_NODE -> {
-        listMembers().forEach(index -> shard.changeLinksFrom(index, link -> link.cutCount = 0));
-        shard.changeLinksFrom(nodeIndex, link -> link.cutCount = 1);
-        shard.changeLinksTo(nodeIndex, link -> link.cutCount = 1);
+        healLinks();
+isolateNode(nodeIndex);
       }
+      case LOSE_WRITES -> loseWrites(nodeIndex);
       case HEAL_LINKS ->
-          listMembers().forEach(index -> shard.changeLinksFrom(index, link -> link.cutCount = 0));
+          healLinks();
       case SEND_COMMANDS -> {
         tryCreateShard();
         listRunningVoters().stream()
@@ -139,6 +140,34 @@ class OperatorScheduleTest {
             .forEach(Replica::forceRecovery);
       }
     }
+  }
+
+  /** Of W voters with the last writes, one is erased, and the others are erased or excluded. */
+  private void loseWrites(int firstIndex) {
+    List<Integer> voters = listVoters().mapToObj(index -> (firstIndex + index) % scenario.replicaCount).toList();
+    healLinks();
+    voters.subList(scenario.writeQuorum, voters.size()).forEach(this::isolateNode);
+    runWithWrites(MAX_STEP_MILLIS);
+    healLinks();
+    takeStep(Step.ERASE_NODE, voters.getFirst());
+    for (int index : voters.subList(1, scenario.writeQuorum)) {
+      if (random.nextInt(3) == 0) {
+        takeStep(Step.ERASE_NODE, index);
+      } else {
+        isolateNode(index);
+      }
+    }
+    runFor(1000);
+    takeStep(Step.SEND_COMMANDS, 0);
+  }
+
+  private void isolateNode(int nodeIndex) {
+    shard.changeLinksFrom(nodeIndex, link -> link.cutCount = 1);
+    shard.changeLinksTo(nodeIndex, link -> link.cutCount = 1);
+  }
+
+  private void healLinks() {
+    listMembers().forEach(index -> shard.changeLinksFrom(index, link -> link.cutCount = 0));
   }
 
   /** Follows the runbook until every member serves. */
