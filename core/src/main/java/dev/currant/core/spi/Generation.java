@@ -40,7 +40,9 @@ public record Generation(long identity, LossRecord loss) {
 
   /** Between identities this order depends on wall clocks, so it alone must discard no data. */
   public boolean isAfter(Generation other) {
-    return identity == other.identity ? loss.isUnknownTo(other.loss) : identity > other.identity;
+    return identity == other.identity
+        ? loss.sequence() >= other.loss.sequence() && loss.isUnknownTo(other.loss)
+        : identity > other.identity;
   }
 
   /**

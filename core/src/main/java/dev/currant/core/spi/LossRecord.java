@@ -16,6 +16,15 @@ public record LossRecord(int sequence, int unaskedVoterMask, long keptClock, lon
   static final int ENCODED_BYTES = Integer.BYTES + 1 + 2 * Long.BYTES;
 
   public LossRecord mergeRecord(LossRecord other) {
+    LossRecord later = cutoffClock >= other.cutoffClock ? this : other;
+    LossRecord earlier = cutoffClock >= other.cutoffClock ? other : this;
+    // A forced recovery from a voter that an earlier one had excluded reuses a sequence.
+    if (later.unaskedVoterMask != 0
+        && later.cutoffClock > earlier.cutoffClock
+        && later.sequence <= earlier.sequence) {
+      return new LossRecord(
+          earlier.sequence + 1, later.unaskedVoterMask, later.keptClock, later.cutoffClock);
+    }
     if (sequence != other.sequence || equals(other)) {
       return sequence >= other.sequence ? this : other;
     }

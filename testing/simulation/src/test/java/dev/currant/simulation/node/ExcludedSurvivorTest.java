@@ -280,6 +280,22 @@ class ExcludedSurvivorTest {
     assertOnlyOldRowRemains();
   }
 
+  /** Voter 2 has missed the earlier records, so the last recovery reuses a sequence. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void voterOfEarlierForcedRecoveriesIsRebuiltAfterOneFromTheirExcludedVoter(int earlierCount) {
+    startShard(3);
+    excludeVoters(earlierCount);
+    disconnectNode(1);
+    eraseDisk(0);
+    reconnectNode(2);
+    forceRecovery();
+
+    reconnectNode(1);
+
+    assertOnlyOldRowRemains();
+  }
+
   private void startShard(int voterCount) {
     scenario = new Scenario(1, voterCount, voterCount / 2 + 1);
     scenario.setRoundTripsMillis(DoubleStream.generate(() -> 20).limit(10).toArray());

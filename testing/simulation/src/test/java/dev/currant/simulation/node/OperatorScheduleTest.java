@@ -128,11 +128,10 @@ class OperatorScheduleTest {
       }
       case ISOLATE_NODE -> {
         healLinks();
-isolateNode(nodeIndex);
+        isolateNode(nodeIndex);
       }
       case LOSE_WRITES -> loseWrites(nodeIndex);
-      case HEAL_LINKS ->
-          healLinks();
+      case HEAL_LINKS -> healLinks();
       case SEND_COMMANDS -> {
         tryCreateShard();
         listRunningVoters().stream()
@@ -144,7 +143,8 @@ isolateNode(nodeIndex);
 
   /** Of W voters with the last writes, one is erased, and the others are erased or excluded. */
   private void loseWrites(int firstIndex) {
-    List<Integer> voters = listVoters().mapToObj(index -> (firstIndex + index) % scenario.replicaCount).toList();
+    List<Integer> voters =
+        listVoters().mapToObj(index -> (firstIndex + index) % scenario.replicaCount).toList();
     healLinks();
     voters.subList(scenario.writeQuorum, voters.size()).forEach(this::isolateNode);
     runWithWrites(MAX_STEP_MILLIS);
