@@ -48,6 +48,7 @@ Every rule that reasons from a missing vote was read again.
 ## Test
 
 `OldSlotMapVoteTest.sessionWaitsForAnEntryWhoseIgnoredVoteCountsAtAnotherReplica` and `certainReadWaitsForAnEntryWithAnIgnoredVote`, each with a planted bug.
+With only this fix and that of bug 680 applied to e6180f52, the recorded scenario passes under the run seeds 1 to 300.
 
 ## Cost
 

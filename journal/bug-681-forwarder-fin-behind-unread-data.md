@@ -12,6 +12,9 @@ On real processes, the window is narrow, because the target's first reply makes 
 | 12 MB of further writes. This was a wrong guess: tagged writes never stop the target from reading. | e6180f52 | 0 of 2 |
 | Also 4,000 quorum reads that wait behind a cut, with the write in a backlog | e6180f52 | 0 of 2 |
 | The same, but the write waits only for the round trip that precedes its stamp | 525a6650 | 1 of 4 |
+| The same | with the fix | 0 of 4 |
+
+So few trials do not prove the fix; the socket test does so for the cause.
 
 **Fix.** A forwarder's sockets have `SO_LINGER` 0. Every close, also the kernel's after a kill, then discards the unsent data and sends a reset.
 

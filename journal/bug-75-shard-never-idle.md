@@ -4,7 +4,7 @@ The `read-replicas` scenario with seed 8300 timed out in `end_idle_periods`, and
 
 **Wrong guess.** `HeartbeatPolicy.isDegraded` was suspected. Logging showed it false on every node, with drained streams and no reads of keys. But requests kept waiting at the gate, as `CHANGES` and scans do.
 
-**Fixed: the check's loads.** The feed reader and the mirror looked at the suspension only between passes. They now wait before each page. In one run since, the shard became idle and durability passed.
+**Fixed: the check's loads.** The feed reader and the mirror looked at the suspension only between passes. They now wait before each page, in the idle phase only. In one run since, the shard became idle and durability passed.
 That run still failed deadlines, with 56 late replies, at a load average of 35 to 45 on 32 cores. The two that were read took 3.15 s, at the start of the load; the cause was not examined.
 On 12 cores that ran nothing else, the same command passed every check, with 793,006 reads and at least 99.74% availability. Busy cores [stall the check's own clients](bug-76-late-replies-in-moves-purge.md).
 

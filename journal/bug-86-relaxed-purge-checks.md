@@ -11,7 +11,7 @@ A model's review of the test history found these exemptions. Only checkers chang
 | `check_durability` | Purge bounds in final reads were not compared. | The final reads are repeated until no bound rises. Every replica must then have the highest. | `test_purge_checks.py` |
 
 The last two changes have only those unit tests. Runs of the scenario `purge` on two and four cores were overloaded or did not finish, so neither judged them.
-The first also reported 24 session violations that were the checker's own: after a read of the purge bound, it took a plain nil for a never deleted key as version 0. Such a nil is now compared with everything but purge bounds.
+The first also reported 24 session violations that were the checker's own: after a read of the purge bound, it took a plain nil for a never deleted key as version 0. Such a nil is now compared with a purge bound only once its session has seen a value after that bound. Exempting it always had let a delete from below the bound explain it.
 
 The repeated final reads used an undefined constant, so **every scenario ended in a `NameError` before its verdict.** No unit test called that function, and no scenario had run to its end since. Both now have cases in `test_purge_checks.py`, which `promise-check/run` runs first.
 
