@@ -95,14 +95,20 @@ class DueTimeTest {
     checkAllReads(shard);
   }
 
-  @ParameterizedTest @ValueSource(booleans = {false, true}) void rowThatIsNotDueIsAwaitedOnlyByASessionThatMayHaveSeenIt(boolean seenInOtherRegion) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowThatIsNotDueIsAwaitedOnlyByASessionThatMayHaveSeenIt(boolean seenInOtherRegion) {
     ScriptedShard shard = startShard();
     long oldVersion = shard.writeKey(KEY_INDEX, VALUE);
     CompletableFuture<Long> write =
         shard.startPendingWrite(0, KEY_INDEX, VALUE, new RequestOptions());
     shard.runUntil(() -> shard.getPendingCount(0) == 0);
     RequestOptions seenOptions = createReadOptions();
-    if (seenInOtherRegion) { seenOptions.sessionClock = shard.getReplica(1).getSessionClock(); } else { seenOptions.seenClock = shard.getReplica(0).getSessionClock(); }
+    if (seenInOtherRegion) {
+      seenOptions.sessionClock = shard.getReplica(1).getSessionClock();
+    } else {
+      seenOptions.seenClock = shard.getReplica(0).getSessionClock();
+    }
 
     var plainRead = shard.startRead(0, KEY_INDEX, Runnable::run, createReadOptions());
     var sessionRead = shard.startRead(0, KEY_INDEX, Runnable::run, seenOptions);
