@@ -13,6 +13,7 @@
 **Fix for senders of `CLOCK` alone.** With two clocks 3 s behind and a write 3 s late, the clocks read the same as with one clock 3 s ahead and a timely write. The connection is a further witness:
 a write cannot be older than the connection that it was sent on. `VoterWallClocks` takes the highest age that any voter's clock gives, unless both a majority and the connection's age contradict it.
 The shard's version clock was tried as a further witness, since it keeps the old time if all wall clocks step back. But it can lead by over a second without any clock fault, and 3 of about 240 seeds then refused timely writes.
+The first version also waited a fixed second after a forward step before it took that for a lead, and two seeds refused timely writes meanwhile. It now waits for at most two round trips.
 
 | rule | late write beside a lagging majority | timely write beside one leading clock |
 | --- | --- | --- |

@@ -2,6 +2,7 @@ package dev.currant.core.time;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,32 @@ public final class VoterWallClocks {
   /** An older reading can still raise the estimate, but counts toward no majority. */
   private static final long MAX_READING_AGE_NANOS = Times.SECOND / 2;
 
-  private static final long MAX_ECHO_AGE_NANOS = Times.SECOND;
+  /** The lowest local wall offset since a time that one voter's echoes have passed. */
+  private static final class EchoedMinimum {
+    private long startNanos = Times.DISTANT_FUTURE;
+    private long minimum;
+    private long nextStartNanos = Times.DISTANT_FUTURE;
+    private long nextMinimum = Long.MAX_VALUE;
+
+    /** Returns whether the minimum covers all time since {@code echoNanos}. */
+    boolean recordEcho(long echoNanos) {
+      if (echoNanos >= nextStartNanos) {
+        startNanos = nextStartNanos;
+        minimum = nextMinimum;
+        nextStartNanos = Times.DISTANT_FUTURE;
+        nextMinimum = Long.MAX_VALUE;
+      }
+      return echoNanos >= startNanos;
+    }
+
+    /** Adds {@code offsetNanos}, and returns the minimum. */
+    long addSample(long offsetNanos, long nowNanos) {
+      nextStartNanos = Math.min(nextStartNanos, nowNanos);
+      nextMinimum = Math.min(nextMinimum, offsetNanos);
+      minimum = Math.min(minimum, offsetNanos);
+      return minimum;
+    }
+  }
 
   /**
    * What one status has shown about a voter's wall clock.
@@ -43,11 +69,13 @@ public final class VoterWallClocks {
 
   private final int localIndex;
   private final AtomicReferenceArray<@Nullable Reading> readingsByVoter;
-  private final SlidingMinimum localWallOffsets = new SlidingMinimum(MAX_ECHO_AGE_NANOS);
+  private final EchoedMinimum[] localWallOffsetsByVoter;
 
   /** On a read replica, {@code localIndex} is {@code voterCount} or higher. */
   public VoterWallClocks(int voterCount, int localIndex) {
     this.localIndex = localIndex;
+    this.localWallOffsetsByVoter = new EchoedMinimum[voterCount];
+    Arrays.setAll(localWallOffsetsByVoter, _ -> new EchoedMinimum());
     this.readingsByVoter = new AtomicReferenceArray<>(voterCount);
   }
 
@@ -64,9 +92,11 @@ public final class VoterWallClocks {
       long echoNanos,
       long localOffsetNanos,
       long nowNanos) {
+    EchoedMinimum localWallOffsets = localWallOffsetsByVoter[voterIndex];
+    boolean coversEcho = localWallOffsets.recordEcho(echoNanos);
     // A rise of the local offset since the echo may be a stop of the monotonic clock, and no lead.
     long leadNanos = localWallOffsets.addSample(localOffsetNanos, nowNanos) - highestOffsetNanos;
-    boolean provesLead = leadNanos > 0 && nowNanos - echoNanos < MAX_ECHO_AGE_NANOS;
+    boolean provesLead = leadNanos > 0 && coversEcho;
     readingsByVoter.set(
         voterIndex, new Reading(nowNanos, lowestOffsetNanos, provesLead ? leadNanos : 0));
   }

@@ -60,7 +60,13 @@ class VoterWallClocksTest {
         .isEqualTo(3 * SECOND);
   }
 
+  /** Only a round trip after the first status can prove a lead. */
   private void recordReading(int voterIndex, int skew, int localSkew, long nowNanos) {
+    recordStatus(voterIndex, skew, localSkew, nowNanos - 2 * LINK_DELAY_NANOS);
+    recordStatus(voterIndex, skew, localSkew, nowNanos);
+  }
+
+  private void recordStatus(int voterIndex, int skew, int localSkew, long nowNanos) {
     long offsetNanos = EPOCH_NANOS + skew * SECOND;
     clocks.recordReading(
         voterIndex,
