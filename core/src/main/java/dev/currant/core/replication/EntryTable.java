@@ -263,7 +263,7 @@ public final class EntryTable {
     if (!inFlight.voteWithheld
         || !inFlight.gating
         || inFlight.gateAdvanced
-        || inFlight.splitFromBatch
+        || inFlight.lacksCastVotes
         || inFlight.payload instanceof EntryBatch) {
       return Times.DISTANT_PAST;
     }

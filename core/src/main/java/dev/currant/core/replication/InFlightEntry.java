@@ -53,8 +53,11 @@ public final class InFlightEntry {
    */
   boolean discarded;
 
-  /** Whether the entry is a row of a discarded batch, which may have had votes that it lacks. */
-  boolean splitFromBatch;
+  /**
+   * Whether {@link #voterMask} may lack votes that the streams have already carried: those for a
+   * discarded batch of which this is a row, or that of a voter that had missed a move.
+   */
+  boolean lacksCastVotes;
 
   /** Whether the entry arrived below a {@linkplain KeyReservations reservation} of its key. */
   boolean conflicting;

@@ -62,7 +62,7 @@ final class ObsoleteEntries {
         }
       }
       table.advanceGate(inFlight, Times.DISTANT_PAST);
-      inFlight.splitFromBatch = true;
+      inFlight.lacksCastVotes = true;
       remainder.add(inFlight);
     }
     return remainder;

@@ -121,7 +121,7 @@ public final class Replicator {
     table.includeDueTime(inFlight);
     if (ignoresVote) {
       // The voter may keep this vote, so it can commit the entry elsewhere without a new record.
-      inFlight.splitFromBatch = true;
+      inFlight.lacksCastVotes = true;
       table.advanceGate(inFlight, Times.DISTANT_PAST);
     } else if (record.voted()) {
       inFlight.voterMask |= 1 << peer.index;

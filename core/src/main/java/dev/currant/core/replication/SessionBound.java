@@ -66,7 +66,7 @@ public final class SessionBound {
     // can save one row of a batch with votes of its own.
     if (inFlight.loggedAsCommitted
         || inFlight.payload instanceof EntryBatch
-        || inFlight.splitFromBatch
+        || inFlight.lacksCastVotes
         || Integer.bitCount(inFlight.voterMask) >= local.config.writeQuorum()) {
       return stamp - 1;
     }
