@@ -1,5 +1,7 @@
 package dev.currant.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.awaitErrorCode;
 import static dev.currant.client.FakeCluster.formatToken;
@@ -217,11 +219,10 @@ class FailoverTest {
     }
   }
 
-  @Test
-  void readFailsOverIfANodeTakesAStopOfTheClientsClockForQueueing() throws Exception {
+  @ParameterizedTest @ValueSource(strings = {"DEADLINE the deadline passed before the request was read", "BUSY the request waited for over half its deadline"}) void readFailsOverIfANodeTakesAStopOfTheClientsClockForQueueing(String error) throws Exception {
     try (FakeCluster cluster = new FakeCluster(2, 1)) {
       cluster.getNode(0).handler =
-          command -> command.replyError("DEADLINE the deadline passed before the request was read");
+          command -> command.replyError(error);
       cluster.getNode(1).handler = command -> command.replyValue("remote", 2);
       CurrantClient client = cluster.connectClient(cluster.createConfig().setHedgeBudgetRatio(0));
 
