@@ -115,7 +115,7 @@ public final class FakeNode implements AutoCloseable {
         + encodeBulk("estimate");
   }
 
-  static long getShardClock() {
+  public static long getShardClock() {
     return (1L << 60) + System.nanoTime();
   }
 

@@ -36,13 +36,19 @@ public final class WriteFence {
   /** Twice the usual interval of an idle connection's probes. */
   private static final long HEALTHY_SAMPLE_PRECEDENCE_NANOS = 2_000_000_000L;
 
-  private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
+  /** NTP can speed a clock up by one part in this many. */
+private static final long SLEW_DIVISOR = 12;
+
+private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
   private boolean hasSample;
   private boolean sampleHealthy;
   private long sampleNanos;
 
   /** A lower bound of the shard's clock at {@code sampleNanos}. */
   private long sampleClock;
+
+/** The same, if NTP has sped up the sender's clock as far as it can. */
+private long slewedSampleClock;
 
   /** Records that a serving replica read {@code shardClock} between the two times. */
   public void recordProbe(long sentNanos, long receivedNanos, long shardClock) {
@@ -52,7 +58,10 @@ public final class WriteFence {
         hasSample
             ? Math.max(shardClock, Math.min(highestClock, convertToShardClock(receivedNanos)))
             : shardClock;
-    sampleNanos = receivedNanos;
+    long elapsedNanos = receivedNanos - sampleNanos;
+long slewedClock = slewedSampleClock + elapsedNanos - elapsedNanos / SLEW_DIVISOR;
+slewedSampleClock = hasSample ? Math.max(shardClock, Math.min(highestClock, slewedClock)) : shardClock;
+sampleNanos = receivedNanos;
     hasSample = true;
     sampleHealthy = true;
   }
@@ -91,7 +100,12 @@ public final class WriteFence {
     return hasSample && nowNanos - sampleNanos <= MAX_SAMPLE_AGE_NANOS;
   }
 
-  private long convertToShardClock(long timeNanos) {
+  /** Returns when the shard's clock has reached {@code beforeClock}, even if NTP speeds up the sender's. A node's own clock is not slewed, and needs no such margin. */
+public long computeSlewedExpiryNanos(long beforeClock) {
+ long remainingNanos = beforeClock - slewedSampleClock;
+ return sampleNanos + remainingNanos + remainingNanos / (SLEW_DIVISOR - 1); }
+
+private long convertToShardClock(long timeNanos) {
     long elapsedNanos = timeNanos - sampleNanos;
     return sampleClock + elapsedNanos - elapsedNanos / DRIFT_DIVISOR;
   }

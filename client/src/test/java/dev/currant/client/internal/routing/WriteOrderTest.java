@@ -1,5 +1,6 @@
 package dev.currant.client.internal.routing;
 
+import dev.currant.client.FakeNode;
 import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.awaitErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -102,4 +103,15 @@ class WriteOrderTest {
       assertThat(waiting.get().version()).isEqualTo(1);
     }
   }
+
+@Test void lostWriteIsReportedOnlyAfterItsExpiryOnAClockThatRunsATwelfthFast() throws Exception {
+ try (FakeCluster cluster = new FakeCluster(1, 1)) {
+  CompletableFuture<WriteResult> write = cluster.connectClient().setAsync("key", "value", RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(2)));
+  long beforeClock = Long.parseLong(cluster.getNode(0).takeCommand().getOption("BEFORE"));
+  long arrivalClock = FakeNode.getShardClock();
+  cluster.getNode(0).close();
+
+  assertThat(awaitErrorCode(write)).isEqualTo(ErrorCode.UNKNOWN);
+  assertThat(FakeNode.getShardClock()).isGreaterThan(beforeClock + (beforeClock - arrivalClock) / 12);
+ } }
 }
