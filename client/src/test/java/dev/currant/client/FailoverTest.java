@@ -1,7 +1,5 @@
 package dev.currant.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.awaitErrorCode;
 import static dev.currant.client.FakeCluster.formatToken;
@@ -22,6 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class FailoverTest {
@@ -219,10 +219,15 @@ class FailoverTest {
     }
   }
 
-  @ParameterizedTest @ValueSource(strings = {"DEADLINE the deadline passed before the request was read", "BUSY the request waited for over half its deadline"}) void readFailsOverIfANodeTakesAStopOfTheClientsClockForQueueing(String error) throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DEADLINE the deadline passed before the request was read",
+        "BUSY the request waited for over half its deadline"
+      })
+  void readFailsOverIfANodeTakesAStopOfTheClientsClockForQueueing(String error) throws Exception {
     try (FakeCluster cluster = new FakeCluster(2, 1)) {
-      cluster.getNode(0).handler =
-          command -> command.replyError(error);
+      cluster.getNode(0).handler = command -> command.replyError(error);
       cluster.getNode(1).handler = command -> command.replyValue("remote", 2);
       CurrantClient client = cluster.connectClient(cluster.createConfig().setHedgeBudgetRatio(0));
 

@@ -37,9 +37,9 @@ public final class ErrorDetails {
   public static final String EXPIRED_IN_SOCKET = "the deadline passed before the request was read";
 
   /** Follows {@code BUSY} if {@code CLOCK} shows that a request has used half of its time. */
-public static final String DELAYED_IN_SOCKET = "the request waited for over half its deadline";
+  public static final String DELAYED_IN_SOCKET = "the request waited for over half its deadline";
 
-public static final String ABANDONED_WRITE =
+  public static final String ABANDONED_WRITE =
       "the client closed the connection while the write waited";
 
   public static final String SLOW_DISK_PREFIX = "the disk is ";

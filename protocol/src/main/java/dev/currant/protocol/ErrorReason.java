@@ -7,7 +7,8 @@ package dev.currant.protocol;
 public enum ErrorReason {
   TLS_REQUIRED,
   EXPIRED_WRITE,
-  EXPIRED_IN_SOCKET, DELAYED_IN_SOCKET,
+  EXPIRED_IN_SOCKET,
+  DELAYED_IN_SOCKET,
   ABANDONED_WRITE,
   SLOT_NOT_SERVED,
   FORWARDING_REQUIRED,
@@ -24,7 +25,8 @@ public enum ErrorReason {
     return switch (detail) {
       case ErrorDetails.TLS_REQUIRED -> TLS_REQUIRED;
       case ErrorDetails.EXPIRED_IN_SOCKET -> EXPIRED_IN_SOCKET;
-      case ErrorDetails.DELAYED_IN_SOCKET -> DELAYED_IN_SOCKET; case ErrorDetails.ABANDONED_WRITE -> ABANDONED_WRITE;
+      case ErrorDetails.DELAYED_IN_SOCKET -> DELAYED_IN_SOCKET;
+      case ErrorDetails.ABANDONED_WRITE -> ABANDONED_WRITE;
       case ErrorDetails.SLOT_NOT_SERVED -> SLOT_NOT_SERVED;
       case LeaseGrant.FORWARDING_REQUIRED -> FORWARDING_REQUIRED;
       case ErrorDetails.CURSOR_BEFORE_LOG -> CURSOR_BEFORE_LOG;

@@ -37,9 +37,9 @@ public final class WriteFence {
   private static final long HEALTHY_SAMPLE_PRECEDENCE_NANOS = 2_000_000_000L;
 
   /** NTP can speed a clock up by one part in this many. */
-private static final long SLEW_DIVISOR = 12;
+  private static final long SLEW_DIVISOR = 12;
 
-private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
+  private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
   private boolean hasSample;
   private boolean sampleHealthy;
   private long sampleNanos;
@@ -47,8 +47,8 @@ private final AtomicLong afterClock = new AtomicLong(NO_AFTER_CLOCK);
   /** A lower bound of the shard's clock at {@code sampleNanos}. */
   private long sampleClock;
 
-/** The same, if NTP has sped up the sender's clock as far as it can. */
-private long slewedSampleClock;
+  /** The same, if NTP has sped up the sender's clock as far as it can. */
+  private long slewedSampleClock;
 
   /** Records that a serving replica read {@code shardClock} between the two times. */
   public void recordProbe(long sentNanos, long receivedNanos, long shardClock) {
@@ -59,9 +59,10 @@ private long slewedSampleClock;
             ? Math.max(shardClock, Math.min(highestClock, convertToShardClock(receivedNanos)))
             : shardClock;
     long elapsedNanos = receivedNanos - sampleNanos;
-long slewedClock = slewedSampleClock + elapsedNanos - elapsedNanos / SLEW_DIVISOR;
-slewedSampleClock = hasSample ? Math.max(shardClock, Math.min(highestClock, slewedClock)) : shardClock;
-sampleNanos = receivedNanos;
+    long slewedClock = slewedSampleClock + elapsedNanos - elapsedNanos / SLEW_DIVISOR;
+    slewedSampleClock =
+        hasSample ? Math.max(shardClock, Math.min(highestClock, slewedClock)) : shardClock;
+    sampleNanos = receivedNanos;
     hasSample = true;
     sampleHealthy = true;
   }
@@ -100,12 +101,16 @@ sampleNanos = receivedNanos;
     return hasSample && nowNanos - sampleNanos <= MAX_SAMPLE_AGE_NANOS;
   }
 
-  /** Returns when the shard's clock has reached {@code beforeClock}, even if NTP speeds up the sender's. A node's own clock is not slewed, and needs no such margin. */
-public long computeSlewedExpiryNanos(long beforeClock) {
- long remainingNanos = beforeClock - slewedSampleClock;
- return sampleNanos + remainingNanos + remainingNanos / (SLEW_DIVISOR - 1); }
+  /**
+   * Returns when the shard's clock has reached {@code beforeClock}, even if NTP speeds up the
+   * sender's. A node's own clock is not slewed, and needs no such margin.
+   */
+  public long computeSlewedExpiryNanos(long beforeClock) {
+    long remainingNanos = beforeClock - slewedSampleClock;
+    return sampleNanos + remainingNanos + remainingNanos / (SLEW_DIVISOR - 1);
+  }
 
-private long convertToShardClock(long timeNanos) {
+  private long convertToShardClock(long timeNanos) {
     long elapsedNanos = timeNanos - sampleNanos;
     return sampleClock + elapsedNanos - elapsedNanos / DRIFT_DIVISOR;
   }

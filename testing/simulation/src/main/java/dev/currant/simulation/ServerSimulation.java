@@ -3,6 +3,7 @@ package dev.currant.simulation;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 
+import dev.currant.client.BulkWriter;
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.javaclient.JavaClientWorkload;
 import dev.currant.simulation.resp.RespWorkload;
@@ -48,6 +49,7 @@ public final class ServerSimulation {
   private final ServerCluster cluster;
   private final ServerFaultInjector faults;
   private final ServerWorkload workload;
+  private long timeoutNanos = RECOVERY_TIMEOUT_NANOS;
 
   private ServerSimulation(
       ServerScenario scenario,
@@ -125,6 +127,9 @@ public final class ServerSimulation {
   }
 
   private void awaitClients() {
+    // A bulk request whose connection has failed ends only at its expiry.
+    timeoutNanos +=
+        workload instanceof JavaClientWorkload ? BulkWriter.WRITE_DEADLINE.toNanos() : 0;
     workload.startFinalRequests();
     awaitCondition("RECOVERY", workload::findUnfinishedWork, this::awaitMemoryRelease);
   }
@@ -149,7 +154,7 @@ public final class ServerSimulation {
     if (obstacle.isEmpty()) {
       continuation.run();
     } else if (events.getNowNanos()
-        < Math.max(scenario.trafficEndNanos, faults.getFaultsEndNanos()) + RECOVERY_TIMEOUT_NANOS) {
+        < Math.max(scenario.trafficEndNanos, faults.getFaultsEndNanos()) + timeoutNanos) {
       events.scheduleAfter(
           POLL_INTERVAL_NANOS, () -> awaitCondition(checkName, obstacleFinder, continuation));
     } else {

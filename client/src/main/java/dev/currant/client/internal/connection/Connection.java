@@ -318,7 +318,8 @@ public final class Connection {
     if (error != null
         && nowNanos
             < request.deadlineNanos - request.options.getDeadlineMillis() * NANOS_PER_MILLI / 2
-        && (error.getReason() == ErrorReason.EXPIRED_IN_SOCKET || error.getReason() == ErrorReason.DELAYED_IN_SOCKET)) {
+        && (error.getReason() == ErrorReason.EXPIRED_IN_SOCKET
+            || error.getReason() == ErrorReason.DELAYED_IN_SOCKET)) {
       // The node takes a stop of this client's clock for queueing.
       error = CurrantException.createForCode(ErrorCode.UNAVAILABLE, ErrorDetails.EXPIRED_IN_SOCKET);
     }

@@ -220,7 +220,8 @@ public final class ShardDispatcher
   public void setExpiry(Request write, long timeoutNanos, long nowNanos) {
     Node node = nodes[Integer.numberOfTrailingZeros(write.attemptMask)];
     // A write that expired in a handoff could not be repeated past a later one of its key.
-    router.setExpiry(write, node, timeoutNanos, /* isLastAttempt= */ node.isMoving(), nowNanos); write.expiryNanos = shard.writeFence.computeSlewedExpiryNanos(write.beforeClock);
+    router.setExpiry(write, node, timeoutNanos, /* isLastAttempt= */ node.isMoving(), nowNanos);
+    write.expiryNanos = shard.writeFence.computeSlewedExpiryNanos(write.beforeClock);
   }
 
   @Override

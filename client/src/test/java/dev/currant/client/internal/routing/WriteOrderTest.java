@@ -1,12 +1,12 @@
 package dev.currant.client.internal.routing;
 
-import dev.currant.client.FakeNode;
 import static dev.currant.client.FakeCluster.LONG_DEADLINE;
 import static dev.currant.client.FakeCluster.awaitErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.client.CurrantClient;
 import dev.currant.client.FakeCluster;
+import dev.currant.client.FakeNode;
 import dev.currant.client.FakeNode.Command;
 import dev.currant.client.ReadResult;
 import dev.currant.client.RequestOptions;
@@ -104,14 +104,20 @@ class WriteOrderTest {
     }
   }
 
-@Test void lostWriteIsReportedOnlyAfterItsExpiryOnAClockThatRunsATwelfthFast() throws Exception {
- try (FakeCluster cluster = new FakeCluster(1, 1)) {
-  CompletableFuture<WriteResult> write = cluster.connectClient().setAsync("key", "value", RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(2)));
-  long beforeClock = Long.parseLong(cluster.getNode(0).takeCommand().getOption("BEFORE"));
-  long arrivalClock = FakeNode.getShardClock();
-  cluster.getNode(0).close();
+  @Test
+  void lostWriteIsReportedOnlyAfterItsExpiryOnAClockThatRunsATwelfthFast() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      CompletableFuture<WriteResult> write =
+          cluster
+              .connectClient()
+              .setAsync("key", "value", RequestOptions.DEFAULT.withDeadline(Duration.ofSeconds(2)));
+      long beforeClock = Long.parseLong(cluster.getNode(0).takeCommand().getOption("BEFORE"));
+      long arrivalClock = FakeNode.getShardClock();
+      cluster.getNode(0).close();
 
-  assertThat(awaitErrorCode(write)).isEqualTo(ErrorCode.UNKNOWN);
-  assertThat(FakeNode.getShardClock()).isGreaterThan(beforeClock + (beforeClock - arrivalClock) / 12);
- } }
+      assertThat(awaitErrorCode(write)).isEqualTo(ErrorCode.UNKNOWN);
+      assertThat(FakeNode.getShardClock())
+          .isGreaterThan(beforeClock + (beforeClock - arrivalClock) / 12);
+    }
+  }
 }

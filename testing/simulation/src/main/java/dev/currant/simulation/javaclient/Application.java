@@ -33,6 +33,7 @@ final class Application {
   private final SimulationContext context;
   private final JavaClientScenario scenario;
   private final int regionIndex;
+  private final ChangeFollower changeFollower;
 
   /** Null while the process connects, and after its end. */
   private @Nullable CurrantClient client;
@@ -49,6 +50,7 @@ final class Application {
     this.context = history.context;
     this.scenario = scenario;
     this.regionIndex = regionIndex;
+    this.changeFollower = new ChangeFollower(history);
     this.machine = new ClientMachine(history.cluster, regionIndex);
     this.monitor = new CallMonitor(context, scenario, faults, machine);
   }
@@ -104,6 +106,10 @@ final class Application {
               1 + context.random().nextInt(MAX_BULK_ROW_COUNT));
       bulkLoad.continueLoad();
     }
+  }
+
+  void readChanges() {
+    changeFollower.continuePass(getClient(), monitor);
   }
 
   void startScan() {

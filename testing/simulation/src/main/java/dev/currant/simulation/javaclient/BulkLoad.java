@@ -15,6 +15,10 @@ import java.util.Objects;
 final class BulkLoad {
   private static final long MAX_POLL_INTERVAL_NANOS = 10 * MILLISECOND;
 
+  private static final class ListenerException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final RecordedSession session;
   private final CallHistory history;
   private final ClientMachine machine;
@@ -23,7 +27,9 @@ final class BulkLoad {
   /** By row index. */
   private final List<Write> rows = new ArrayList<>();
 
-  private final int rowCount;
+  /** The rows that the application has yet to add, apart from those that its listener adds. */
+  private int remainingRowCount;
+
   private int finishedRowCount;
 
   /** {@code session} is the default session of {@code client}. */
@@ -31,7 +37,7 @@ final class BulkLoad {
     this.session = session;
     this.history = session.history();
     this.machine = machine;
-    this.rowCount = rowCount;
+    this.remainingRowCount = rowCount;
     this.writer =
         client.createBulkWriter(
             (rowIndex, _, _, error) -> recordFailure(rows.get((int) rowIndex), error));
@@ -39,22 +45,19 @@ final class BulkLoad {
 
   /** Does what needs no wait, and schedules the rest. */
   void continueLoad() {
-    try {
-      while (!machine.isPaused() && rows.size() < rowCount) {
-        Write row =
-            history.drawWrite(
-                session.sessionId(),
-                history.context.random().nextInt(history.scenario.keyCount),
-                /* isDelete= */ false);
-        writer.writeRow(history.getKey(row.keyIndex), row.encodeValue());
-        history.startWrite(row);
-        rows.add(row);
+    if (!hasTraffic()) {
+      remainingRowCount = 0;
+    }
+    if (!machine.isPaused()) {
+      while (remainingRowCount > 0
+          && tryAddRow(history.context.random().nextInt(history.scenario.keyCount))) {
+        remainingRowCount--;
       }
-      if (!machine.isPaused()) {
+      try {
         writer.flushRows();
+      } catch (InterruptedException | ListenerException _) {
+        // The next call continues the flush.
       }
-    } catch (InterruptedException _) {
-      // The call would have blocked, and has added no row.
     }
     while (finishedRowCount < writer.getFirstUnfinishedRowIndex()) {
       recordCommit(rows.get(finishedRowCount++));
@@ -69,11 +72,36 @@ final class BulkLoad {
   }
 
   boolean isFinished() {
-    return finishedRowCount == rowCount;
+    return remainingRowCount == 0 && finishedRowCount == rows.size();
+  }
+
+  private boolean hasTraffic() {
+    return history.context.getNowNanos() < history.cluster.getScenario().trafficEndNanos;
+  }
+
+  private boolean tryAddRow(int keyIndex) {
+    Write row = history.drawWrite(session.sessionId(), keyIndex, /* isDelete= */ false);
+    try {
+      writer.writeRow(history.getKey(keyIndex), row.encodeValue());
+    } catch (InterruptedException | CurrantException _) {
+      // The call would have blocked, or is a listener's on a closed client.
+      return false;
+    } catch (ListenerException _) {
+      // The row has been added all the same.
+    }
+    history.startWrite(row);
+    rows.add(row);
+    return true;
   }
 
   private void recordFailure(Write row, CurrantException error) {
     history.finishWrite(row, RecordedSession.getOutcome(error), /* version= */ 0);
+    if (hasTraffic() && history.context.drawBoolean(0.3)) {
+      var _ = tryAddRow(row.keyIndex);
+    }
+    if (history.context.drawBoolean(0.3)) {
+      throw new ListenerException();
+    }
   }
 
   private void recordCommit(Write row) {

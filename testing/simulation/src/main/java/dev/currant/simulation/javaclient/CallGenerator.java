@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
  * right after a write of it has ended anywhere, and right after a session has seen it.
  */
 final class CallGenerator {
-  private static final List<Double> CONFIDENCES = List.of(0.0, 0.0, 0.999, 0.999, 0.999, 1.0);
+  private static final List<Double> CONFIDENCES =
+      List.of(0.0, 0.0, 1e-70, 0.999, 0.999, 0.999, 1.0);
   private static final RequestOptions ZERO_CONFIDENCE = RequestOptions.DEFAULT.withConfidence(0);
   private static final int MAX_BATCH_KEY_COUNT = 8;
   private static final int MAX_BURST_WRITE_COUNT = 4;
@@ -83,6 +84,8 @@ final class CallGenerator {
       readAndMigrate(application.createSession(history.createSessionId(), null), drawKeyIndex());
     } else if (context.drawBoolean(0.01)) {
       application.startScan();
+    } else if (context.drawBoolean(0.01)) {
+      application.readChanges();
     } else if (context.drawBoolean(0.2)) {
       int[] keyIndexes =
           IntStream.generate(this::drawKeyIndex)

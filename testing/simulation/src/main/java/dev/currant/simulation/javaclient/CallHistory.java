@@ -11,7 +11,9 @@ import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.server.ServerCluster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +28,16 @@ final class CallHistory {
   final CommitLog commits;
 
   private final OperationBuffer operations = new OperationBuffer();
+  private final Map<String, Integer> writeIdsByValue = new HashMap<>();
+
+  /** In the order of their calls. */
   private final List<Write> writes = new ArrayList<>();
+
   private final long[] acknowledgedVersions;
 
   private Consumer<Write> writeListener = _ -> {};
   private int sessionCount;
+  private int nextWriteId;
 
   CallHistory(ServerCluster cluster, CommitLog commits) {
     this.cluster = cluster;
@@ -62,16 +69,20 @@ final class CallHistory {
         context.drawBoolean(PADDING_PROBABILITY)
             ? (int) context.drawUpTo(scenario.maxValueBytes)
             : 0;
+    int writeId = nextWriteId++;
     return new Write(
-        writes.size(),
+        writeId,
         keyIndex,
         sessionId,
         context.getNowNanos(),
-        isDelete ? null : writes.size() + " ".repeat(paddingBytes));
+        isDelete ? null : writeId + " ".repeat(paddingBytes));
   }
 
   void startWrite(Write write) {
     writes.add(write);
+    if (write.value != null) {
+      writeIdsByValue.put(write.value, write.writeId);
+    }
   }
 
   /** {@code version} is 0 unless the write was acknowledged. */
@@ -102,11 +113,9 @@ final class CallHistory {
 
   /** Returns the {@link ReadRecord#writeId} of a value that a read returned. */
   int identifyValue(@Nullable String value) {
-    if (value == null) {
-      return ReadRecord.MISSING_VALUE;
-    }
-    int writeId = Integer.parseInt(value.strip());
-    return value.equals(writes.get(writeId).value) ? writeId : ReadRecord.CORRUPT_VALUE;
+    return value == null
+        ? ReadRecord.MISSING_VALUE
+        : writeIdsByValue.getOrDefault(value, ReadRecord.CORRUPT_VALUE);
   }
 
   /** Returns 0 unless {@code value} was committed under that key. */
@@ -129,8 +138,10 @@ final class CallHistory {
     writes.stream()
         .collect(Collectors.groupingBy(write -> write.keyIndex))
         .values()
-        .forEach(WriteOrderCheck::checkWrites);
-    HistoryChecker checker = new HistoryChecker(_ -> false);
+        .forEach(
+            keyWrites ->
+                WriteOrderCheck.checkWrites(keyWrites, scenario.isWithinTimingAssumption()));
+    HistoryChecker checker = new HistoryChecker(_ -> false, scenario.isWithinTimingAssumption());
     checker.addOperations(operations);
     List<Verdict> verdicts =
         checker.finishCheck(/* maxUnverifiedKeyCount= */ 0).findBrokenVerdicts();

@@ -2,6 +2,7 @@ package dev.currant.simulation.javaclient;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 
+import dev.currant.client.ChangePage;
 import dev.currant.client.CurrantException;
 import dev.currant.client.RequestOptions;
 import dev.currant.protocol.ErrorCode;
@@ -27,6 +28,17 @@ final class CallMonitor {
 
   /** A slewed clock loses a twelfth. */
   private static final int TIMEOUT_TO_SLEW_RATIO = 10;
+
+  /**
+   * While one node is out, a read of keys needs its detection and a few round trips of at most 70
+   * ms.
+   */
+  private static final long MAX_FAILOVER_READ_NANOS = 400 * MILLISECOND;
+
+  /**
+   * An {@code UNKNOWN} waits for a twelfth of the age of the clock sample, which is at most 11 s.
+   */
+  private static final long MAX_SLEW_MARGIN_NANOS = 1100 * MILLISECOND;
 
   private final SimulationContext context;
   private final JavaClientScenario scenario;
@@ -71,7 +83,8 @@ final class CallMonitor {
                         0,
                         () -> {
                           openCallCount--;
-                          checkDeadline(startNanos, options);
+                          checkLatency(
+                              startNanos, options, isWrite, failure == null ? result : failure);
                           if (options.isBulk()) {
                             openBulkWriteCount--;
                             recordBulkWrite();
@@ -97,7 +110,8 @@ final class CallMonitor {
           default -> error.getReason() == ErrorReason.CURSOR_EXPIRED;
         };
     if (!isDocumented
-        || (error.getCode() != ErrorCode.ERR && !mayFail(startNanos, options, isWrite))) {
+        || (error.getCode() != ErrorCode.ERR
+            && !mayFail(error.getCode(), startNanos, options, isWrite))) {
       throw new Violation("UNEXPECTED_ERROR", description);
     }
   }
@@ -123,25 +137,42 @@ final class CallMonitor {
     return openCallCount;
   }
 
-  private boolean mayFail(long startNanos, RequestOptions options, boolean isWrite) {
+  private boolean mayFail(
+      ErrorCode code, long startNanos, RequestOptions options, boolean isWrite) {
     boolean isClusterDisturbed = faults.getDisturbedUntilNanos() + SETTLING_NANOS > startNanos;
-    return options.getDeadlineMillis() < RequestOptions.DEFAULT.getDeadlineMillis()
+    // A node takes a stop of the client's clock for queueing. A read must then fail over.
+    long pauseEndNanos =
+        machine.getPausedUntilNanos() + (isWrite || code == ErrorCode.BUSY ? SETTLING_NANOS : 0);
+    return !scenario.checksAvailability
+        || pauseEndNanos > startNanos
+        || options.getDeadlineMillis() < RequestOptions.DEFAULT.getDeadlineMillis()
         || (isWrite && (openBulkWriteCount > 0 || lastBulkWriteNanos > startNanos))
         || disturbedUntilNanos + SETTLING_NANOS > startNanos
         || (isClusterDisturbed && (isWrite || !scenario.requiresReadFailover));
   }
 
-  private void checkDeadline(long startNanos, RequestOptions options) {
+  private void checkLatency(
+      long startNanos, RequestOptions options, boolean isWrite, @Nullable Object outcome) {
     long timeoutNanos = options.getDeadlineMillis() * MILLISECOND;
     long runningNanos = context.getNowNanos() - Math.max(startNanos, machine.getPausedUntilNanos());
-    if (runningNanos > timeoutNanos + timeoutNanos / TIMEOUT_TO_SLEW_RATIO + MAX_LATENESS_NANOS) {
+    long slewMarginNanos =
+        outcome instanceof CurrantException.UnknownOutcomeException ? MAX_SLEW_MARGIN_NANOS : 0;
+    if (runningNanos - slewMarginNanos
+            > timeoutNanos + timeoutNanos / TIMEOUT_TO_SLEW_RATIO + MAX_LATENESS_NANOS
+        || (scenario.requiresReadFailover
+            && !isWrite
+            && !(outcome instanceof ChangePage)
+            && startNanos > JavaClientScenario.EARLIEST_OUTAGE_NANOS
+            && scenario.faultKinds.isEmpty()
+            && runningNanos > MAX_FAILOVER_READ_NANOS)) {
       throw new Violation(
           "LATE_REPLY",
-          "a call from %d ms with a deadline of %d ms took %d ms"
+          "a call from %d ms with a deadline of %d ms took %d ms: %s"
               .formatted(
                   startNanos / MILLISECOND,
                   options.getDeadlineMillis(),
-                  runningNanos / MILLISECOND));
+                  runningNanos / MILLISECOND,
+                  outcome));
     }
   }
 }

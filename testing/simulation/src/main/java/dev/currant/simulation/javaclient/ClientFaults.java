@@ -23,7 +23,9 @@ final class ClientFaults {
     context
         .trace()
         .logLine("%s of %s, until %d ms".formatted(kind, application, endNanos / MILLISECOND));
-    application.monitor.recordDisturbance(endNanos);
+    if (kind.affectsConnections()) {
+      application.monitor.recordDisturbance(endNanos);
+    }
     List<ClientSocket> sockets =
         application.machine.listSockets().stream().filter(_ -> context.drawBoolean(0.5)).toList();
     switch (kind) {

@@ -23,8 +23,9 @@ record RecordedSession(
       ReadRecord.Mode mode,
       Consumer<Boolean> successHandler) {
     long startNanos = history.context.getNowNanos();
+    byte[] key = history.getKey(keyIndex);
     monitor.awaitCall(
-        commands.getAsync(history.getKey(keyIndex), options),
+        overwriteArrays(commands.getAsync(key, options), key),
         options,
         /* isWrite= */ false,
         (result, _) -> {
@@ -43,7 +44,7 @@ record RecordedSession(
     long startNanos = history.context.getNowNanos();
     byte[][] keys = Arrays.stream(keyIndexes).mapToObj(history::getKey).toArray(byte[][]::new);
     monitor.awaitCall(
-        commands.getBatchAsync(keys, options),
+        overwriteArrays(commands.getBatchAsync(keys, options), keys),
         options,
         /* isWrite= */ false,
         (batch, _) -> {
@@ -70,12 +71,13 @@ record RecordedSession(
             sessionId, keyIndex, history.context.drawBoolean(history.scenario.deleteProbability));
     history.startWrite(write);
     byte[] key = history.getKey(keyIndex);
+    byte[] value = write.value == null ? new byte[0] : write.encodeValue();
     CompletableFuture<WriteResult> future =
         write.value == null
             ? commands.deleteAsync(key, options)
-            : commands.setAsync(key, write.encodeValue(), options);
+            : commands.setAsync(key, value, options);
     monitor.awaitCall(
-        future,
+        overwriteArrays(future, key, value),
         options,
         /* isWrite= */ true,
         (result, failure) -> {
@@ -105,6 +107,9 @@ record RecordedSession(
             result.getVersion(),
             result.getConfidence(),
             result.getPath()));
+    if (result.getValue() != null) {
+      Arrays.fill(result.getValue(), (byte) 0);
+    }
   }
 
   static WriteRecord.Outcome getOutcome(@Nullable Throwable failure) {
@@ -118,5 +123,14 @@ record RecordedSession(
 
   private static ReadRecord.Mode getMode(RequestOptions options) {
     return options.isQuorum() ? ReadRecord.Mode.QUORUM : ReadRecord.Mode.DYNAMIC;
+  }
+
+  /** The caller owns its arrays again as soon as a call has returned {@code future}. */
+  private static <T> CompletableFuture<T> overwriteArrays(
+      CompletableFuture<T> future, byte[]... arrays) {
+    for (byte[] array : arrays) {
+      Arrays.fill(array, (byte) 0);
+    }
+    return future;
   }
 }

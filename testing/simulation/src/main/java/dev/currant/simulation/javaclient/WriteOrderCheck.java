@@ -19,7 +19,7 @@ final class WriteOrderCheck {
   private WriteOrderCheck() {}
 
   /** {@code writes} are the finished writes of one key, in the order of their calls. */
-  static void checkWrites(List<Write> writes) {
+  static void checkWrites(List<Write> writes, boolean assumesTiming) {
     List<Write> committedWrites = writes.stream().filter(write -> write.version != 0).toList();
     Map<Integer, Write> lastWritesBySession = new HashMap<>();
     for (Write write : committedWrites) {
@@ -30,7 +30,7 @@ final class WriteOrderCheck {
       if (previous != null && previous.version >= write.version) {
         throw new Violation("CALL_ORDER", previous + "\n    replaced " + write);
       }
-      if (write.outcome == WriteRecord.Outcome.UNKNOWN && !write.cancelled) {
+      if (assumesTiming && write.outcome == WriteRecord.Outcome.UNKNOWN && !write.cancelled) {
         committedWrites.forEach(other -> checkUnknownWrite(write, other));
       }
     }

@@ -1,5 +1,6 @@
 package dev.currant.simulation.scenario;
 
+import dev.currant.simulation.runtime.Durations;
 import java.util.List;
 
 /** The applications that use the Java client in a run with servers: one in each region. */
@@ -16,8 +17,19 @@ public final class JavaClientScenario {
     /** The client loses the connection, and the node receives its requests later. */
     RESET_DURING_OUTPUT_STALL,
     /** The application closes its client during an output stall, and connects another. */
-    RESTART
+    RESTART;
+
+    public boolean changesClock() {
+      return this == SUSPEND || this == SLEW;
+    }
+
+    public boolean affectsConnections() {
+      return this != PAUSE && !changesClock();
+    }
   }
+
+  /** With {@link #requiresReadFailover}, the cluster has this long to start. */
+  public static final long EARLIEST_OUTAGE_NANOS = Durations.SECOND;
 
   /** Its settings of RESP clients are unused. */
   public final ServerScenario servers;
@@ -41,6 +53,11 @@ public final class JavaClientScenario {
    * no read.
    */
   public boolean requiresReadFailover;
+
+  /**
+   * Whether calls must succeed while there is no fault. Lossy links and slow disks prevent that.
+   */
+  public boolean checksAvailability = true;
 
   public JavaClientScenario(ServerScenario servers) {
     this.servers = servers;
