@@ -134,7 +134,10 @@ final class MemoryHost implements RowStore, CatchUpSource {
 
   /** Starts a write and a quorum read, which between them cause every kind of packet section. */
   void startRequests(byte[] key, byte[] value) {
-    RequestOptions options = new RequestOptions();
+    startRequests(key, value, new RequestOptions());
+  }
+
+  void startRequests(byte[] key, byte[] value, RequestOptions options) {
     replica.submitWrite(key, value, options.copyOptions(), new SuccessCounter<Long>());
     options.quorum = true;
     reader.beginPipeline();

@@ -1,5 +1,6 @@
 package dev.currant.core;
 
+import dev.currant.core.api.RequestOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.AckHold;
@@ -18,8 +19,12 @@ class ReadOrderTest {
     shard.runUntilServing();
     shard.runSteps(1000);
 
-    host.startRequests(KEY, KEY);
-    for (int step = 0; step < 200; step++) {
+    for (int step = 0; step < 250; step++) {
+      if (step == 50) {
+        RequestOptions options = new RequestOptions();
+        options.awaitsOwnWrites = true;
+        host.startRequests(KEY, KEY, options);
+      }
       host.startWrite(KEY, KEY, _ -> {});
       shard.runStep();
     }

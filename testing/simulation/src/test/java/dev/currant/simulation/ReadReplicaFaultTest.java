@@ -1,5 +1,6 @@
 package dev.currant.simulation;
 
+import dev.currant.core.api.AckHold;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,9 +74,13 @@ class ReadReplicaFaultTest {
     scenario.reconnectProbability = 0;
     scenario.trafficPhases.add(new TrafficPhase(0, 2 * FAULT_NANOS, 1000, 500, 0, 100, 0, 0, 1));
 
-    SimulationResult result = Simulation.runScenario(scenario, null);
+    // Under ALWAYS, a write's due time would hide an acknowledgement that comes too early.
+    for (AckHold ackHold : List.of(AckHold.ALWAYS, AckHold.ADAPTIVE)) {
+      scenario.ackHold = ackHold;
+      SimulationResult result = Simulation.runScenario(scenario, null);
 
-    assertThat(result.violations()).isEmpty();
-    assertThat(result.acknowledgedWriteCount()).isGreaterThan(1000);
+      assertThat(result.violations()).as("ackHold=%s", ackHold).isEmpty();
+      assertThat(result.acknowledgedWriteCount()).isGreaterThan(1000);
+    }
   }
 }

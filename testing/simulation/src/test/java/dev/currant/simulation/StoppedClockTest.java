@@ -106,8 +106,9 @@ class StoppedClockTest {
    * its slow disk held, with a maturity that has long passed by node 0's offset.
    */
   @ParameterizedTest
-  @ValueSource(ints = {40, 50, 60})
-  void voteFromAPeerThatStoppedWithTheReaderIsStillHeld(int voteDelayMillis) {
+  @CsvSource({"ALWAYS, 50", "ADAPTIVE, 40", "ADAPTIVE, 50", "ADAPTIVE, 60"})
+  void voteFromAPeerThatStoppedWithTheReaderIsStillHeld(AckHold ackHold, int voteDelayMillis) {
+    scenario.ackHold = ackHold;
     scenario.setRoundTripsMillis(2, 24, 24);
     for (int nodeIndex = 1; nodeIndex <= 2; nodeIndex++) {
       scenario.faults.add(

@@ -1,5 +1,6 @@
 package dev.currant.simulation;
 
+import java.util.List;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,7 +26,7 @@ class VoteCountingTest {
   @Test
   void voteOfAWipedDiskIsVoidedByItsSuccessor() {
     scenario.setRoundTripsMillis(4, 4, 4);
-    addLinkFault(FaultKind.LINK_CUT, COORDINATOR, DONOR, 2000, 2700);
+    cutOffCoordinator(DONOR, 2000, 2700);
     addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 2000, 2200);
     addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 2200, 2700);
     addRestart(FaultKind.EMPTY_DISK, WIPED_NODE, 2200);
@@ -39,7 +40,7 @@ class VoteCountingTest {
   @Test
   void voteOfAWipedDiskIsNotCountedAfterItsDonorRestarts() {
     scenario.setRoundTripsMillis(4, 4, 4);
-    addLinkFault(FaultKind.LINK_CUT, COORDINATOR, DONOR, 2000, 2700);
+    cutOffCoordinator(DONOR, 2000, 2700);
     addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 2000, 2200);
     addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 2200, 3500);
     addRestart(FaultKind.EMPTY_DISK, WIPED_NODE, 2200);
@@ -75,11 +76,15 @@ class VoteCountingTest {
     addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, COORDINATOR, 2650, 3500);
     addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, DONOR, 2650, 3500);
     for (int donorIndex : new int[] {DONOR, SECOND_DONOR}) {
-      addLinkFault(FaultKind.LINK_CUT, COORDINATOR, donorIndex, 2000, 2700);
+      cutOffCoordinator(donorIndex, 2000, 2700);
       addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, donorIndex, 2000, 2200);
       addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, donorIndex, 2500, 3500);
       addRestart(FaultKind.CRASH, donorIndex, 2550);
     }
+    // The vote of a restarted donor acknowledges no earlier write, so only a read exposes one.
+    scenario.confidences = List.of(0.0);
+    scenario.trafficPhases.add(
+        new TrafficPhase(2700 * MILLISECOND, 3500 * MILLISECOND, 5000, 0, 0, scenario.keyCount, 0, 0, 0));
 
     runAndCheck();
   }
@@ -93,7 +98,7 @@ class VoteCountingTest {
     addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, DONOR, 2000, 3100);
     addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, DONOR, 2000, 3100);
     addRestart(FaultKind.CRASH, WIPED_NODE, 2050);
-    addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, COORDINATOR, 2900, 4200);
+    cutOffCoordinator(SECOND_DONOR, 2900, 4200);
     addLinkFault(FaultKind.LINK_CUT, SECOND_DONOR, WIPED_NODE, 2900, 3100);
     addRestart(FaultKind.CRASH, SECOND_DONOR, 3000);
     addLinkFault(FaultKind.LINK_CUT, WIPED_NODE, COORDINATOR, 3090, 4200);
@@ -123,6 +128,12 @@ class VoteCountingTest {
   private void configureFourVoters() {
     scenario = new Scenario(1, 4, 3);
     scenario.setRoundTripsMillis(4, 4, 4, 4, 4, 4);
+  }
+
+  /** For the first 90 ms the peer still reserves stamps, so writes are logged without its vote. */
+  private void cutOffCoordinator(int peerIndex, long startMillis, long endMillis) {
+    addLinkFault(FaultKind.ONE_WAY_CUT, COORDINATOR, peerIndex, startMillis, endMillis);
+    addLinkFault(FaultKind.LINK_CUT, COORDINATOR, peerIndex, startMillis + 90, endMillis);
   }
 
   private void addLinkFault(
