@@ -1,10 +1,10 @@
 package dev.currant.core;
 
-import dev.currant.core.api.RequestOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.ReadResult;
+import dev.currant.core.api.RequestOptions;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;

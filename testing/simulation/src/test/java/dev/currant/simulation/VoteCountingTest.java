@@ -1,6 +1,5 @@
 package dev.currant.simulation;
 
-import java.util.List;
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
 import static dev.currant.simulation.runtime.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.TimingModel;
 import dev.currant.simulation.scenario.TrafficPhase;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Scripts at W = 3, where one vote that is lost or wrongly counted decides a write. */
@@ -84,7 +84,8 @@ class VoteCountingTest {
     // The vote of a restarted donor acknowledges no earlier write, so only a read exposes one.
     scenario.confidences = List.of(0.0);
     scenario.trafficPhases.add(
-        new TrafficPhase(2700 * MILLISECOND, 3500 * MILLISECOND, 5000, 0, 0, scenario.keyCount, 0, 0, 0));
+        new TrafficPhase(
+            2700 * MILLISECOND, 3500 * MILLISECOND, 5000, 0, 0, scenario.keyCount, 0, 0, 0));
 
     runAndCheck();
   }
