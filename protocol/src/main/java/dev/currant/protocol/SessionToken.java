@@ -54,7 +54,7 @@ public final class SessionToken {
       throw new IllegalArgumentException("session token is malformed");
     }
     if (decoded.getInt(1) != clusterTag) {
-      throw new IllegalArgumentException(ErrorDetails.FOREIGN_TOKEN);
+      throw new ForeignTokenException();
     }
     if (decoded.limit() != getBinaryLength()) {
       throw new IllegalArgumentException("session token is malformed");
@@ -211,6 +211,15 @@ public final class SessionToken {
         equal = binary.getLong(HEADER_BYTES + Long.BYTES * index) == clocks[index];
       }
       return equal;
+    }
+  }
+
+  /** The text is a token of another cluster. */
+  public static final class ForeignTokenException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    ForeignTokenException() {
+      super(ErrorDetails.FOREIGN_TOKEN);
     }
   }
 }

@@ -97,7 +97,7 @@ public final class CommandExecutor {
     draining = services.draining().getAsBoolean();
     dispatcher.beginPipeline(nowNanos);
     if (!session.connection.hasDelayedInput(nowNanos)) {
-      session.staleEstimateMark = dispatcher.getStaleEstimateMark();
+      session.staleEstimateMark = dispatcher.shard.getStaleEstimateMark();
     }
   }
 
@@ -118,7 +118,7 @@ public final class CommandExecutor {
 
   /** The view may be an earlier task's, which is harmless: a closed cache stays mapped. */
   private void prefetchRows() {
-    LocalReplicaView replica = dispatcher.getServingView();
+    LocalReplicaView replica = dispatcher.shard.getServingView();
     identifyCommands(replica);
     if (replica != null) {
       replica.prefetcher().prefetchRows();

@@ -97,7 +97,7 @@ final class CommandRecorder {
     int stride = Math.ceilDiv(keyCount, MAX_SAMPLED_KEY_COUNT);
     for (int index = random.nextInt(stride); index < keyCount; index += stride) {
       byte[] key = keys.get(index);
-      if (dispatcher.ownsSlot(Slots.computeSlot(key))) {
+      if (dispatcher.shard.ownsSlot(Slots.computeSlot(key))) {
         target.recordKey(key, weight * stride, nowNanos);
       }
     }

@@ -93,9 +93,9 @@ final class KeyCommands {
       case STRLEN -> format = ReadFormat.STRLEN;
       case TYPE -> format = ReadFormat.TYPE;
       case DBSIZE -> {
-        dispatcher.prepareRead(settings, session.readOnly);
+        dispatcher.reads.prepareRead(settings, session.readOnly);
         // It is never forwarded, and must count all that the voter has returned.
-        settings.options.quorum |= dispatcher.defersToVoter(settings);
+        settings.options.quorum |= dispatcher.reads.defersToVoter(settings);
         return new KeyCountRequest(session.connection, dispatcher, blockingTasks, settings);
       }
       case CGET -> {
@@ -109,12 +109,13 @@ final class KeyCommands {
       case LEASE -> {
         session.hasRequestedLease = true;
         optionParser.parseOptions(session, 1, false);
-        LeaseCommand.executeLease(session, dispatcher.getServingView(), settings.options, writer);
+        LeaseCommand.executeLease(
+            session, dispatcher.shard.getServingView(), settings.options, writer);
         return null;
       }
       case GENERATION -> {
         optionParser.parseOptions(session, 1, false);
-        dispatcher.prepareRead(settings, session.readOnly);
+        dispatcher.reads.prepareRead(settings, session.readOnly);
         return new GenerationRequest(session.connection.getReplies(), dispatcher, settings);
       }
       case CHANGES -> {
@@ -124,7 +125,7 @@ final class KeyCommands {
         KeyLimits.getKeyLength(arguments, 1);
         optionParser.parseOptions(session, 2, false);
         session.keyOrder.observeSlot(computeSlot(1));
-        dispatcher.prepareRead(settings, session.readOnly);
+        dispatcher.reads.prepareRead(settings, session.readOnly);
         return new ExplainRequest(
             session.connection.getReplies(), dispatcher, settings, arguments.copyBytes(1));
       }
@@ -215,7 +216,7 @@ final class KeyCommands {
           default -> WriteRequest.Format.EXISTING_COUNT;
         };
     if (format == WriteRequest.Format.EXISTING_COUNT) {
-      dispatcher.prepareRead(settings, session.readOnly);
+      dispatcher.reads.prepareRead(settings, session.readOnly);
       // The delete replaces the counted row before the reply.
       settings.disableTokenlessHold();
     }
@@ -230,7 +231,7 @@ final class KeyCommands {
 
   /** A refusal here copies nothing, involves no other thread, and covers all keys or none. */
   private void refuseExcessWrite(ClientSession session) {
-    LocalReplicaView view = dispatcher.getServingView();
+    LocalReplicaView view = dispatcher.shard.getServingView();
     if (settings.tagged
         && !settings.options.bulk
         && session.connection.getReplies().getTaggedBytes() > MAX_TAGGED_BYTES_UNDER_OVERLOAD
@@ -255,7 +256,7 @@ final class KeyCommands {
     ChangesRequest.Source source = ChangesRequest.Source.ANY;
     ChangeCursor cursor;
     try {
-      cursor = dispatcher.parseChangeCursor(new String(arguments.copyBytes(1), US_ASCII));
+      cursor = dispatcher.shard.parseChangeCursor(new String(arguments.copyBytes(1), US_ASCII));
     } catch (IllegalArgumentException exception) {
       throw new CommandException(String.valueOf(exception.getMessage()));
     }
@@ -276,7 +277,7 @@ final class KeyCommands {
       }
     }
     optionParser.chargeQueuedTime(false);
-    dispatcher.prepareRead(settings, session.readOnly);
+    dispatcher.reads.prepareRead(settings, session.readOnly);
     settings.disableTokenlessHold();
     return new ChangesRequest(
         session.connection.getReplies(),
@@ -320,7 +321,7 @@ final class KeyCommands {
       index += 2;
     }
     optionParser.chargeQueuedTime(false);
-    dispatcher.prepareRead(settings, session.readOnly);
+    dispatcher.reads.prepareRead(settings, session.readOnly);
     ScanRequest.Query query =
         new ScanRequest.Query(
             cursor,

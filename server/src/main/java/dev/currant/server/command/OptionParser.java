@@ -5,6 +5,7 @@ import dev.currant.core.time.VoterWallClocks;
 import dev.currant.protocol.ErrorCode;
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.protocol.Limits;
+import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.WriteFence;
 import dev.currant.server.request.Dispatcher;
 import dev.currant.server.request.LocalReplicaView;
@@ -248,8 +249,7 @@ final class OptionParser {
           arguments.getBuffer(), arguments.getOffset(index), arguments.getLength(index));
     } catch (IllegalArgumentException exception) {
       // A client that chooses replicas itself must move on: this node stores none of its keys.
-      boolean misrouted =
-          settings.local && ErrorDetails.FOREIGN_TOKEN.equals(exception.getMessage());
+      boolean misrouted = settings.local && exception instanceof SessionToken.ForeignTokenException;
       throw new CommandException(
           misrouted ? ErrorCode.UNAVAILABLE : ErrorCode.ERR, "SESSION: " + exception.getMessage());
     }
@@ -286,7 +286,7 @@ final class OptionParser {
 
   /** Of a forwarded request's two clocks, either may have stopped together with the local one. */
   private void applyClock(ClientClock clock, long clockNanos) {
-    LocalReplicaView replica = dispatcher.getServingView();
+    LocalReplicaView replica = dispatcher.shard.getServingView();
     if (replica != null) {
       RequestOptions options = settings.options;
       long otherLostNanos = options.lostNanos;

@@ -65,23 +65,23 @@ final class ReadCommands {
 
   private @Nullable ReadRequest encodeItems(
       ClientSession session, ReadFormat format, int firstIndex, int endIndex) {
-    dispatcher.prepareRead(settings, session.readOnly);
+    dispatcher.reads.prepareRead(settings, session.readOnly);
     if (settings.options.tokenless && !format.hasMetadata()) {
       // An estimate can go backwards, and this command has neither a token nor a CONFIDENCE.
       settings.refuseEstimates();
     }
     ReplyQueue replies = session.connection.getReplies();
     LocalReplicaView replica =
-        dispatcher.defersToVoter(settings) || (!settings.tagged && replies.hasBarrier())
+        dispatcher.reads.defersToVoter(settings) || (!settings.tagged && replies.hasBarrier())
             ? null
-            : dispatcher.getServingView();
-    RequestOptions options = dispatcher.prepareOptions(settings);
+            : dispatcher.shard.getServingView();
+    RequestOptions options = dispatcher.shard.prepareOptions(settings);
     // One failed key discards the other answers of an MGET, and a forwarding node reads again if
     // MAXVALUE omits the value. A delayed command may have been sent before the newest stale read.
     options.renewsErrorBudget =
         (format == ReadFormat.CMGET || endIndex - firstIndex == 1)
             && settings.maxReplyValueBytes == RequestSettings.NO_MAX_VALUE
-            && session.staleEstimateMark == dispatcher.getStaleEstimateMark();
+            && session.staleEstimateMark == dispatcher.shard.getStaleEstimateMark();
     batchAnswers.discardAnswers();
     options.deferredAnswers = batchAnswers;
     int start = writer.getSize();
@@ -115,13 +115,13 @@ final class ReadCommands {
       }
     }
     if (replica != null && readLocally) {
-      dispatcher.mergeSessionClock(settings.token, replica);
+      dispatcher.shard.mergeSessionClock(settings.token, replica);
     }
     if (request == null) {
       format.writeTrailer(writer, itemTotal, settings.token);
       batchAnswers.commitAnswers();
     } else {
-      batchAnswers.beginWait(dispatcher::getStaleEstimateMark);
+      batchAnswers.beginWait(dispatcher.shard::getStaleEstimateMark);
       batchAnswers = new DeferredAnswers();
       request.setEncodedItems(writer.removeBytes(start), itemTotal, settings);
     }

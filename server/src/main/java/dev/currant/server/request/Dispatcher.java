@@ -1,16 +1,12 @@
 package dev.currant.server.request;
 
 import dev.currant.core.api.Replica;
-import dev.currant.core.api.RequestOptions;
 import dev.currant.core.spi.Clock;
 import dev.currant.core.time.VoterWallClocks;
-import dev.currant.protocol.ChangeCursor;
-import dev.currant.protocol.SessionToken;
 import dev.currant.server.config.NodeConfig;
 import dev.currant.server.forward.Forwarder;
 import dev.currant.server.io.IoThread;
 import dev.currant.server.replica.ReplicaProvider;
-import org.jspecify.annotations.Nullable;
 
 /** The parts of one I/O thread that execute requests. Owned by that thread. */
 public final class Dispatcher implements KeyLane.Runner {
@@ -85,42 +81,10 @@ public final class Dispatcher implements KeyLane.Runner {
     writes.attemptWrite(write, route);
   }
 
-  public @Nullable LocalReplicaView getServingView() {
-    return shard.getServingView();
-  }
-
   public long estimateWriteAgeNanos(VoterWallClocks.TimedWrite write) {
     Replica replica = shard.getReplica();
     return replica == null
         ? write.computeAgeNanos(getClock().getWallNanos())
         : replica.estimateWriteAgeNanos(write);
-  }
-
-  public long getStaleEstimateMark() {
-    return shard.getStaleEstimateMark();
-  }
-
-  public boolean ownsSlot(int slot) {
-    return shard.ownsSlot(slot);
-  }
-
-  public void mergeSessionClock(SessionToken token, LocalReplicaView replica) {
-    shard.mergeSessionClock(token, replica);
-  }
-
-  public RequestOptions prepareOptions(RequestSettings settings) {
-    return shard.prepareOptions(settings);
-  }
-
-  public ChangeCursor parseChangeCursor(String text) {
-    return shard.parseChangeCursor(text);
-  }
-
-  public void prepareRead(RequestSettings settings, boolean readOnly) {
-    reads.prepareRead(settings, readOnly);
-  }
-
-  public boolean defersToVoter(RequestSettings settings) {
-    return reads.defersToVoter(settings);
   }
 }
