@@ -24,6 +24,8 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [The near cache](near-cache.md)
 - [Ordering rules as structure and assertions](ordering-invariants.md)
 - [The fault simulation, and the bugs that it found](fault-simulation.md)
+- [The real server in the simulation](server-simulation.md)
+- [One owner for the order of a key's writes](key-lanes.md)
 - [Twenty faults that the checks missed](missed-faults.md)
 - [Failover of forwarded requests](forwarding.md)
 - [Checking a history while it is recorded](history-checker.md)

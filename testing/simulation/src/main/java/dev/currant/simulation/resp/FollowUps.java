@@ -44,16 +44,17 @@ final class FollowUps {
     Command read = new Command(context.drawBoolean(0.2) ? "CSCAN" : "CGET");
     read.session = answered.session;
     read.variesConfidence = true;
+    read.deadlineMillis = context.drawBoolean(0.1) ? 200 : 0;
     read.quorum = context.drawBoolean(0.1);
     read.zeroConfidence = read.session != null && read.name.equals("CGET");
     return read;
   }
 
   private void sendCommand(Command command, Command answered, int keyIndex) {
-    ServerMachine node = history.cluster.drawMachine();
+    ServerMachine node = history.drawNode();
     if (context.drawBoolean(0.5)) {
       while (node.getRegionIndex() != answered.getConnection().node.getRegionIndex()) {
-        node = history.cluster.drawMachine();
+        node = history.drawNode();
       }
     }
     RecordedConnection connection = connections.getConnection(node);

@@ -1,11 +1,14 @@
 package dev.currant.simulation.resp;
 
+import static dev.currant.simulation.runtime.Durations.SECOND;
+
 import dev.currant.protocol.SessionToken;
 import dev.currant.protocol.Slots;
 import dev.currant.simulation.check.Violation;
 import dev.currant.simulation.resp.KeyAccess.Outcome;
 import dev.currant.simulation.runtime.SimulationContext;
 import dev.currant.simulation.scenario.Scenario;
+import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerFaultInjector;
 import dev.currant.simulation.server.ServerMachine;
@@ -37,6 +40,7 @@ public final class History {
   private final List<TcpHost> hostsByRegion = new ArrayList<>();
   private final Map<Integer, List<KeyAccess>> accessesByKey = new TreeMap<>();
   private final long[] acknowledgedVersions;
+  private final long[] lastWriteNanos;
   private final Map<ServerMachine, Long> deliveredCountsByNode = new HashMap<>();
   private long commandCount;
   private long answeredCount;
@@ -51,6 +55,7 @@ public final class History {
     this.replyCheck = new ReplyCheck(cluster.getScenario(), faults);
     Scenario scenario = cluster.getScenario().replicas;
     this.acknowledgedVersions = new long[scenario.keyCount];
+    this.lastWriteNanos = context.random().longs(scenario.keyCount, SECOND, 4 * SECOND).toArray();
     for (int keyIndex = 0; keyIndex < scenario.keyCount; keyIndex++) {
       byte[] key = cluster.getReplicas().getShard(0).getKeySpace().getKey(keyIndex);
       keys.add(new String(key, StandardCharsets.ISO_8859_1));
@@ -67,6 +72,16 @@ public final class History {
     return new RecordedConnection(this, node, new RespConnection(socket), ++connectionCount);
   }
 
+  /**
+   * Takeovers concern the two copies of shard 0 in the first region, which then get most commands.
+   */
+  ServerMachine drawNode() {
+    ServerScenario scenario = cluster.getScenario();
+    return scenario.focus == ServerScenario.Focus.TAKEOVERS && context.drawBoolean(0.7)
+        ? cluster.getMachine(0, context.drawBoolean(0.5) ? 0 : scenario.replicas.replicaCount)
+        : cluster.drawMachine();
+  }
+
   SessionToken createSession() {
     return new SessionToken(ServerCluster.CLUSTER_ID, hostsByRegion.size());
   }
@@ -78,6 +93,11 @@ public final class History {
             ? (int) context.drawUpTo(cluster.getScenario().replicas.maxValueBytes)
             : 0;
     return "v" + ++valueCount + " ".repeat(paddingBytes);
+  }
+
+  /** Each odd key is written only until some time, so that no later write hides a missed one. */
+  int selectWritableKey(int keyIndex) {
+    return context.getNowNanos() > lastWriteNanos[keyIndex] ? keyIndex & ~1 : keyIndex;
   }
 
   int getSlot(int keyIndex) {

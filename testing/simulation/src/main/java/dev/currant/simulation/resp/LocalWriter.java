@@ -26,7 +26,7 @@ final class LocalWriter {
     this.history = history;
     this.context = history.context;
     this.connections = new NodeConnections(history, /* sendsClock= */ true);
-    this.keyIndex = context.random().nextInt(history.keys.size());
+    this.keyIndex = context.random().nextInt(history.keys.size()) & ~1;
     ServerCluster cluster = history.cluster;
     this.node =
         cluster.getMachine(

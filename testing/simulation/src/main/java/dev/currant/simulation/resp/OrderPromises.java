@@ -93,11 +93,12 @@ final class OrderPromises {
     if (stopsClocks) {
       return rules;
     }
-    if (scenario.holdsTokenlessReads
-        && 2 * scenario.replicas.writeQuorum <= scenario.replicas.replicaCount + 1) {
+    if (scenario.holdsTokenlessReads) {
       rules.add(
           createRealTimeRule(
-              "TOKENLESS_ORDER", OrderPromises::isHeldRead, OrderPromises::isHeldRead));
+              "TOKENLESS_ORDER",
+              OrderPromises::isHeldRead,
+              access -> isHeldRead(access) || access.outcome == Outcome.ACKNOWLEDGED));
     }
     // The promise ends when the network separates the copies of a region.
     if (!scenario.hasFault(

@@ -34,6 +34,7 @@ final class PipelineClient {
   private final double optionProbability;
   private final double shortTimeoutProbability;
   private final double halfCloseProbability;
+  private final double ownShardProbability;
   private final boolean awaitsReplies;
   private final @Nullable SessionToken session;
   private RecordedConnection connection;
@@ -53,6 +54,7 @@ final class PipelineClient {
     optionProbability = drawElement(List.of(0.0, 0.1, 0.3));
     shortTimeoutProbability = drawElement(List.of(0.0, 0.0, 0.5));
     halfCloseProbability = drawElement(List.of(0.0, 0.0, 0.3));
+    ownShardProbability = drawElement(List.of(0.0, 0.0, 0.95, 1.0));
     awaitsReplies = context.drawBoolean(0.7);
     session = context.drawBoolean(0.5) ? history.createSession() : null;
     connection = openConnection();
@@ -77,7 +79,7 @@ final class PipelineClient {
   }
 
   private RecordedConnection openConnection() {
-    RecordedConnection opened = history.openConnection(history.cluster.drawMachine());
+    RecordedConnection opened = history.openConnection(history.drawNode());
     opened.sendsClock = context.drawBoolean(0.5);
     if (context.drawBoolean(0.1)) {
       opened.readOnly = true;
@@ -156,8 +158,19 @@ final class PipelineClient {
     return context.drawBoolean(optionProbability);
   }
 
+  /** A cluster client names only the keys of its node's shard. */
   private int drawKeyIndex() {
-    return context.random().nextInt(history.keys.size());
+    List<Integer> ownKeyIndexes =
+        IntStream.range(0, history.keys.size())
+            .filter(
+                keyIndex ->
+                    history.cluster.getReplicas().getOwner(keyIndex).getIndex()
+                        == connection.node.getShardIndex())
+            .boxed()
+            .toList();
+    return context.drawBoolean(ownShardProbability) && !ownKeyIndexes.isEmpty()
+        ? drawElement(ownKeyIndexes)
+        : context.random().nextInt(history.keys.size());
   }
 
   private <T> T drawElement(List<T> elements) {

@@ -38,7 +38,11 @@ final class RecordedConnection {
   }
 
   /** Adds a read or a write of keys. */
-  void addKeyCommand(Command command, List<Integer> keyIndexes, Runnable onReply) {
+  void addKeyCommand(Command command, List<Integer> drawnIndexes, Runnable onReply) {
+    List<Integer> keyIndexes =
+        command.isWrite()
+            ? drawnIndexes.stream().map(history::selectWritableKey).toList()
+            : drawnIndexes;
     if (command.name.startsWith("CM")) {
       command.addArguments(keyIndexes.size());
     }

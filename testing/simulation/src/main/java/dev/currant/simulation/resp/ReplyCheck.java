@@ -9,6 +9,7 @@ import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerFaultInjector;
 import dev.currant.simulation.server.ServerMachine;
+import java.util.List;
 
 /** Checks that a command got an error, or a late reply, only where the documentation allows it. */
 record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
@@ -60,7 +61,13 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
         scenario.replicas.stopsNodeClock()
             && command.session == null
             && error.getText().startsWith("DEADLINE the confidence");
+    // Each of these reserves 4 MiB.
+    boolean mayLackMemory =
+        scenario.clientMemoryMb < 1024
+            && error.getErrorName().equals("BUSY")
+            && List.of("CSCAN", "CHANGES", "DBSIZE").contains(command.name);
     return mayAwaitStoppedClock
+        || mayLackMemory
         || command.deadlineMillis > 0
         || command.misrouted
         || (command.pipelined && command.arguments.contains("CLOCK"))

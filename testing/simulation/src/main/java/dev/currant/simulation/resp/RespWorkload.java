@@ -1,5 +1,6 @@
 package dev.currant.simulation.resp;
 
+import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.ServerFault;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
@@ -37,6 +38,14 @@ public final class RespWorkload implements ServerWorkload {
     }
     new ShardScanner(history).scheduleTraffic();
     new LateWriter(history).scheduleTraffic();
+    if (scenario.focus == ServerScenario.Focus.ONE_FAULTY_NODE) {
+      scenario.replicas.faults.stream()
+          .filter(fault -> fault.kind() == FaultKind.FREEZE)
+          .forEach(
+              pause ->
+                  new BurstClient(history, history.cluster.getMachine(0, pause.nodeIndex()))
+                      .scheduleTraffic(pause));
+    }
     feedReader.startPass();
   }
 

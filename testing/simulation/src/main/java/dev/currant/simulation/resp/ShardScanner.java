@@ -54,7 +54,6 @@ final class ShardScanner {
     int nodeIndex = context.random().nextInt(history.cluster.getScenario().replicas.getNodeCount());
     RecordedConnection connection =
         history.openConnection(history.cluster.getMachine(remainingShards.remove(), nodeIndex));
-    connection.addCommand(new Command("CLIENT").addArguments("SETNAME", "indexer@shard"), _ -> {});
     Command emptyScan = new Command("SCAN").addArguments(0, "TYPE", "hash");
     connection.addCommand(
         emptyScan,
@@ -63,6 +62,7 @@ final class ShardScanner {
             throw new Violation("SCAN", "all values are strings: " + emptyScan);
           }
         });
+    connection.addCommand(new Command("CLIENT").addArguments("SETNAME", "indexer@shard"), _ -> {});
     requestPage(connection, 0);
   }
 

@@ -120,8 +120,9 @@ final class ServerFaultGenerator {
             kind, 2 * SECOND, choices.drawLong(SECOND / 3, 2 * SECOND), drawNodeIndex()));
   }
 
-  /** The first voter lags behind its read replica, and seems to be absent now and then. */
+  /** The first voter or its read replica lags, and the voter seems to be absent now and then. */
   private void addTakeovers() {
+    int laggingIndex = choices.drawBoolean(0.7) ? 0 : replicas.replicaCount;
     for (int peerIndex = 1; peerIndex < replicas.replicaCount; peerIndex++) {
       addFault(
           0,
@@ -129,7 +130,7 @@ final class ServerFaultGenerator {
               FaultKind.SLOW_LINK,
               FIRST_FAULT_NANOS,
               3 * SECOND,
-              0,
+              laggingIndex,
               peerIndex,
               choices.drawLogUniform(5 * MILLISECOND, 80 * MILLISECOND)));
     }
@@ -169,7 +170,7 @@ final class ServerFaultGenerator {
         drawShardIndex(),
         new Fault(
             FaultKind.WALL_CLOCK_STEP,
-            FIRST_FAULT_NANOS,
+            0,
             3 * SECOND,
             nodeIndex,
             nodeIndex,

@@ -42,6 +42,7 @@ public final class ServerScenario {
 
   public int ioThreadCount = 2;
   public boolean holdsTokenlessReads = true;
+  public int clientMemoryMb = 1024;
   public int tcpWindowBytes = 1 << 20;
   public int maxSegmentBytes = 64 << 10;
 
@@ -111,12 +112,13 @@ public final class ServerScenario {
   public List<String> describeScenario() {
     List<String> lines = new ArrayList<>(replicas.describeScenario());
     lines.add(
-        "%s, %s, ioThreadCount=%d, holdsTokenlessReads=%b, tcpWindowBytes=%d, maxSegmentBytes=%d"
+        "%s, %s, ioThreadCount=%d, holdsTokenlessReads=%b, clientMemoryMb=%d, tcpWindowBytes=%d, maxSegmentBytes=%d"
             .formatted(
                 focus,
                 layout,
                 ioThreadCount,
                 holdsTokenlessReads,
+                clientMemoryMb,
                 tcpWindowBytes,
                 maxSegmentBytes));
     lines.add(

@@ -35,7 +35,7 @@ public final class ServerScenarioGenerator {
         new Scenario(
             seed,
             replicaCount,
-            variesQuorum && choices.drawBoolean(0.1) ? replicaCount : replicaCount / 2 + 1);
+            variesQuorum && choices.drawBoolean(0.15) ? replicaCount : replicaCount / 2 + 1);
     scenario = new ServerScenario(replicas);
     scenario.focus = focus;
     faultGenerator = new ServerFaultGenerator(choices, scenario);
@@ -96,7 +96,7 @@ public final class ServerScenarioGenerator {
             choices.drawBoolean(0.6) ? Integer.MAX_VALUE : choices.drawInt(1, 8),
             choices.drawOneOf(0, 0, 0, 0, 0.01));
     replicas.meanPointsPerPreemption = (int) choices.drawOneOf(0, 100, 1000);
-    if (choices.drawBoolean(0.2)) {
+    if (choices.drawBoolean(0.3)) {
       replicas.purgePolicy =
           new PurgePolicy(true, choices.drawLogUniform(100 * MILLISECOND, 2 * SECOND));
     }
@@ -104,7 +104,9 @@ public final class ServerScenarioGenerator {
 
   private void drawServersAndClients() {
     scenario.ioThreadCount = choices.drawInt(1, 2);
-    scenario.holdsTokenlessReads = choices.drawBoolean(0.6);
+    scenario.holdsTokenlessReads =
+        choices.drawBoolean(scenario.focus == Focus.TAKEOVERS ? 0.2 : 0.7);
+    scenario.clientMemoryMb = (int) choices.drawOneOf(64, 1024, 1024);
     scenario.tcpWindowBytes = (int) choices.drawOneOf(64 << 10, 1 << 20);
     scenario.maxSegmentBytes = (int) choices.drawOneOf(100, 1400, 64 << 10, 64 << 10);
     scenario.clientCount = choices.drawInt(4, 12);

@@ -83,9 +83,8 @@ public final class ServerFaultInjector {
 
   private void scheduleFault(int shardIndex, Fault fault) {
     if (fault.kind() == FaultKind.WALL_CLOCK_STEP) {
-      // The other voters correct one wrong wall clock, so only its two steps disturb.
-      recordInterval(fault.startNanos(), fault.startNanos());
-      recordInterval(fault.getEndNanos(), fault.getEndNanos());
+      // The other voters correct one wrong wall clock, except for two seconds after a step.
+      recordInterval(fault.getEndNanos(), fault.getEndNanos() + 2 * SECOND);
     } else {
       recordInterval(fault.startNanos(), fault.getEndNanos());
     }

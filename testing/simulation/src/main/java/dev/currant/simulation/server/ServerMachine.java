@@ -151,7 +151,7 @@ public final class ServerMachine {
                 Setting.MAX_CONNECTIONS.getName(),
                 Integer.toString(MAX_CONNECTION_COUNT),
                 Setting.CLIENT_MEMORY_MB.getName(),
-                "1024"));
+                Integer.toString(scenario.clientMemoryMb)));
     Topology topology =
         Objects.requireNonNullElse(storedTopology, cluster.getInitialTopology(shardIndex));
     return new Membership(new NodeConfig(settings, topology), threads, new TopologyDisk());

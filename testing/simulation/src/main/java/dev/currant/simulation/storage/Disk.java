@@ -29,7 +29,7 @@ public final class Disk {
   private record LoggedEntry(Entry entry, long batchClock) {}
 
   private final RowTable committedRows;
-  private final ArrayDeque<LogBatch> batchesWithCommittedEntries = new ArrayDeque<>();
+  private final ArrayDeque<LogBatch> retainedBatches = new ArrayDeque<>();
 
   /** Exactly the entries that recovery returns as pending, in the order of their batches. */
   private final LinkedHashMap<EntryId, LoggedEntry> pendingEntries = new LinkedHashMap<>();
@@ -56,7 +56,7 @@ public final class Disk {
   /** Creates a backup of {@code original}. A backup carries no proof of completeness. */
   public Disk(Disk original) {
     this.committedRows = new RowTable(original.committedRows);
-    this.batchesWithCommittedEntries.addAll(original.batchesWithCommittedEntries);
+    this.retainedBatches.addAll(original.retainedBatches);
     this.pendingEntries.putAll(original.pendingEntries);
     this.lastBatch = original.lastBatch;
     this.replayFloor = original.replayFloor;
@@ -100,7 +100,11 @@ public final class Disk {
       pendingEntries.pollFirstEntry();
     }
     if (!batch.committedEntries().isEmpty()) {
-      batchesWithCommittedEntries.add(batch);
+      // A reader of changes must be able to stop before a batch that is not installed yet.
+      if (lastBatch.committedEntries().isEmpty()) {
+        retainedBatches.add(lastBatch);
+      }
+      retainedBatches.add(batch);
     }
     installedThrough = lastBatch.visibleThrough();
     lastBatch = batch;
@@ -118,9 +122,8 @@ public final class Disk {
   public void truncateLog() {
     raiseReplayFloor(Math.min(getVisibleThrough(), lastBatch.oldestPendingClock() - 1));
     truncatedThrough = replayFloor;
-    while (!batchesWithCommittedEntries.isEmpty()
-        && batchesWithCommittedEntries.getFirst().clock() <= replayFloor) {
-      batchesWithCommittedEntries.removeFirst();
+    while (!retainedBatches.isEmpty() && retainedBatches.getFirst().clock() <= replayFloor) {
+      retainedBatches.removeFirst();
     }
   }
 
@@ -142,7 +145,7 @@ public final class Disk {
   /** Returns the committed entries of the batches whose clock exceeds {@code sinceClock}. */
   public List<Entry> replayLog(long sinceClock) {
     List<Entry> entries = new ArrayList<>();
-    for (LogBatch batch : batchesWithCommittedEntries) {
+    for (LogBatch batch : retainedBatches) {
       if (batch.clock() > sinceClock) {
         entries.addAll(listEntries(batch.committedEntries()));
       }
@@ -150,10 +153,10 @@ public final class Disk {
     return entries;
   }
 
-  /** Returns the last batch and those with committed entries, from {@code firstClock} on. */
+  /** Returns the batches from {@code firstClock} on, except most of those that commit nothing. */
   public List<LogBatch> listBatchesFrom(long firstClock) {
     return Stream.concat(
-            batchesWithCommittedEntries.stream(),
+            retainedBatches.stream(),
             Stream.of(lastBatch).filter(batch -> batch.committedEntries().isEmpty()))
         .filter(batch -> batch.clock() >= firstClock)
         .toList();
