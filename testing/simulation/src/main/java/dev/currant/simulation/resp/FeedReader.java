@@ -5,9 +5,7 @@ import static dev.currant.simulation.runtime.Durations.SECOND;
 
 import dev.currant.protocol.SessionToken;
 import dev.currant.simulation.check.Violation;
-import dev.currant.simulation.runtime.Durations;
 import dev.currant.simulation.runtime.SimulationContext;
-import dev.currant.simulation.scenario.Scenario;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerMachine;
 import java.util.Arrays;
@@ -36,13 +34,12 @@ final class FeedReader {
   private boolean inFinalPass;
   private boolean finished;
 
-  FeedReader(History history) {
+  FeedReader(History history, long maxPassIntervalNanos) {
     this.history = history;
     this.context = history.context;
     this.connections = new NodeConnections(history, /* sendsClock= */ true);
     this.session = context.drawBoolean(0.5) ? history.createSession() : null;
-    this.maxPassIntervalNanos =
-        Durations.drawLogUniform(context.random(), 50 * MILLISECOND, 30 * SECOND);
+    this.maxPassIntervalNanos = maxPassIntervalNanos;
     this.hopProbability = context.drawBoolean(0.5) ? 0.02 : 0.5;
     this.receivedVersions = new long[history.keys.size()];
     this.expectedVersions = receivedVersions.clone();
@@ -94,10 +91,7 @@ final class FeedReader {
 
   private void handleError(Command command) {
     if (command.reply.getErrorName().equals("ERR")) {
-      Scenario scenario = history.cluster.getScenario().replicas;
-      if (!scenario.purgesTombstones()
-          && scenario.storageProfile.truncateProbability() == 0
-          && history.cluster.getScenario().focus != ServerScenario.Focus.FORCED_RECOVERY) {
+      if (!history.cluster.getScenario().mayExpireCursors()) {
         throw new Violation("CHANGES", "no purge or retention explains the expiry: " + command);
       }
       cursor = START_CURSOR;

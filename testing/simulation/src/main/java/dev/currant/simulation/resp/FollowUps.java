@@ -1,6 +1,9 @@
 package dev.currant.simulation.resp;
 
+import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+
 import dev.currant.simulation.runtime.SimulationContext;
+import dev.currant.simulation.scenario.Fault;
 import dev.currant.simulation.server.ServerMachine;
 import java.util.List;
 
@@ -18,7 +21,7 @@ final class FollowUps {
   FollowUps(History history) {
     this.history = history;
     this.context = history.context;
-    this.connections = new NodeConnections(history, /* sendsClock= */ true);
+    this.connections = new NodeConnections(history, /* sendsClock= */ context.drawBoolean(0.5));
   }
 
   void observeReply(Command answered, int keyIndex) {
@@ -33,6 +36,24 @@ final class FollowUps {
       context
           .events()
           .scheduleAfter(delayNanos, () -> sendCommand(new Command("CSET"), answered, keyIndex));
+    }
+  }
+
+  /** Reads in the region of a stopped node while its watermarks from before the stop seem valid. */
+  void scheduleReadsAfterStop(Fault stop) {
+    for (int count = 0; count < 10; count++) {
+      context
+          .events()
+          .scheduleAt(
+              stop.getEndNanos() + context.drawUpTo(2 * MILLISECOND),
+              () -> {
+                Command read = new Command(context.drawBoolean(0.5) ? "CSCAN" : "CGET");
+                read.quorum = context.drawBoolean(0.5);
+                ServerMachine node =
+                    history.cluster.getMachine(
+                        history.drawNode().getShardIndex(), stop.nodeIndex());
+                sendCommand(read, node, context.random().nextInt(history.keys.size()));
+              });
     }
   }
 
@@ -57,6 +78,10 @@ final class FollowUps {
         node = history.drawNode();
       }
     }
+    sendCommand(command, node, keyIndex);
+  }
+
+  private void sendCommand(Command command, ServerMachine node, int keyIndex) {
     RecordedConnection connection = connections.getConnection(node);
     // An untagged command could wait behind the earlier ones.
     command.tagged = command.takesOptions() && !connection.isIdle();

@@ -54,7 +54,7 @@ final class PipelineClient {
     optionProbability = drawElement(List.of(0.0, 0.1, 0.3));
     shortTimeoutProbability = drawElement(List.of(0.0, 0.0, 0.5));
     halfCloseProbability = drawElement(List.of(0.0, 0.0, 0.3));
-    ownShardProbability = drawElement(List.of(0.0, 0.0, 0.95, 1.0));
+    ownShardProbability = drawElement(List.of(0.0, 0.0, 0.9, 1.0));
     awaitsReplies = context.drawBoolean(0.7);
     session = context.drawBoolean(0.5) ? history.createSession() : null;
     connection = openConnection();

@@ -1,6 +1,7 @@
 package dev.currant.simulation.resp;
 
 import static dev.currant.simulation.runtime.Durations.MILLISECOND;
+import static dev.currant.simulation.runtime.Durations.SECOND;
 
 import dev.currant.protocol.ErrorDetails;
 import dev.currant.simulation.check.Violation;
@@ -66,7 +67,12 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
         scenario.clientMemoryMb < 1024
             && error.getErrorName().equals("BUSY")
             && List.of("CSCAN", "CHANGES", "DBSIZE").contains(command.name);
+    // A forwarded LOCAL write whose connection was lost blocks its key until its deadline.
+    boolean mayFollowLostWrite =
+        error.getText().endsWith("an earlier write of the key may still appear")
+            && isDisturbedSince(command.sentNanos - SECOND);
     return mayAwaitStoppedClock
+        || mayFollowLostWrite
         || mayLackMemory
         || command.deadlineMillis > 0
         || command.misrouted
@@ -86,7 +92,8 @@ record ReplyCheck(ServerScenario scenario, ServerFaultInjector faults) {
    * One faulty node fails only the writes that it holds, and the commands that only it can take.
    */
   private boolean mustSurviveFault(Command command, RespValue error) {
-    if (scenario.focus != ServerScenario.Focus.ONE_FAULTY_NODE) {
+    if (scenario.focus != ServerScenario.Focus.ONE_FAULTY_NODE
+        || (command.name.equals("CHANGES") && scenario.mayExpireCursors())) {
       return false;
     }
     Fault fault = scenario.streamReplicaFaults().findFirst().orElseThrow();

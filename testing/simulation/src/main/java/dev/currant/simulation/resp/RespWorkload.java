@@ -1,24 +1,31 @@
 package dev.currant.simulation.resp;
 
+import static dev.currant.simulation.runtime.Durations.SECOND;
+
 import dev.currant.simulation.scenario.FaultKind;
 import dev.currant.simulation.scenario.ServerFault;
 import dev.currant.simulation.scenario.ServerScenario;
 import dev.currant.simulation.server.ServerCluster;
 import dev.currant.simulation.server.ServerFaultInjector;
 import dev.currant.simulation.server.ServerWorkload;
+import java.util.List;
 import java.util.Optional;
 
 /** All clients of a run with servers. */
 public final class RespWorkload implements ServerWorkload {
   private final History history;
-  private final FeedReader feedReader;
+  private final List<FeedReader> feedReaders;
 
   public RespWorkload(ServerCluster cluster, ServerFaultInjector faults) {
     CommitLog commits =
         new CommitLog(cluster.getContext(), cluster.getScenario().replicas.keyCount);
     cluster.setInstallListener(commits::recordInstall);
     this.history = new History(cluster, faults, commits);
-    this.feedReader = new FeedReader(history);
+    this.feedReaders =
+        List.of(
+            new FeedReader(history, SECOND / 4),
+            new FeedReader(history, 2 * SECOND),
+            new FeedReader(history, 10 * SECOND));
   }
 
   @Override
@@ -38,6 +45,9 @@ public final class RespWorkload implements ServerWorkload {
     }
     new ShardScanner(history).scheduleTraffic();
     new LateWriter(history).scheduleTraffic();
+    scenario.replicas.faults.stream()
+        .filter(fault -> fault.kind() == FaultKind.FREEZE_WITH_STOPPED_CLOCK)
+        .forEach(followUps::scheduleReadsAfterStop);
     if (scenario.focus == ServerScenario.Focus.ONE_FAULTY_NODE) {
       scenario.replicas.faults.stream()
           .filter(fault -> fault.kind() == FaultKind.FREEZE)
@@ -46,17 +56,17 @@ public final class RespWorkload implements ServerWorkload {
                   new BurstClient(history, history.cluster.getMachine(0, pause.nodeIndex()))
                       .scheduleTraffic(pause));
     }
-    feedReader.startPass();
+    feedReaders.forEach(FeedReader::startPass);
   }
 
   @Override
   public void startFinalRequests() {
-    feedReader.requestStop();
+    feedReaders.forEach(FeedReader::requestStop);
   }
 
   @Override
   public Optional<String> findUnfinishedWork() {
-    if (!feedReader.isFinished()) {
+    if (!feedReaders.stream().allMatch(FeedReader::isFinished)) {
       return Optional.of("the changes feed does not catch up");
     }
     long count = history.getUnansweredCount();

@@ -69,9 +69,18 @@ record VersionResolver(CommitLog commits) {
       }
       return;
     }
+    // The count of DEL precedes that command's own tombstone.
+    long endVersion =
+        read.command.isWrite()
+            ? commits.findHighestVersion(
+                read.keyIndex,
+                commit ->
+                    commit.value() == null && commit.installedNanos() <= read.command.receivedNanos)
+            : Long.MAX_VALUE;
     Predicate<Commit> isCandidate =
         commit ->
             (commit.value() != null) == read.present
+                && commit.version() < endVersion
                 && commit.installedNanos() <= read.command.receivedNanos;
     read.setVersions(
         read.present ? commits.findLowestVersion(read.keyIndex, isCandidate) : 0,

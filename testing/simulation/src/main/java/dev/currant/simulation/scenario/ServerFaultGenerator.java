@@ -92,6 +92,17 @@ final class ServerFaultGenerator {
     }
   }
 
+  /** A voter of the source misses the whole handoff. */
+  void addOutageAcrossMove(ScheduledMove move) {
+    addFault(
+        move.move().sourceShard(),
+        new Fault(
+            choices.drawElement(List.of(FaultKind.CRASH, FaultKind.FREEZE)),
+            move.startNanos() - choices.drawLong(0, SECOND / 2),
+            3 * SECOND / 2,
+            choices.drawInt(0, replicas.replicaCount - 1)));
+  }
+
   /** Ties some of the independent faults to the steps of a move. */
   void addMoveFaults(int epoch) {
     for (int count = enabledKinds.isEmpty() ? 0 : choices.drawInt(0, 3); count > 0; count--) {
@@ -141,7 +152,11 @@ final class ServerFaultGenerator {
       } else {
         Kind kind =
             choices.drawElement(
-                List.of(Kind.CONNECTION_FLOOD, Kind.GRACEFUL_STOP, Kind.IO_THREAD_PAUSE));
+                List.of(
+                    Kind.CONNECTION_FLOOD,
+                    Kind.GRACEFUL_STOP,
+                    Kind.GRACEFUL_STOP,
+                    Kind.IO_THREAD_PAUSE));
         scenario.serverFaults.add(new ServerFault(kind, startNanos, drawDurationNanos(), 0, 0));
       }
     }
@@ -158,6 +173,16 @@ final class ServerFaultGenerator {
             choices.drawLogUniform(100 * MILLISECOND, 2 * SECOND),
             choices.drawInt(0, replicas.replicaCount - 1));
     addFault(0, stop);
+    // Packets from the peers would reveal the stop at once.
+    addFault(
+        0,
+        new Fault(
+            FaultKind.PARTITION,
+            stop.startNanos(),
+            stop.durationNanos() + choices.drawLong(0, 100 * MILLISECOND),
+            0,
+            0,
+            1L << stop.nodeIndex()));
     if (scenario.getShardCount() > 1 && choices.drawBoolean(0.6)) {
       addFault(1, stop);
     }

@@ -103,6 +103,12 @@ public final class ServerScenario {
     return serverFaults.stream().anyMatch(fault -> fault.kind() == kind);
   }
 
+  public boolean mayExpireCursors() {
+    return replicas.purgesTombstones()
+        || replicas.storageProfile.truncateProbability() > 0
+        || focus == Focus.FORCED_RECOVERY;
+  }
+
   public boolean pausesIoThreads() {
     return hasFault(FaultKind.FREEZE, FaultKind.FREEZE_WITH_STOPPED_CLOCK)
         || hasFault(ServerFault.Kind.IO_THREAD_PAUSE);

@@ -155,6 +155,9 @@ public final class ServerScenarioGenerator {
       replicas.moves.add(new ScheduledMove(startNanos, moveGenerator.drawMove(epoch)));
       faultGenerator.addMoveFaults(epoch);
     }
+    if (replicas.writeQuorum < replicas.replicaCount && choices.drawBoolean(0.4)) {
+      faultGenerator.addOutageAcrossMove(replicas.moves.getFirst());
+    }
     scenario.trafficEndNanos =
         Math.max(
             scenario.trafficEndNanos,
