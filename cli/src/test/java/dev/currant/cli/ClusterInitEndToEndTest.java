@@ -85,9 +85,9 @@ class ClusterInitEndToEndTest {
     }
     for (String nodeId : nodeIds) {
       assertThat(
-              Polling.waitUntil(
-                  () -> "none".equals(getField(nodeId, "generation")), TestCluster.TIMEOUT))
+              Polling.waitUntil(() -> getField(nodeId, "cluster_id") != null, TestCluster.TIMEOUT))
           .isTrue();
+      sendInitAction(nodeId, "STATUS", "+EMPTY");
     }
   }
 
