@@ -6,9 +6,9 @@
 
 **Cause.** Such writes overlap in the local replica, and overlapping writes cannot be forwarded in order.
 
-**Fix.** After a refusal on a slow disk, a key's writes run one at a time, until a local write succeeds 2 s after the last one. A first version waited for a fast disk. The next model tester showed that disks of 60 ms then kept a pipeline at five writes per second for good.
-The writes that overlap at the first refusal [still fail](bug-80-slow-disk-fails-requests.md).
+**First fix.** After a refusal on a slow disk, a key's writes run one at a time, until a local write succeeds 2 s after the last one. A first version waited for a fast disk. The next model tester showed that disks of 60 ms then kept a pipeline at five writes per second for good.
+The writes that overlapped at the first refusal still failed.
 
-**Cost,** by reasoning. Meanwhile such a pipeline is as slow as a forwarded one.
+**Fix.** Refused writes return to their [lane](key-lanes.md), and are forwarded in order once none runs. That replaced the first fix and its timer. With `--first-refusal`, 0 of 20 writes are refused; 20 of 20 were.
 
-**Test.** `KnownIssuesEndToEndTest` runs `reproductions/pipelined_writes_fail_on_stalled_disk.py`, also with `--recovered`. `--first-refusal` is the expected failure: 20 of 20 writes get `UNAVAILABLE`.
+**Test.** `KnownIssuesEndToEndTest` runs `testing/reproductions/pipelined_writes_fail_on_stalled_disk.py`, also with `--recovered` and `--first-refusal`.

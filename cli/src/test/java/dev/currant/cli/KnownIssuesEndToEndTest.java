@@ -42,6 +42,7 @@ final class KnownIssuesEndToEndTest {
         "old_disk_merges_into_emptied_shard.py",
         "wiped_voter_blocks_added_shard.py",
         "pipelined_writes_fail_on_stalled_disk.py",
+        "pipelined_writes_fail_on_stalled_disk.py --first-refusal",
         "pipelined_writes_fail_on_stalled_disk.py --recovered"
       })
   void scriptOfAFixedBugPasses(String commandLine, @TempDir Path directory) throws Exception {
