@@ -80,6 +80,14 @@ final class MemoryShard implements Clock {
     }
   }
 
+  /** Runs {@code action} as a thread that read the clock {@code ageNanos} ago. */
+  void runWithOldClock(long ageNanos, Runnable action) {
+    long currentNanos = nowNanos;
+    nowNanos = currentNanos - ageNanos;
+    action.run();
+    nowNanos = currentNanos;
+  }
+
   void runSteps(int stepCount) {
     for (int step = 0; step < stepCount; step++) {
       runStep();

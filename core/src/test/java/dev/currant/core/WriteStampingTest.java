@@ -37,6 +37,19 @@ class WriteStampingTest {
     assertThat(Arrays.stream(latencyMillis)).allMatch(millis -> millis < 2.5 * ROUND_TRIP_MILLIS);
   }
 
+  /** Bug 701. */
+  @Test
+  void writesThatAreQueuedOutOfTheirSubmissionOrderGetAFloor() {
+    shard.runUntilServing();
+    shard.runSteps(1_000);
+
+    submitWrite(0, new RequestOptions());
+    shard.runWithOldClock(/* ageNanos= */ 100, () -> submitWrite(1, new RequestOptions()));
+    shard.runSteps(4 * ROUND_TRIP_MILLIS);
+
+    assertThat(versions[0]).isPositive().isLessThan(versions[1]);
+  }
+
   private void submitWrite(int index, RequestOptions options) {
     long startNanos = shard.getMonotonicNanos();
     RequestCallback<Long> callback =

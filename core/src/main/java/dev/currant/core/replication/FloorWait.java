@@ -1,5 +1,6 @@
 package dev.currant.core.replication;
 
+import dev.currant.core.time.Times;
 import dev.currant.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -12,12 +13,18 @@ final class FloorWait {
   private final ClockQuorum clockQuorum;
   private final ArrayDeque<WriteRequest> writes = new ArrayDeque<>();
 
+  /**
+   * Not always the last write's, since each submitting thread reads the clock before it enqueues.
+   */
+  private long newestSubmitNanos = Times.DISTANT_PAST;
+
   FloorWait(ClockQuorum clockQuorum) {
     this.clockQuorum = clockQuorum;
   }
 
   void addWrite(WriteRequest write) {
     writes.add(write);
+    newestSubmitNanos = Math.max(newestSubmitNanos, write.submitNanos);
   }
 
   boolean isEmpty() {
@@ -32,7 +39,7 @@ final class FloorWait {
         writes.remove().refuseUnlessReplicating();
         continue;
       }
-      write.floor = clockQuorum.pollFloor(write.submitNanos, writes.getLast().submitNanos);
+      write.floor = clockQuorum.pollFloor(write.submitNanos, newestSubmitNanos);
       if (write.floor == ClockQuorum.NO_FLOOR) {
         return;
       }
