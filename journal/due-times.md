@@ -26,7 +26,7 @@ A converted lower bound is too late if the local clock stops afterwards. `DueClo
 
 | Question | Decision |
 | --- | --- |
-| The busy margin of 60 ms | The votes of all N used to end it. A due time cannot wait for less than the hold, and the prototype's write p50 rose to 120, 124 and 145 ms before the new write order. Cutting the margin would have given up the [capacity that it gained](latency-spikes.md). So a watermark has two promises: reads without a token rely on the base hold, with at most 16 ms of the margin, and reads with a token on all of it. |
+| The busy margin of 60 ms | The votes of all N used to end it. A due time cannot wait for less than the hold, and the prototype's write p50 rose to 120, 124 and 145 ms before the new write order. Cutting the margin would have given up the [capacity that it gained](latency-spikes.md). So a watermark has two promises: reads without a token rely on the base hold, with at most 14 ms of the margin, and reads with a token on all of it. |
 | A key with 1,000 versions that are not due | Versions are linked in order of installation, in blocks of 32 with a summary, so a search takes about 100 steps and no lock. Sorting by version would cost the replica thread up to 1,500 steps for each write of the far region. |
 | Memory | A version is dropped once a higher one is settled. Above half of `stream_buffer_mb`, the oldest are dropped early, and their slots fall back to the hold. |
 | Imports | Rows of batches and catch-ups are listed only within 10 s after a read without a token. |
@@ -37,6 +37,47 @@ A converted lower bound is too late if the local clock stops afterwards. `DueClo
 | Quorum reads | They rest on no clock, so they must return the newest version, and wait until it is settled. |
 | A higher version that stands for a missing lower one | A quorum reply, a catch-up, a snapshot, a skipped entry at a read replica and a pending entry below the visible row each raise the lowest version that a read may select. |
 | Handoffs | The destination knows no due times, so the source selects the newest version once the slot is closed. |
+
+## Measurements
+
+`./currant simulate-traffic --plain-reads --ack-hold always --warm-up-s 10 --seed 1 --count 3 --scenario ...` at 8fd1db2c, with round trips of 12, 70 and 62 ms and 1% loss. Each p99 is that of the worst region and 10-second window, in ms, over three seeds.
+"Shared" is all reads of a region on one connection. Every run passed the linearizability check. In the simulation, code takes no time.
+
+| Scenario | Hot key p99 | Shared p99 | Write p50, near and far |
+| --- | --- | --- | --- |
+| `calm` | | 2.5 to 2.6 | 77, 150 |
+| `sale_all_regions`, 5,000 writes/s | 4.5 to 4.6 | 4.4 to 4.5 | 77, 150 |
+| `sale_20000` | 5.3 to 6.2 | 6.1 to 6.7 | 75, 148 |
+| `reprice_popular`, `reprice_uncached` | | 2.5 to 3.1 | 75 to 78, 148 to 151 |
+| `sale_large_values`, 1,000 writes/s of 4 KiB | 4.5 to 4.6 | 4.4 to 4.5 | 78, 151 |
+| `sale_deletes` | 4.5 to 4.6 | 4.5 | 77, 150 |
+| `import_popular` | | 2.6 to 2.8 | 74, 148 |
+| `sale_dead_region`: a, b, c | 4.7, 4.8, 4.5 | 4.8, 4.8, 4.5 | 146, 162, 46 |
+| `sale_slow_other_link`: at a, b, c | 4.6, 4.8, 4.7 | 4.5, 4.7, 4.6 | 155, 172, 148 |
+| `sale_busy_margin` | 4.5 to 4.6 | 4.5 | 95, 166 |
+| `read_replicas` | 4.8 to 4.9 | 4.7 to 4.8 | 93, 146 |
+| `burst_loss` | 4.8 to 6.6 | 4.8 to 6.5 | 77, 150 |
+| `sale_cut_link`: b-c, a-c, a-b | 15.9, 15.9, 11.4 | 30.2, 15.8, 41.8 | 71 to 150, 139 to 161 |
+| Round trips of 85, 171 and 235 ms | 4.6 to 4.7 | 4.5 to 4.6 | 259, 376 |
+
+At 5,000 writes/s of 4 KiB, 97% of the reads took over 10 ms, with a token too. The cause was not examined.
+
+On real processes on an idle 32-core machine, `scenarios/sale.yaml` at 200,000 items/s gave these ranges over three runs of 107c945c, alternating with 59fc6f2b.
+
+| Client | Sale key p99 in a, b, c | Other keys' p99 | Before |
+| --- | --- | --- | --- |
+| Shared connection | 6.6 to 6.9, 6.7 to 7.0, 6.8 to 7.1 | 6.3 to 6.7 | 58 to 59 |
+| Pool | 5.8 to 6.3, 6.3 to 6.7, 6.8 to 7.0 | 2.5 to 3.5 | 18 to 26% of the requests timed out |
+
+Write p50 was 77 to 80, 81 to 84 and 153 to 155 ms. The goal for reads was 6 ms, so three changes followed. The first two apply only while a shard has reads without a token.
+
+| Change | Gain in the simulation | Cost |
+| --- | --- | --- |
+| One more flush interval of hold, in which a lost segment is repeated | `sale_20000`, shared: from 6.1 to 6.7, to 4.4 to 4.5 | Writes take 7 ms longer. |
+| Due times are multiples of 16.8 ms of the shard's time, unless the shard is busy | The hot key at c, in one run: p50 from 2.1 to 0.2, and p90 from 4.1 to 2.8. Fewer long waits then coincide with other delays. | Another 8 ms: write p50 is 91 and 164. |
+| A paced I/O thread wakes for its next timer | Not simulated. It saves up to one poll interval, 0.65 ms. | More wake-ups while reads wait |
+
+Halving the wait itself is possible in principle, since the timing assumption bounds each pair of clocks by one `clock_error_ms`. It needs a measurement between every two copies, which read replicas and a cut link lack, and was not tried.
 
 ## Mistakes on the way
 

@@ -103,6 +103,15 @@ final class PacketSender {
     return Math.max(0, (long) (sendSeconds * Times.SECOND) - local.config.heartbeatNanos());
   }
 
+  /**
+   * A lost segment is repeated one interval later. Reads without a token ask for that much more hold,
+   * since one that waits delays every reply behind it.
+   */
+  private long computeReaderMarginNanos(long nowNanos) {
+    boolean hasPlainReads = local.config.usesDueTimes() && local.recentVersions.hasTokenlessReads(nowNanos);
+    return Math.max(local.leases.getLeaseNanos(nowNanos), hasPlainReads ? local.batchIntervalNanos : 0);
+  }
+
   private void writeHeartbeat(Peer peer, long nowNanos) {
     HoldPromise promise =
         parts.hold.announcePromise(
@@ -137,7 +146,7 @@ final class PacketSender {
             parts.commit.getRestartClock(),
             Math.max(
                 HoldMargin.computeMarginNanos(local.config, parts.estimator.getReadsPerSecond()),
-                local.config.holdMarginNanos() + local.leases.getLeaseNanos(nowNanos)),
+                local.config.holdMarginNanos() + computeReaderMarginNanos(nowNanos)),
             parts.replicator.getAckDelayNanos(),
             parts.hold.readReplicas.computeDelayNanos(nowNanos))
         .writeTo(peer.writer);

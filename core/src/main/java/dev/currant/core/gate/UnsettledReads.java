@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  */
 final class UnsettledReads {
   /** Limits the wake-ups of the reader's thread. */
-  private static final long MIN_CHECK_INTERVAL_NANOS = Times.MILLISECOND / 4;
+  private static final long MIN_CHECK_INTERVAL_NANOS = Times.MILLISECOND / 10;
 
   private record Read(
       long sequence,

@@ -11,7 +11,7 @@ import dev.currant.core.time.Times;
 public final class HoldMargin {
 
   /** Every write with a due time waits this much longer on a busy shard, even with all N votes. */
-  private static final long MAX_BASE_BUSY_MARGIN_NANOS = 16 * Times.MILLISECOND;
+  private static final long MAX_BASE_BUSY_MARGIN_NANOS = 14 * Times.MILLISECOND;
 
   private HoldMargin() {}
 

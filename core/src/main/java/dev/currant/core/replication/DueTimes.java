@@ -27,7 +27,9 @@ final class DueTimes {
    */
   private static final long DEGRADED_LEAD_NANOS = 10 * Times.MILLISECOND;
 
-  private final LocalReplica local;
+  private static final long MAX_PERIOD_NANOS = 20 * Times.MILLISECOND;
+
+private final LocalReplica local;
   private final PeerSet peers;
   private final DueClock clock;
 
@@ -106,8 +108,7 @@ final class DueTimes {
       long dueNanos =
           inFlight.sentBeforeVote
               ? inFlight.arrivalNanos
-              : Math.max(
-                  maturityNanos, nowNanos + predictLeadNanos(inFlight.getPayload(), nowNanos));
+              : chooseDueNanos(inFlight.getPayload(), maturityNanos, nowNanos);
       dueTime.narrowBounds(inFlight.sentBeforeVote ? DISTANT_PAST : dueNanos, dueNanos);
     }
     dueTime.recordVote(local.config.replicaIndex(), maturityNanos, maturityNanos);
@@ -126,17 +127,35 @@ final class DueTimes {
         excessNanos);
   }
 
-  /** Predicts how long W-1 peers' votes for an entry that is sent now take to arrive and mature. */
-  private long predictLeadNanos(Payload payload, long nowNanos) {
-
-    long marginNanos = local.batchIntervalNanos;
-    for (Peer peer : peers) {
-
-      if (payload instanceof EntryBatch || peer.getBaseSafeUntilNanos(nowNanos) < nowNanos) {
-        marginNanos = local.batchIntervalNanos + DEGRADED_LEAD_NANOS;
-      }
+  /** Writers wait longer than their votes need only while some member has reads without a token. */
+  private long chooseDueNanos(Payload payload, long maturityNanos, long nowNanos) {
+    boolean hasReaders = local.recentVersions.hasTokenlessReads(nowNanos);
+    boolean isBusy = false;
+    for (Peer peer : peers.getAllPeers()) {
+      hasReaders |= peer.hasTokenlessReads() && peer.isReachable(nowNanos);
+      isBusy |= peer.getExcessMarginNanos() > 0 && peer.isReachable(nowNanos);
     }
+    boolean isDegraded = payload instanceof EntryBatch;
+    for (Peer peer : peers) {
+      isDegraded |= peer.getBaseSafeUntilNanos(nowNanos) < nowNanos;
+    }
+    long marginNanos = local.batchIntervalNanos + (hasReaders && isDegraded ? DEGRADED_LEAD_NANOS : 0);
+    long dueNanos = Math.max(maturityNanos, nowNanos + predictLeadNanos(marginNanos, nowNanos));
+    return hasReaders && !isBusy ? alignDueTime(dueNanos) : dueNanos;
+  }
 
+  /**
+   * Rounds up to a multiple of two to four flush intervals in the shard's time. Reads wait only around a due
+   * time, so fewer wait if all coordinators share few due times. The period is a power of two, so that
+   * coordinators with different intervals still share them.
+   */
+  private long alignDueTime(long dueNanos) {
+    long periodNanos = Long.highestOneBit(Math.min(4 * local.batchIntervalNanos, MAX_PERIOD_NANOS));
+    return dueNanos + Math.floorMod(-dueNanos - local.clock.getShardOffsetNanos(), periodNanos);
+  }
+
+  /** Predicts how long W-1 peers' votes for an entry that is sent now take to arrive and mature. */
+  private long predictLeadNanos(long marginNanos, long nowNanos) {
     long leadNanos =
         -peers.getRankedValue(
             peer ->

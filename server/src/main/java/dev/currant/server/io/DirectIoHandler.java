@@ -1,5 +1,6 @@
 package dev.currant.server.io;
 
+import io.netty.util.concurrent.Ticker;
 import dev.currant.core.spi.Clock;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
@@ -18,7 +19,9 @@ import java.util.concurrent.locks.LockSupport;
  * polls.
  */
 final class DirectIoHandler extends DelegatingIoHandler {
-  private final Clock clock;
+  private static final long NO_DEADLINE = -1;
+
+private final Clock clock;
   private final DirectIo directIo;
   private final PollPacer pollPacer;
   private boolean waiting;
@@ -49,7 +52,12 @@ final class DirectIoHandler extends DelegatingIoHandler {
     waiting = true;
     if (context.canBlock()) {
       // Outside epoll, neither a packet nor a task wakes the thread.
-      LockSupport.parkNanos(pollPacer.takeSleepNanos(clock.getMonotonicNanos()));
+      long sleepNanos = pollPacer.takeSleepNanos(clock.getMonotonicNanos());
+      if (sleepNanos > 0 && context.deadlineNanos() != NO_DEADLINE) {
+        // The next timer may end a read's wait for a due time. Its deadline is on Netty's clock.
+        sleepNanos = Math.min(sleepNanos, context.deadlineNanos() - Ticker.systemTicker().nanoTime());
+      }
+      LockSupport.parkNanos(sleepNanos);
     }
     int eventCount = super.run(context);
     endWait();

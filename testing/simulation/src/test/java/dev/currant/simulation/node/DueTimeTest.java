@@ -25,7 +25,7 @@ class DueTimeTest {
 
   private final Scenario scenario = new Scenario(1, 3, 2);
   private final LinearizabilityCheck linearizability = new LinearizabilityCheck();
-  private final List<CompletableFuture<Void>> reads = new ArrayList<>();
+  private final List<CompletableFuture<Void>> reads = new ArrayList<>(); private int immediateReadCount;
 
   DueTimeTest() {
     scenario.setRoundTripsMillis(12, 70, 62);
@@ -49,6 +49,16 @@ class DueTimeTest {
     shard.runFor(200);
 
     assertThat(countSlowReads(shard, 400, liveIndexes, liveIndexes)).isZero();
+    checkAllReads(shard);
+  }
+
+  @Test
+  void mostReadsFallBetweenTheSharedDueTimes() {
+    ScriptedShard shard = startShard();
+
+    countSlowReads(shard, 1000, VOTERS, new int[] {2});
+
+    assertThat(immediateReadCount).isGreaterThan(650);
     checkAllReads(shard);
   }
 
@@ -158,7 +168,7 @@ class DueTimeTest {
             && !reads.get(reads.size() - MAX_READ_MILLIS * readerIndexes.length).isDone()) {
           slowReadCount++;
         }
-        reads.add(startCheckedRead(shard, nodeIndex));
+        reads.add(startCheckedRead(shard, nodeIndex)); immediateReadCount += reads.getLast().isDone() ? 1 : 0;
       }
       shard.runFor(1);
     }
