@@ -124,6 +124,22 @@ class RecentVersionsTest {
     assertThat(selector.computeSettleNanos()).isGreaterThanOrEqualTo(NOW + HOLD_NANOS);
   }
 
+  /** Bug 700. A backfill has the lowest version, but the highest stamp. */
+  @Test
+  void laterBackfillHidesNoRowThatTheSessionHasSeen() {
+    Entry seenRow = createRow(1, KEY);
+    installRow(seenRow, 50);
+    installRow(new Entry(KEY, KEY, Versions.computeBackfillVersion(seenRow.getVersion() + 8)), 60);
+    Row row = new Row();
+    row.copyFrom(seenRow);
+
+    selector.findVersions(KEY, 0, KEY.length, SLOT, row.version);
+    selector.selectVersion(NOW, /* seenClock= */ seenRow.getVersion(), /* minVersion= */ 0);
+    selector.copySelectedRow(row);
+
+    assertThat(row.version).isEqualTo(seenRow.getVersion());
+  }
+
   @Test
   void rowsBeyondTheMemoryLimitAreHeldAndThenReleased() {
     installRow(createRow(1, KEY), 50);

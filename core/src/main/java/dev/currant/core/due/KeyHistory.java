@@ -110,7 +110,7 @@ final class KeyHistory {
     while (candidate != null) {
       long bestVersion = best == null ? -1 : best.version;
       if (candidate.highestBlockVersion <= bestVersion
-          || (Versions.getStamp(candidate.lowestBlockVersion) > seenClock
+          || (candidate.lowestBlockStamp > seenClock
               && !clock.mayHavePassed(candidate.earliestBlockDueNanos, startNanos))) {
         candidate = candidate.previousBlock;
         continue;

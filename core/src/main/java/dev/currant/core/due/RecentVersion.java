@@ -1,5 +1,6 @@
 package dev.currant.core.due;
 
+import dev.currant.protocol.Versions;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class RecentVersion {
   final long installNanos;
   final @Nullable DueTime dueTime;
 
-  final long lowestBlockVersion;
+  final long lowestBlockStamp;
   final long highestBlockVersion;
 
   /** The lowest {@link DueTime#getEarliestDueNanos} in the block. */
@@ -53,13 +54,13 @@ final class RecentVersion {
     if (previous == null || previous.blockLength == MAX_BLOCK_LENGTH) {
       previousBlock = previous;
       blockLength = 1;
-      lowestBlockVersion = version;
+      lowestBlockStamp = Versions.getStamp(version);
       highestBlockVersion = version;
       earliestBlockDueNanos = earliestDueNanos;
     } else {
       previousBlock = previous.previousBlock;
       blockLength = previous.blockLength + 1;
-      lowestBlockVersion = Math.min(previous.lowestBlockVersion, version);
+      lowestBlockStamp = Math.min(previous.lowestBlockStamp, Versions.getStamp(version));
       highestBlockVersion = Math.max(previous.highestBlockVersion, version);
       earliestBlockDueNanos = Math.min(previous.earliestBlockDueNanos, earliestDueNanos);
     }
