@@ -104,12 +104,14 @@ final class PacketSender {
   }
 
   /**
-   * A lost segment is repeated one interval later. Reads without a token ask for that much more hold,
-   * since one that waits delays every reply behind it.
+   * A lost segment is repeated one interval later. Reads without a token ask for that much more
+   * hold, since one that waits delays every reply behind it.
    */
   private long computeReaderMarginNanos(long nowNanos) {
-    boolean hasPlainReads = local.config.usesDueTimes() && local.recentVersions.hasTokenlessReads(nowNanos);
-    return Math.max(local.leases.getLeaseNanos(nowNanos), hasPlainReads ? local.batchIntervalNanos : 0);
+    boolean hasPlainReads =
+        local.config.usesDueTimes() && local.recentVersions.hasTokenlessReads(nowNanos);
+    return Math.max(
+        local.leases.getLeaseNanos(nowNanos), hasPlainReads ? local.batchIntervalNanos : 0);
   }
 
   private void writeHeartbeat(Peer peer, long nowNanos) {

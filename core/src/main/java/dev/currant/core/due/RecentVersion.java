@@ -1,8 +1,8 @@
 package dev.currant.core.due;
 
-import dev.currant.protocol.Versions;
 import dev.currant.core.spi.Entry;
 import dev.currant.core.time.Times;
+import dev.currant.protocol.Versions;
 import org.jspecify.annotations.Nullable;
 
 /**

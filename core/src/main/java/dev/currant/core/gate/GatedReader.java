@@ -139,7 +139,10 @@ final class GatedReader implements ReplicaReader {
   @Override
   public void readAsync(
       byte[] key, int slot, RequestOptions options, RequestCallback<ReadResult> callback) {
-    if (options.tokenless) { local.recentVersions.recordTokenlessRead(batchNanos); } AsyncRead read = new AsyncRead(context, key, options, checkGate(key, slot, options), callback);
+    if (options.tokenless) {
+      local.recentVersions.recordTokenlessRead(batchNanos);
+    }
+    AsyncRead read = new AsyncRead(context, key, options, checkGate(key, slot, options), callback);
     if (!serving) {
       context.executor.execute(() -> read.onFailure(ErrorCode.UNAVAILABLE, NOT_SERVING_MESSAGE));
     } else if (!local.slots.canRead(slot)) {

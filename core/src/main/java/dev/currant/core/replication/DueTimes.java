@@ -29,7 +29,7 @@ final class DueTimes {
 
   private static final long MAX_PERIOD_NANOS = 20 * Times.MILLISECOND;
 
-private final LocalReplica local;
+  private final LocalReplica local;
   private final PeerSet peers;
   private final DueClock clock;
 
@@ -139,15 +139,16 @@ private final LocalReplica local;
     for (Peer peer : peers) {
       isDegraded |= peer.getBaseSafeUntilNanos(nowNanos) < nowNanos;
     }
-    long marginNanos = local.batchIntervalNanos + (hasReaders && isDegraded ? DEGRADED_LEAD_NANOS : 0);
+    long marginNanos =
+        local.batchIntervalNanos + (hasReaders && isDegraded ? DEGRADED_LEAD_NANOS : 0);
     long dueNanos = Math.max(maturityNanos, nowNanos + predictLeadNanos(marginNanos, nowNanos));
     return hasReaders && !isBusy ? alignDueTime(dueNanos) : dueNanos;
   }
 
   /**
-   * Rounds up to a multiple of two to four flush intervals in the shard's time. Reads wait only around a due
-   * time, so fewer wait if all coordinators share few due times. The period is a power of two, so that
-   * coordinators with different intervals still share them.
+   * Rounds up to a multiple of two to four flush intervals in the shard's time. Reads wait only
+   * around a due time, so fewer wait if all coordinators share few due times. The period is a power
+   * of two, so that coordinators with different intervals still share them.
    */
   private long alignDueTime(long dueNanos) {
     long periodNanos = Long.highestOneBit(Math.min(4 * local.batchIntervalNanos, MAX_PERIOD_NANOS));

@@ -1,6 +1,5 @@
 package dev.currant.server.io;
 
-import io.netty.util.concurrent.Ticker;
 import dev.currant.core.spi.Clock;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
@@ -12,6 +11,7 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.netty.util.concurrent.Ticker;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -21,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 final class DirectIoHandler extends DelegatingIoHandler {
   private static final long NO_DEADLINE = -1;
 
-private final Clock clock;
+  private final Clock clock;
   private final DirectIo directIo;
   private final PollPacer pollPacer;
   private boolean waiting;
@@ -55,7 +55,8 @@ private final Clock clock;
       long sleepNanos = pollPacer.takeSleepNanos(clock.getMonotonicNanos());
       if (sleepNanos > 0 && context.deadlineNanos() != NO_DEADLINE) {
         // The next timer may end a read's wait for a due time. Its deadline is on Netty's clock.
-        sleepNanos = Math.min(sleepNanos, context.deadlineNanos() - Ticker.systemTicker().nanoTime());
+        sleepNanos =
+            Math.min(sleepNanos, context.deadlineNanos() - Ticker.systemTicker().nanoTime());
       }
       LockSupport.parkNanos(sleepNanos);
     }

@@ -25,7 +25,8 @@ class DueTimeTest {
 
   private final Scenario scenario = new Scenario(1, 3, 2);
   private final LinearizabilityCheck linearizability = new LinearizabilityCheck();
-  private final List<CompletableFuture<Void>> reads = new ArrayList<>(); private int immediateReadCount;
+  private final List<CompletableFuture<Void>> reads = new ArrayList<>();
+  private int immediateReadCount;
 
   DueTimeTest() {
     scenario.setRoundTripsMillis(12, 70, 62);
@@ -168,7 +169,8 @@ class DueTimeTest {
             && !reads.get(reads.size() - MAX_READ_MILLIS * readerIndexes.length).isDone()) {
           slowReadCount++;
         }
-        reads.add(startCheckedRead(shard, nodeIndex)); immediateReadCount += reads.getLast().isDone() ? 1 : 0;
+        reads.add(startCheckedRead(shard, nodeIndex));
+        immediateReadCount += reads.getLast().isDone() ? 1 : 0;
       }
       shard.runFor(1);
     }

@@ -66,13 +66,13 @@ class LostStreamReadTest {
   void voteThatANewStreamRepeatsDoesNotReopenTheGate() {
     shard.getLink(1, READ_REPLICA).cutCount++;
     shard.runFor(1000);
+    var _ = shard.startPendingWrite(0, 0, new byte[1], new RequestOptions());
     for (int voterIndex = 1; voterIndex < 3; voterIndex++) {
       shard.getLink(0, voterIndex).cutCount++;
       shard.getLink(READ_REPLICA, voterIndex).cutCount++;
     }
     shard.getLink(0, READ_REPLICA).unlistedCount++;
     shard.getProcess(0).updateReadReplicas();
-    var _ = shard.startWrite(0, 0, new byte[1], new RequestOptions());
     shard.runFor(250);
     shard.getLink(0, READ_REPLICA).unlistedCount--;
     shard.getProcess(0).updateReadReplicas();

@@ -47,7 +47,8 @@ class WithheldVoteReadTest {
     source.runUntil(
         () -> !"0".equals(source.getReplica(1).describeStatus().get("pending_entries")));
     source.killNode(0, 10_000);
-    source.runFor(100);
+    // Its watermarks expire. The handoff times out 380 ms after the seal.
+    source.runFor(50);
   }
 
   @ParameterizedTest
