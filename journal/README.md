@@ -14,6 +14,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Client flow control](client-flow-control.md)
 - [The client's I/O design](client-io.md)
 - [The Java client on an injected platform](client-platform.md)
+- [The real Java client in the simulation](client-simulation.md)
 - [One router for the Java client and the forwarder](shared-routing.md)
 - [Clocks and version order](clocks-and-versions.md)
 - [One clock for intervals](interval-clock.md)

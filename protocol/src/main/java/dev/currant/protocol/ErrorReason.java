@@ -17,7 +17,7 @@ public enum ErrorReason {
   CURSOR_EXPIRED,
   BACKFILL_AFTER_PURGE,
   MAX_VERSION_EXCEEDED,
-  SLOW_DISK,
+
   OTHER;
 
   /** Classifies the text that follows an error's code. */
@@ -46,9 +46,7 @@ public enum ErrorReason {
     if (detail.startsWith(ErrorDetails.EXPIRED_WRITE_PREFIX)) {
       return EXPIRED_WRITE;
     }
-    if (detail.startsWith(ErrorDetails.SLOW_DISK_PREFIX)) {
-      return SLOW_DISK;
-    }
+
     return detail.endsWith(ErrorDetails.REPLY_LIMIT_SUFFIX) ? REPLY_TOO_LARGE : OTHER;
   }
 }

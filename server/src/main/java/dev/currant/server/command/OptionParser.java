@@ -189,7 +189,7 @@ final class OptionParser {
           write ? ErrorCode.UNAVAILABLE : ErrorCode.DEADLINE, ErrorDetails.EXPIRED_IN_SOCKET);
     }
     if (queuedNanos > MIN_SHEDDING_NANOS && queuedNanos > timeoutNanos / 2) {
-      throw new CommandException(ErrorCode.BUSY, "the request waited for over half its deadline");
+      throw new CommandException(ErrorCode.BUSY, ErrorDetails.DELAYED_IN_SOCKET);
     }
     settings.options.timeoutNanos -= queuedNanos;
   }
