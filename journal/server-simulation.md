@@ -32,3 +32,21 @@ These failures were mistakes of the simulation:
 - A tagged command seemed late. It had waited behind an untagged scan, whose 4 MiB pause the connection.
 - The feed seemed to miss a write. The simulated log left out empty batches, so the reader passed the batch at which it should have stopped, and read one that was not installed yet.
 - Memory seemed to leak. A stopped replica's thread was killed, whereas the real one still runs its tasks.
+- Plain reads seemed to go backwards within a region. With `hold_tokenless_reads=false`, that order is promised only beside a read replica.
+
+Of 3,000 runs at about db68caf4, 12 failed. Three were mistakes of the checks. Nine are unexplained or unfixed, and none of those gave a wrong answer:
+
+| runs | failure | lead |
+| --- | --- | --- |
+| 3 | `CHANGES` got `DEADLINE` long after the last fault, after two or three moves, beside a read replica. | In one, a voter still had four pending entries 9 s after the last move. |
+| 3 | A write with `CLOCK` and `DEADLINE 6` was refused only after 170 to 300 ms, behind a cut or a slow link. | None. |
+| 2 | After a stop of all its clocks, a node's forwarded request was taken for queued. | The bound of [bug 58](bug-58-suspended-forwarder.md) needs two recent probes, and an idle link has none. |
+| 1 | A forwarded write got `BUSY` while a node of another region was frozen. | It seems to have gone to that node although nearer ones were healthy. |
+
+## Past bugs, planted again
+
+The model that wrote the checks also planted these, and changed the workload after seeing survivors, so the count flatters it. Each got 50 to 60 runs of the kind of scenario that it needs, at several commits. Of 32 planted bugs, 23 were caught.
+
+- Caught: bugs 1 (a redirect inside a pipeline), 2, 6, 9, 24, 26, 27, 28, 33, 53, 58, 61, 62, 103, 104, 107, 134, 219, 241, 249, 250, 381 and 402.
+- Not caught in so few runs: 23, 25, 37, 65, 114, 135, 156, 278 and 382. Bug 135 needs code that takes time.
+- Not planted, because no check can see them: 48, 49, 59, 133, 183, 230, 264, 279, 280 and 403. They need the heap, bandwidth, TLS or a real stock client.

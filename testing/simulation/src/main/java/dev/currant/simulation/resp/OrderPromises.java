@@ -110,7 +110,7 @@ final class OrderPromises {
       rules.add(
           new OrderRule(
               "REGION_ORDER",
-              OrderPromises::findPlainReadRegion,
+              access -> findPlainReadRegion(access, scenario),
               /* inCommandOrder= */ false,
               OrderPromises::isHeldRead,
               _ -> true));
@@ -169,8 +169,14 @@ final class OrderPromises {
         && !command.zeroConfidence;
   }
 
-  private static @Nullable Object findPlainReadRegion(KeyAccess access) {
+  /** Without {@code hold_tokenless_reads}, only a voter with a read replica expects takeovers. */
+  private static @Nullable Object findPlainReadRegion(KeyAccess access, ServerScenario scenario) {
     Command command = access.command;
+    int readReplicaCount = scenario.replicas.getNodeCount() - scenario.replicas.replicaCount;
+    if (!scenario.holdsTokenlessReads
+        && command.getConnection().node.getRegionIndex() >= readReplicaCount) {
+      return null;
+    }
     return access.isRead() && command.isPlainRead() && command.session == null
         ? command.getConnection().node.getRegionIndex()
         : null;

@@ -210,7 +210,11 @@ public final class ServerMachine {
       return 0;
     }
     ClientResources resources = process.server.getServices().resources();
-    return resources.requestBudget.getUsedBytes() + resources.bufferBudget.getUsedBytes();
+    // Only TCP's keepalive frees the incomplete command of a machine that has lost power.
+    boolean mayHaveDeadClient =
+        cluster.listMachines().stream().anyMatch(ServerMachine::hasCrashedSilently);
+    return resources.requestBudget.getUsedBytes()
+        + (mayHaveDeadClient ? 0 : resources.bufferBudget.getUsedBytes());
   }
 
   /** Returns whether the machine has ever gone down without closing its connections. */
