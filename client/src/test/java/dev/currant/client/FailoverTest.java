@@ -236,6 +236,18 @@ class FailoverTest {
   }
 
   @Test
+  void idleClientConnectsToAnAddedReadReplica() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(1, 1)) {
+      CurrantClient client = cluster.connectClient();
+      FakeNode readReplica = cluster.addReadReplica();
+      cluster.topologyVersion = 2;
+
+      waitUntil(() -> client.getStatistics().openConnectionCount() == 2);
+      assertThat(readReplica.getAcceptedCount()).isPositive();
+    }
+  }
+
+  @Test
   void nodeWithoutHealthCommandGetsReadsButNoWrites() throws Exception {
     try (FakeCluster cluster = new FakeCluster(1, 1)) {
       cluster.getNode(0).probeReply = "-ERR unknown command 'HEALTH'\r\n";

@@ -44,6 +44,9 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
 
     void handleHealthReply(Node node, HealthReply reply, long queuedNanos, long nowNanos);
 
+    /** Connects to the read replicas of the latest topology, and leaves the others. */
+    void followTopology();
+
     void updateBacklog(Node node, long delayNanos);
 
     /** Is called once per node, when its first connection attempt has succeeded or failed. */
@@ -241,6 +244,10 @@ final class Node extends TimerWheel.Timer implements Target, Connection.Listener
 
   @Override
   public void handleTimer(long nowNanos) {
+    if (local && isVoter()) {
+      // This timer fires for probes and reconnections, even if the shard gets no request.
+      owner.followTopology();
+    }
     if (connection != null) {
       runOperation(current -> checkConnection(current, nowNanos));
       return;

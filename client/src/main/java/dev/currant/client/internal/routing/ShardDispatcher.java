@@ -185,11 +185,16 @@ public final class ShardDispatcher
   }
 
   @Override
-  public void startRequest(Request request, long nowNanos) {
+  public void followTopology() {
     Topology topology = getTopology();
     if (!topology.equals(appliedTopology)) {
       applyTopology(topology);
     }
+  }
+
+  @Override
+  public void startRequest(Request request, long nowNanos) {
+    followTopology();
     router.addRequest(
         request,
         request instanceof WriteRequest write
