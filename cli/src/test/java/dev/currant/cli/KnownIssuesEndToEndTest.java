@@ -39,6 +39,8 @@ final class KnownIssuesEndToEndTest {
         "erased_voters_form_second_cluster.py",
         "reinstalled_shard_claims_moved_slots.py",
         "purged_shard_without_rows_stays_down.py",
+        "erased_shard_scan_misses_moved_keys.py",
+        "cursor_outlives_erased_shard.py",
         "old_disk_merges_into_emptied_shard.py",
         "wiped_voter_blocks_added_shard.py",
         "pipelined_writes_fail_on_stalled_disk.py",

@@ -272,7 +272,7 @@ public final class NodeStorage implements AutoCloseable {
       boolean mayHoldLastCopies =
           !isReadReplica
               && ((stored.hasIdentity() && state.generation().identity() != stored.identity())
-                  || (state.generation().isAfter(stored) && log.getInstalledThrough() > 0));
+                  || (state.loss().isUnknownTo(stored.loss()) && log.getInstalledThrough() > 0));
       directory.markForDiscard(state, mayHoldLastCopies);
       markedForDiscard = true;
     } catch (IOException error) {

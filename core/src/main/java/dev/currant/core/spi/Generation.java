@@ -38,6 +38,14 @@ public record Generation(long identity, LossRecord loss) {
     return identity != NO_IDENTITY;
   }
 
+  /**
+   * Returns the clock of the last loss if it kept no rows, or 0. Earlier data formats recorded such
+   * a loss at every shard's first start.
+   */
+  public long getErasureClock() {
+    return identity != UPGRADED_IDENTITY && loss.keptClock() == 0 ? loss.cutoffClock() : 0;
+  }
+
   /** Between identities this order depends on wall clocks, so it alone must discard no data. */
   public boolean isAfter(Generation other) {
     return identity == other.identity

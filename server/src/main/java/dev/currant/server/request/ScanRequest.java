@@ -165,19 +165,22 @@ public final class ScanRequest extends ShardPageRequest {
 
   /**
    * A shard scan covers every slot that the shard ever gave up, since the client may not know its
-   * new owner. Without the control rows of a serving replica, that may be any moved slot.
+   * new owner. Without the control rows of a serving replica, or after an erasure, that may be any
+   * moved slot.
    */
   private static boolean isInShardScan(int slot, Dispatcher dispatcher) {
     if (dispatcher.shard.ownsSlot(slot)) {
       return true;
     }
     LocalReplicaView replica = dispatcher.shard.getServingView();
+    boolean hasMoved = dispatcher.shard.getSlotMap().getEpoch(slot) > 0;
     if (replica == null) {
-      return dispatcher.shard.getSlotMap().getEpoch(slot) > 0;
+      return hasMoved;
     }
     return replica.slots().canRead(slot)
         || replica.slots().canWrite(slot)
-        || replica.slots().getHandoffClock(slot) > 0;
+        || replica.slots().getEpoch(slot) > 0
+        || (hasMoved && replica.instance().replica().getGeneration().getErasureClock() > 0);
   }
 
   private void completePage(Page page) {

@@ -58,7 +58,9 @@ public final class ChangeReader {
       return new Page(
           List.of(), new ChangePosition(sinceClock, logId, flushedClock, 0, Integer.MAX_VALUE, 0));
     }
-    if (start.sinceClock() < Math.max(floorClock, source.getPurgeState().bound())) {
+    PurgeState state = source.getPurgeState();
+    if (start.sinceClock() < Math.max(floorClock, state.bound())
+        || start.sinceClock() < state.generation().getErasureClock()) {
       return null;
     }
     start = cursor.findPosition(logId);
@@ -84,7 +86,8 @@ public final class ChangeReader {
    */
   public boolean mayLackDeletesAfter(ChangePosition position) {
     PurgeState state = source.getPurgeState();
-    return position.sinceClock() < Math.max(state.bound(), state.readerClock());
+    return position.sinceClock() < Math.max(state.bound(), state.readerClock())
+        || position.sinceClock() < state.generation().getErasureClock();
   }
 
   /** Returns a clock by which the rows include every committed entry. */

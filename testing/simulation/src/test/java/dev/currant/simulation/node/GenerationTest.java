@@ -169,6 +169,19 @@ class GenerationTest {
     assertNoVoterVotes();
   }
 
+  /** An expected failure: see journal/bug-722-old-disks-keep-their-generation.md. */
+  @Test
+  void knownIssueWriteQuorumOfOldDisksKeepsItsGeneration() {
+    startShard(3, 2);
+    Generation generation = shard.getReplica(0).getGeneration();
+    shard.writeKey(NEW_KEY, VALUE);
+
+    listVoters().forEach(this::restoreOldDisk);
+
+    assertThat(shard.listHoldersAfterRecovery(NEW_KEY)).doesNotContain(0, 1, 2);
+    assertThat(shard.getReplica(0).getGeneration()).isEqualTo(generation);
+  }
+
   private void startShard(int voterCount, int writeQuorum) {
     scenario = new Scenario(1, voterCount, writeQuorum);
     scenario.setRoundTripsMillis(DoubleStream.generate(() -> 20).limit(10).toArray());

@@ -1,0 +1,11 @@
+# Bug 724: a changes cursor outlived its erased shard
+
+**Found by** a model tester. After `cluster init --force`, a reader was caught up, kept the erased keys, and missed an acknowledged delete.
+
+**Cause.** The new log reached back to clock 0, so it covered any cursor.
+
+**Fix.** A cursor from before the erasure's loss record has expired.
+
+**Limit,** from reading. Cursors carry no generation, so this compares clocks: it misses a cursor if the new shard's clock is behind it. A later forced recovery also replaces that record.
+
+**Test.** `testing/reproductions/cursor_outlives_erased_shard.py`.
