@@ -47,6 +47,10 @@ Of 3,000 runs at about db68caf4, 12 failed. Three were mistakes of the checks. N
 
 The model that wrote the checks also planted these, and changed the workload after seeing survivors, so the count flatters it. Each got 50 to 60 runs of the kind of scenario that it needs, at several commits. Of 32 planted bugs, 23 were caught.
 
-- Caught: bugs 1 (a redirect inside a pipeline), 2, 6, 9, 24, 26, 27, 28, 33, 53, 58, 61, 62, 103, 104, 107, 134, 219, 241, 249, 250, 381 and 402.
+- Caught: bugs 1 (a redirect inside a pipeline), 2, 6, 9, 24, 26, 27, 28, 33, 53, 58, 61, 62, 103, 104, 107, 134, 219, 241, 249, 250, 381 and 402. Bug 249 survived a later search, and the code of 219 and 381 has since been replaced.
 - Not caught in so few runs: 23, 25, 37, 65, 114, 135, 156, 278 and 382. Bug 135 needs code that takes time.
 - Not planted, because no check can see them: 48, 49, 59, 133, 183, 230, 264, 279, 280 and 403. They need the heap, bandwidth, TLS or a real stock client.
+
+## The cost of a cached read
+
+The I/O thread's CPU time per `CGET` with `SESSION`, from `redis-benchmark -P 32 -c 32` on an idle 32-core EPYC, in three alternating runs: 871 to 948 ns at e6180f52, and at least 961 to 995 ns at 997c95df. One step of each later run hit the benchmark's timeout, so its figures are lower bounds. Without pipelines, the ranges overlap: 10.5 to 11.5 and 10.5 to 13.1 µs. So a pipelined read has become about 8% slower or more. The injected clock, the raw clock and due times all lie between the two commits, and no run has separated them.
