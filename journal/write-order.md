@@ -24,7 +24,7 @@ The N-W+1 voters of a floor and the W voters of a reservation share one. So a wr
 | W = N | The floor is the local clock, and rule 4 takes the round trip. |
 | A batch | It makes its round trip while its rows are staged. Rule 4 covers its highest version. |
 | `AFTER`, a slot's opening, a control row | Each raises the next stamp. That write then waits one more round trip for rule 4. |
-| A purge | A stamp lies at most 1 ms below the reserved clock, however long the write has queued, so a purge bound does not overtake it. |
+| A purge | A bulk write's stamp lies at most 1 ms below the reserved clock, however long it has queued. Any write that a purge bound has passed is refused. |
 
 ## Options
 
@@ -38,6 +38,16 @@ A prototype ran two sweeps of scripted faults:
 Two variants without the added round trip failed. If the nearest peer stamps, a retry through the other peer can give one write two versions (reasoned).
 If a coordinator stamps at once while all voters are healthy, a resumed one still believes that they are: 36 of 36 stamps were too low.
 
+## Cost
+
+`scenarios/standard.yaml`, reduced to one shard, 10,000 reads/s and 1,500 writes/s for 30 s, on four cores of a shared machine. Each row is one run; those in parentheses ran while the machine was overloaded.
+
+| Write p50, ms | a | b | c |
+| --- | --- | --- | --- |
+| e6180f52 | 57.6 | 62.0 | 74.8 |
+| With these rules, 525a6650 | 73.7 (79.4) | 77.8 (83.5) | 141 (143) |
+| With due times too, cadd5f6a (7a010d39) | 76.8 (80.9) | 80.4 (85.0) | 153 (157) |
+
 ## What went wrong on the way
 
 - **Admission before the round trip.** The streams then show a write's load one round trip late. In `WriteOverloadTest`, with a deadline of 300 ms, 33,248 writes got `UNKNOWN`.
@@ -47,4 +57,6 @@ If a coordinator stamps at once while all voters are healthy, a resumed one stil
 - **The newest status as the floor.** At 3 of 5, the nearest peer's newest clock is above what the second peer has reserved, which costs the difference of their delays (reasoned). The first echo of each peer is kept instead.
 - **Always the lowest stamp.** A paced bulk write was then stamped at the last echo of a stalled peer, however old that was. `BulkRateTest` showed it. The first fix forgot that without peers the reserved clock lies a second ahead, and so ran the clock ahead at N = 1. The seeds showed that.
 - **A floor from a recovering voter.** The prototype asked whether the peer votes when it sends the status. It must have voted when the echoed packet arrived.
+- **A fresh stamp for every write that had waited** lost writes ([bug 702](bug-702-closed-write-is-stamped-after-a-pause.md)), and the queue's order was taken for that of submission ([bug 701](bug-701-simultaneous-writes-get-no-floor.md)).
+- **Scripts that still passed.** A write behind a cut is no longer logged, so several scripts stopped reaching their faults. Only their planted bugs showed that.
 - **A flag that requests an echo.** An immediate echo for every write took 714 packets/s per link in the prototype, and did not lower p50. No flag is needed: a waiting write ends the idle mode, and the peers follow that.

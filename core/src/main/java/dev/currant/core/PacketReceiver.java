@@ -197,6 +197,7 @@ final class PacketReceiver {
     switch (section) {
       case PeerStatus status -> {
         peer.recordStatus(header, status, nowNanos);
+        parts.writes.recordEchoes();
       }
       case HoldReport report -> peer.recordHoldReport(report, nowNanos);
       case PurgeStep step -> parts.purgeAgreement.receiveStep(peer, header, step, nowNanos);

@@ -31,6 +31,12 @@ final class FloorWait {
     return writes.isEmpty();
   }
 
+  void recordEchoes() {
+    if (!writes.isEmpty()) {
+      var _ = clockQuorum.pollFloor(writes.element().submitNanos, newestSubmitNanos);
+    }
+  }
+
   /** Sets {@link WriteRequest#floor} of the writes that are echoed, and passes them on. */
   void removeEchoedWrites(long nowNanos, Consumer<WriteRequest> consumer) {
     while (!writes.isEmpty()) {

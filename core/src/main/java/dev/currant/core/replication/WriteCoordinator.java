@@ -49,8 +49,8 @@ public final class WriteCoordinator {
   private static final long MAX_ADMITTED_BYTES = 64 << 20;
 
   /**
-   * Stamps start at most this far below the reserved clock, which leaves room for 125,000. The
-   * floor of a write that has waited is older, and a purge may have passed it.
+   * The stamps of bulk writes start at most this far below the reserved clock, which leaves room
+   * for 125,000. The floor of a write that has waited is older, and a purge may have passed it.
    */
   private static final long STAMP_RANGE_NANOS = MILLISECOND;
 
@@ -146,6 +146,13 @@ public final class WriteCoordinator {
     applySlotView();
     commitWait.releaseReservedWrites(local.getNowNanos());
     return writesWait ? Math.min(nextNanos, nowNanos + local.config.heartbeatNanos()) : nextNanos;
+  }
+
+  /**
+   * Call it after each status, since a poll sees only the last of those that queued up in a pause.
+   */
+  public void recordEchoes() {
+    floorWait.recordEchoes();
   }
 
   /** Returns whether a write waits for the peers' statuses, or for a flush. */
@@ -279,11 +286,16 @@ public final class WriteCoordinator {
     }
   }
 
-  /** A stamp at the current clock would take another round trip to be reserved. */
+  /**
+   * A stamp at the current clock would take another round trip to be reserved. After a pause, it
+   * could also replace a write that the client sent elsewhere after its timeout.
+   */
   private long chooseStamp(WriteRequest write, long nowNanos) {
     long clock = local.clock.getClockAt(nowNanos);
-    long highestStamp = Math.min(clock, clockQuorum.getReservedClock());
-    long floor = Math.max(write.floor, highestStamp - STAMP_RANGE_NANOS);
+    long floor = write.floor;
+    if (write.bulk) {
+      floor = Math.max(floor, Math.min(clock, clockQuorum.getReservedClock()) - STAMP_RANGE_NANOS);
+    }
     if (write.afterClock <= clock) {
       floor = Math.max(floor, write.afterClock);
     }

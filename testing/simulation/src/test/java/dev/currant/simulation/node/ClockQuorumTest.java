@@ -86,6 +86,22 @@ class ClockQuorumTest {
     }
   }
 
+  /** Bug 702. The client gives the first write up during the pause, and writes at another node. */
+  @ParameterizedTest
+  @CsvSource({"25, 70", "60, 10"})
+  void writeThatWaitedInAPauseIsStampedAtItsFirstEcho(int startMillis, int pausedMillis) {
+    ScriptedShard shard = startShard();
+    shard.writeKey(0, VALUE);
+    CompletableFuture<Long> first = startWrite(shard, 2, 1000);
+    shard.runFor(startMillis);
+    shard.pauseReplicaThread(2, 150);
+    shard.runFor(pausedMillis);
+
+    long secondVersion = shard.writeKey(0, VALUE);
+
+    assertThat(shard.awaitSuccess(first)).isLessThan(secondVersion);
+  }
+
   /** The wiped node 1 hears only node 2, whose clocks have lost the time of the first write. */
   @Test
   void recoveringVoterGivesNoFloor() {
