@@ -95,6 +95,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost.
 
 - [Independent checks, and untried leads](independent-checks.md)
+- [A check of the write order and due times](check-of-write-order-and-due-times.md)
 - [Leads in storage](storage-leads.md), and [in imports](bug-import-leads.md)
 - [Contradictions between the documents](contradictions.md)
 - [What the fixes cost together](cost-of-fixes.md)
