@@ -57,7 +57,7 @@ public final class KeyCountRequest extends BarrierReply {
               @Override
               public void onSuccess(Long sessionClock) {
                 keyCount = 0;
-                countedSlots = listOwnedSlots();
+                countedSlots = listCountedSlots(replica);
                 if (dispatcher.shard.hasMissedMove(replica)) {
                   completeError(ErrorCode.UNAVAILABLE, "this node is fetching the slot map");
                 } else if (countedSlots.stream().allMatch(replica.slots()::canRead)) {
@@ -76,7 +76,7 @@ public final class KeyCountRequest extends BarrierReply {
   }
 
   private void countKeysFrom(LocalReplicaView replica, long position) {
-    if (position == RowCodec.END_POSITION && !countedSlots.equals(listOwnedSlots())) {
+    if (position == RowCodec.END_POSITION && !countedSlots.equals(listCountedSlots(replica))) {
       startRequest();
     } else if (position == RowCodec.END_POSITION) {
       completeOnceSettled(replica);
@@ -103,9 +103,12 @@ public final class KeyCountRequest extends BarrierReply {
     }
   }
 
-  private BitSet listOwnedSlots() {
+  /** A source stops counting moved slots before their destination owns them. */
+  private BitSet listCountedSlots(LocalReplicaView replica) {
     BitSet slots = new BitSet();
-    IntStream.range(0, Slots.SLOT_COUNT).filter(dispatcher.shard::ownsSlot).forEach(slots::set);
+    IntStream.range(0, Slots.SLOT_COUNT)
+        .filter(slot -> dispatcher.shard.ownsSlot(slot) || replica.slots().canRead(slot))
+        .forEach(slots::set);
     return slots;
   }
 
