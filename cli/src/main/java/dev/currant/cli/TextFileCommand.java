@@ -4,6 +4,7 @@ import dev.currant.client.CurrantClient;
 import dev.currant.transfer.ImportJob;
 import dev.currant.transfer.Importer;
 import dev.currant.transfer.JobInput;
+import dev.currant.transfer.MidLineInputStream;
 import dev.currant.transfer.PeekingRowReader;
 import dev.currant.transfer.ProgressDisplay;
 import dev.currant.transfer.RepeatedKeyFinder;
@@ -54,6 +55,7 @@ abstract class TextFileCommand implements Callable<Integer> {
   @Mixin LoadOptions load = new LoadOptions();
 
   private long startOffset;
+  private @Nullable MidLineInputStream pipe;
 
   record LoadResult(
       Importer.Summary summary, RepeatedKeyFinder.Report repeatedKeys, double elapsedSeconds) {}
@@ -86,14 +88,22 @@ abstract class TextFileCommand implements Callable<Integer> {
       ImportJob job = load.openJob(client, jobInput);
       Importer.Summary summary = load.loadRows(client, mode, job, peekingReader, display);
       RepeatedKeyFinder.Report repeatedKeys = reader.findRepeatedKeys();
-      LoadOptions.finishJob(job, display);
+      // The producer may have died inside the last row. A rerun must then resume.
+      boolean mayBeTruncated = pipe != null && pipe.isInsideLine() && display.getBadRowCount() > 0;
+      if (!mayBeTruncated) {
+        LoadOptions.finishJob(job, display);
+      }
       return new LoadResult(summary, repeatedKeys, (System.nanoTime() - startNanos) / 1e9);
     }
   }
 
   InputStream openInput(String taskName, ProgressDisplay display) throws IOException {
     Path input = StandardStreams.resolveInput(file);
-    startOffset = Files.isRegularFile(input) ? ProgressDisplay.getStartOffset(input) : 0;
+    if (!Files.isRegularFile(input)) {
+      pipe = new MidLineInputStream(display.openFile(taskName, input));
+      return pipe;
+    }
+    startOffset = ProgressDisplay.getStartOffset(input);
     return display.openFile(taskName, input);
   }
 

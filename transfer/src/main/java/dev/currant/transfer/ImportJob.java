@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,16 @@ public final class ImportJob {
   /** The unfinished jobs that {@link #beginRun} deletes. */
   private final List<JobInput> replacedJobs;
 
+  /** Jobs of other files with the same first key, which an error in their input has ended. */
+  private final List<JobInput> malformedJobs;
+
   private ImportJob(
-      JobStore store, JobInput input, Checkpoint startCheckpoint, List<JobInput> replacedJobs) {
+      JobStore store,
+      JobInput input,
+      Checkpoint startCheckpoint,
+      List<JobInput> replacedJobs,
+      List<JobInput> malformedJobs) {
+    this.malformedJobs = malformedJobs;
     this.store = store;
     this.input = input;
     this.startCheckpoint = startCheckpoint;
@@ -42,24 +51,44 @@ public final class ImportJob {
     JobStore store = new JobStore(client, runtime);
     List<JobInput> replacedJobs = new ArrayList<>();
     boolean mayHaveAttemptsInFlight = false;
-    for (JobInput job : store.findJobs(input)) {
+    List<JobInput> malformedJobs = new ArrayList<>();
+    List<JobInput> jobs = store.findJobs(input);
+    if (input.file() == null && jobs.size() > 1 && !restarts) {
+      throw new IllegalStateException(
+          "several unfinished imports start with the same key as this pipe: %s. Resume from the file, or pass %s"
+              .formatted(
+                  jobs.stream()
+                      .map(job -> job.file() == null ? "a pipe" : job.file().path())
+                      .toList(),
+                  RESTART_REMEDY));
+    }
+    for (JobInput job : jobs) {
+      Checkpoint checkpoint = store.readCheckpoint(job);
       boolean isRerun = input.mayHaveContentOf(job);
       if (!isRerun && !input.hasLocationOf(job)) {
-        // Another file that starts with the same key.
+        // Another file that starts with the same key. It stays resumable by its content.
+        if (checkpoint != null
+            && checkpoint.reservedRowCount() > 0
+            && checkpoint.confirmedRowCount() == checkpoint.reservedRowCount()) {
+          malformedJobs.add(job);
+        }
         continue;
       }
-      Checkpoint checkpoint = store.readCheckpoint(job);
       if (isRerun && !restarts) {
         Checkpoint existingCheckpoint = requireCheckpoint(checkpoint);
         if (mustResume(input, job, existingCheckpoint)) {
-          return new ImportJob(store, job, existingCheckpoint, List.of());
+          return new ImportJob(store, job, existingCheckpoint, List.of(), List.of());
         }
       }
       replacedJobs.add(job);
       mayHaveAttemptsInFlight |= checkpoint == null || checkpoint.mayHaveAttemptsInFlight();
     }
     return new ImportJob(
-        store, input, Checkpoint.createInitial(mayHaveAttemptsInFlight), replacedJobs);
+        store,
+        input,
+        Checkpoint.createInitial(mayHaveAttemptsInFlight),
+        replacedJobs,
+        malformedJobs);
   }
 
   private static Checkpoint requireCheckpoint(@Nullable Checkpoint checkpoint) {
@@ -113,7 +142,8 @@ public final class ImportJob {
     if (!isResumed()) {
       store.writeCheckpoint(input, startCheckpoint);
     }
-    store.writeIndexRows(input, replacedJobs);
+    store.writeIndexRows(
+        input, Stream.concat(replacedJobs.stream(), malformedJobs.stream()).toList());
     for (JobInput job : replacedJobs) {
       if (!job.equals(input)) {
         store.deleteJob(job, input);

@@ -5,18 +5,21 @@ import dev.currant.protocol.JobKeys;
 import dev.currant.protocol.Slots;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Keeps the records of unfinished jobs in the cluster, as JSON under {@link JobKeys}. A job has one
- * row with its {@link Checkpoint}, and <em>index rows</em> that map each of its names to its {@link
- * JobInput}. An index row exists only while the checkpoint does, unless a shard has lost that.
+ * row with its {@link Checkpoint}, and <em>index rows</em> that list its {@link JobInput} under
+ * each of its names. An index row exists only while the checkpoint does, unless a shard has lost
+ * that.
  */
 final class JobStore {
   /**
@@ -44,8 +47,7 @@ final class JobStore {
   /** Returns the jobs that share a name with {@code input}, in the order of its names. */
   List<JobInput> findJobs(JobInput input) throws IOException, InterruptedException {
     return reader.readValuesByQuorum(listIndexKeys(input)).stream()
-        .filter(Objects::nonNull)
-        .map(value -> mapper.readValue(value, JobInput.class))
+        .flatMap(value -> parseJobs(value).stream())
         .distinct()
         .toList();
   }
@@ -65,35 +67,44 @@ final class JobStore {
     return writeRowAsync(createCheckpointKey(job), mapper.writeValueAsBytes(checkpoint));
   }
 
-  /** Writes the index rows of {@code job} that are unused or belong to {@code replacedJobs}. */
-  void writeIndexRows(JobInput job, List<JobInput> replacedJobs)
+  /** Lists {@code job} under each of its names, and removes {@code formerJobs} from those. */
+  void writeIndexRows(JobInput job, List<JobInput> formerJobs)
       throws IOException, InterruptedException {
-    writeRows(
-        selectIndexKeys(job, owner -> owner == null || replacedJobs.contains(owner)),
-        mapper.writeValueAsBytes(job));
+    updateIndexRows(
+        job,
+        jobs -> Stream.concat(Stream.of(job), jobs.filter(other -> !formerJobs.contains(other))));
   }
 
   /** Deletes the rows of {@code job}, except for a checkpoint that {@code successor} now uses. */
   void deleteJob(JobInput job, @Nullable JobInput successor)
       throws IOException, InterruptedException {
-    writeRows(selectIndexKeys(job, job::equals), null);
+    updateIndexRows(job, jobs -> jobs.filter(other -> !other.equals(job)));
     if (successor == null || !getCheckpointName(job).equals(getCheckpointName(successor))) {
       writeRows(List.of(createCheckpointKey(job)), null);
     }
   }
 
-  private List<byte[]> selectIndexKeys(JobInput job, Predicate<@Nullable JobInput> ownerFilter)
+  private void updateIndexRows(JobInput job, UnaryOperator<Stream<JobInput>> update)
       throws IOException, InterruptedException {
     List<byte[]> keys = listIndexKeys(job);
     List<byte @Nullable []> values = reader.readValuesByQuorum(keys);
-    List<byte[]> selectedKeys = new ArrayList<>();
+    Map<List<JobInput>, List<byte[]>> keysByJobs = new LinkedHashMap<>();
     for (int index = 0; index < keys.size(); index++) {
-      byte[] value = values.get(index);
-      if (ownerFilter.test(value == null ? null : mapper.readValue(value, JobInput.class))) {
-        selectedKeys.add(keys.get(index));
+      List<JobInput> oldJobs = parseJobs(values.get(index));
+      List<JobInput> newJobs = update.apply(oldJobs.stream()).distinct().toList();
+      if (!newJobs.equals(oldJobs)) {
+        keysByJobs.computeIfAbsent(newJobs, _ -> new ArrayList<>()).add(keys.get(index));
       }
     }
-    return selectedKeys;
+    for (var entry : keysByJobs.entrySet()) {
+      writeRows(
+          entry.getValue(),
+          entry.getKey().isEmpty() ? null : mapper.writeValueAsBytes(entry.getKey()));
+    }
+  }
+
+  private List<JobInput> parseJobs(byte @Nullable [] value) {
+    return value == null ? List.of() : List.of(mapper.readValue(value, JobInput[].class));
   }
 
   /**

@@ -107,6 +107,39 @@ class ImportJobTest extends ImportFixture {
     assertThat(getValues("a", "c")).containsExactly("a2", "c1");
   }
 
+  /** Bug 720. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pipeIgnoresAMalformedFileThatAnotherHasFollowed(boolean finishes) throws Exception {
+    assertThatThrownBy(() -> importRows("a1", "!")).hasMessageContaining("syntax");
+    input = createFileInput("host", "/corrected.csv", "other digest");
+    if (finishes) {
+      importRows("a1", "b1", "c1");
+      openJob().deleteRecord();
+    } else {
+      interruptAtLastRow("a1", "b1", "c1");
+    }
+    node.setValue("b", "live");
+    input = PIPE;
+
+    assertThat(openJob().isResumed()).isEqualTo(!finishes);
+    importRows("a1", "b1", "c1");
+    assertThat(node.getValue("b")).isEqualTo(finishes ? "b1" : "live");
+  }
+
+  @Test
+  void stopsIfAPipeMatchesTwoInterruptedFiles() throws Exception {
+    interruptAtLastRow("a1", "b1");
+    input = createFileInput("host", "/longer.csv", "other digest");
+    interruptAtLastRow("a1", "b1", "c1", "d1");
+    node.setValue("c", "live");
+    input = PIPE;
+
+    assertThatThrownBy(() -> importRows("a1", "b1", "c1", "d1"))
+        .hasMessageContainingAll("/rows.csv", "/longer.csv", "--restart");
+    assertThat(node.getValue("c")).isEqualTo("live");
+  }
+
   @Test
   void acceptsOtherOptionsOnlyAfterAnInputError() throws Exception {
     JobInput otherOptions = new JobInput(FILE.file(), "other key", "JSONL");

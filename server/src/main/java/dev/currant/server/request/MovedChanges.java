@@ -3,6 +3,7 @@ package dev.currant.server.request;
 import dev.currant.core.spi.Entry;
 import dev.currant.protocol.ChangeCursor.Range;
 import dev.currant.protocol.ChangePosition;
+import dev.currant.protocol.JobKeys;
 import dev.currant.storage.log.ChangeReader;
 import dev.currant.storage.rows.RowCodec;
 import dev.currant.storage.rows.RowScanner;
@@ -78,6 +79,7 @@ record MovedChanges(LocalReplicaView replica, Range range, int epoch) {
                 rowLimit,
                 RowScanner.MAX_PAGE_BYTES,
                 row -> rows.add(applyPurgeBound(row.toEntry())));
+    rows.removeIf(row -> JobKeys.isJobKey(row.getKey()));
     long purgedClock =
         IntStream.range(range.firstSlot(), range.endSlot())
             .mapToLong(replica.slots()::getInheritedReaderClock)
