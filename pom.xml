@@ -324,6 +324,30 @@
         </plugins>
       </build>
     </profile>
+    <!-- testing/run-tests has compiled everything before it sets test.marker. -->
+    <profile>
+      <id>already-compiled</id>
+      <activation>
+        <property>
+          <name>test.marker</name>
+        </property>
+      </activation>
+      <properties>
+        <spotless.check.skip>true</spotless.check.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- With -Dtest.marker=FILE, only a module that has that file runs its tests. -->
     <profile>
       <id>unselected-module</id>

@@ -10,3 +10,8 @@ Found by a model, on real processes, in the unreleased [job records](import-job-
 Giving the row to the newest job was the first idea. That moves the bug to a pipe of the older file, which `otherFileWithTheSameFirstKeyLeavesTheJobAlone` covers.
 
 **Tests.** `ImportJobTest.pipeIgnoresAMalformedFileThatAnotherHasFollowed` and `stopsIfAPipeMatchesTwoInterruptedFiles`; all three cases failed before the fix.
+
+## Bug 726
+
+The same model found the reverse: a pipe with `--restart` deleted the job of an interrupted file with the same first key, whose rerun then started over above live writes.
+The pipe now only takes that job out of the first key's row. While both jobs are unfinished, the file matches two and is refused. The test is `restartedPipeLeavesTheJobOfAFile`.

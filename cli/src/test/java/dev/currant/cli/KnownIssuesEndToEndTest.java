@@ -6,11 +6,13 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected failures of docs/known-issues.md. Remove a case when its bug is fixed. */
@@ -26,6 +28,22 @@ final class KnownIssuesEndToEndTest {
     runScript(commandLine, directory.resolve("bug-" + bugNumber), BROKEN_PROMISE_EXIT_CODE);
   }
 
+  @ParameterizedTest(name = "bug {0}")
+  @CsvSource({
+    "510,small_mtu_stops_writes.py",
+    "511,dns_outage_stops_forwarding.py",
+    "513,two_authorities_prevent_start.py"
+  })
+  void networkScriptShowsTheBug(int bugNumber, String script, @TempDir Path directory)
+      throws Exception {
+    List.of("unshare", "nsenter", "ip", "nft").forEach(ExternalProgram::requireProgram);
+    Process probe =
+        ExternalProgram.createBuilder("unshare", "--net", "--mount", "--map-root-user", "true")
+            .start();
+    Assumptions.assumeTrue(probe.waitFor() == 0, "network namespaces are not permitted");
+    runScript("network/" + script, directory.resolve("bug-" + bugNumber), BROKEN_PROMISE_EXIT_CODE);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -34,6 +52,8 @@ final class KnownIssuesEndToEndTest {
         "slewing_node_refuses_writes.py",
         "shard_scan_misses_moved_keys.py",
         "rerun_elsewhere_starts_over.py --pipe",
+        "failed_producer_ends_import_job.py",
+        "feed_returns_job_records.py",
         "resume_skips_erased_rows.py",
         "scan_fails_on_stalled_disk.py",
         "erased_voters_form_second_cluster.py",

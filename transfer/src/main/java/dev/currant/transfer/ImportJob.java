@@ -23,16 +23,16 @@ public final class ImportJob {
   /** The unfinished jobs that {@link #beginRun} deletes. */
   private final List<JobInput> replacedJobs;
 
-  /** Jobs of other files with the same first key, which an error in their input has ended. */
-  private final List<JobInput> malformedJobs;
+  /** The jobs of files that a pipe must no longer find. They stay resumable by their content. */
+  private final List<JobInput> unlistedJobs;
 
   private ImportJob(
       JobStore store,
       JobInput input,
       Checkpoint startCheckpoint,
       List<JobInput> replacedJobs,
-      List<JobInput> malformedJobs) {
-    this.malformedJobs = malformedJobs;
+      List<JobInput> unlistedJobs) {
+    this.unlistedJobs = unlistedJobs;
     this.store = store;
     this.input = input;
     this.startCheckpoint = startCheckpoint;
@@ -51,11 +51,11 @@ public final class ImportJob {
     JobStore store = new JobStore(client, runtime);
     List<JobInput> replacedJobs = new ArrayList<>();
     boolean mayHaveAttemptsInFlight = false;
-    List<JobInput> malformedJobs = new ArrayList<>();
+    List<JobInput> unlistedJobs = new ArrayList<>();
     List<JobInput> jobs = store.findJobs(input);
-    if (input.file() == null && jobs.size() > 1 && !restarts) {
+    if (jobs.stream().filter(input::mayHaveContentOf).count() > 1 && !restarts) {
       throw new IllegalStateException(
-          "several unfinished imports start with the same key as this pipe: %s. Resume from the file, or pass %s"
+          "several unfinished imports start with the same key as this input: %s. Resume each from its own input, or pass %s"
               .formatted(
                   jobs.stream()
                       .map(job -> job.file() == null ? "a pipe" : job.file().path())
@@ -66,11 +66,12 @@ public final class ImportJob {
       Checkpoint checkpoint = store.readCheckpoint(job);
       boolean isRerun = input.mayHaveContentOf(job);
       if (!isRerun && !input.hasLocationOf(job)) {
-        // Another file that starts with the same key. It stays resumable by its content.
+        // Another file that starts with the same key. If an input error ended it, this one follows
+        // it.
         if (checkpoint != null
             && checkpoint.reservedRowCount() > 0
             && checkpoint.confirmedRowCount() == checkpoint.reservedRowCount()) {
-          malformedJobs.add(job);
+          unlistedJobs.add(job);
         }
         continue;
       }
@@ -80,7 +81,9 @@ public final class ImportJob {
           return new ImportJob(store, job, existingCheckpoint, List.of(), List.of());
         }
       }
-      replacedJobs.add(job);
+      // A pipe may have other rows than a file with the same first key.
+      (restarts && input.file() == null && job.file() != null ? unlistedJobs : replacedJobs)
+          .add(job);
       mayHaveAttemptsInFlight |= checkpoint == null || checkpoint.mayHaveAttemptsInFlight();
     }
     return new ImportJob(
@@ -88,7 +91,7 @@ public final class ImportJob {
         input,
         Checkpoint.createInitial(mayHaveAttemptsInFlight),
         replacedJobs,
-        malformedJobs);
+        unlistedJobs);
   }
 
   private static Checkpoint requireCheckpoint(@Nullable Checkpoint checkpoint) {
@@ -143,7 +146,7 @@ public final class ImportJob {
       store.writeCheckpoint(input, startCheckpoint);
     }
     store.writeIndexRows(
-        input, Stream.concat(replacedJobs.stream(), malformedJobs.stream()).toList());
+        input, Stream.concat(replacedJobs.stream(), unlistedJobs.stream()).toList());
     for (JobInput job : replacedJobs) {
       if (!job.equals(input)) {
         store.deleteJob(job, input);

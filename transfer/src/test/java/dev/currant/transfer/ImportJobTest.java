@@ -140,6 +140,23 @@ class ImportJobTest extends ImportFixture {
     assertThat(node.getValue("c")).isEqualTo("live");
   }
 
+  /** Bug 726. */
+  @Test
+  void restartedPipeLeavesTheJobOfAFile() throws Exception {
+    interruptAtLastRow("a1", "b1", "c1");
+    node.setValue("b", "live");
+    input = PIPE;
+    restarts = true;
+    importRows("a2");
+    restarts = false;
+    openJob().deleteRecord();
+    input = FILE;
+
+    importRows("a1", "b1", "c1");
+
+    assertThat(getValues("a", "b", "c")).containsExactly("a2", "live", "c1");
+  }
+
   @Test
   void acceptsOtherOptionsOnlyAfterAnInputError() throws Exception {
     JobInput otherOptions = new JobInput(FILE.file(), "other key", "JSONL");
