@@ -6,6 +6,7 @@ import dev.currant.core.peer.Peer;
 import dev.currant.core.stream.StreamSender;
 import dev.currant.core.time.Times;
 import dev.currant.core.wire.HoldPromise;
+import dev.currant.core.wire.HoldReport;
 import dev.currant.core.wire.Section;
 import dev.currant.core.wire.Watermark;
 import dev.currant.protocol.Limits;
@@ -35,6 +36,7 @@ final class PacketSender {
   /** By peer: the time beyond the usual interval that the last heartbeat's hold covers. */
   private final long[] promisedExtensionNanos;
 
+  private final HoldReport[] lastReports = new HoldReport[Limits.MAX_MEMBER_COUNT];
   private long lastFlushCount;
   private long lastFlushNanos = Times.DISTANT_PAST;
 
@@ -45,6 +47,7 @@ final class PacketSender {
     this.heartbeats = parts.heartbeats;
     this.promisedExtensionNanos = new long[lastHeartbeatNanos.length];
     Arrays.fill(lastHeartbeatNanos, Times.DISTANT_PAST);
+    Arrays.fill(lastReports, new HoldReport(0, 0, 0, 0, false));
   }
 
   /** Sends what is due, and returns when the next heartbeat is. */
@@ -118,14 +121,18 @@ final class PacketSender {
     HoldPromise promise =
         parts.hold.announcePromise(
             peer, promisedExtensionNanos[peer.index] + predictBacklogNanos(peer), nowNanos);
-    // Ahead of the votes, so that it covers every promise that precedes them.
-    local
-        .recentInstalls
-        .createReport(
+    HoldReport report =
+        local.recentInstalls.createReport(
             HoldMargin.computeExcessNanos(local.config, parts.estimator.getReadsPerSecond()),
             local.recentVersions.hasTokenlessReads(nowNanos),
-            nowNanos)
-        .writeTo(peer.writer);
+            nowNanos);
+    // A longer hold goes ahead of the votes that it covers. Before a full segment, that takes a
+    // packet of its own.
+    boolean precedesVotes = report.exceedsHolds(lastReports[peer.index]);
+    lastReports[peer.index] = report;
+    if (precedesVotes) {
+      report.writeTo(peer.writer);
+    }
     StreamSender sender = peer.getOutgoing();
     if (sender != null && peer.isReachable(nowNanos)) {
       sender.sealSegment();
@@ -140,6 +147,9 @@ final class PacketSender {
               parts.commit.getWatermarkClock(sender.getIdentity().startClock(), nowNanos),
               promisedExtensionNanos[peer.index])
           .writeTo(peer.writer);
+    }
+    if (!precedesVotes) {
+      report.writeTo(peer.writer);
     }
     peer.createStatus(
             heartbeats.getLocalMode(),

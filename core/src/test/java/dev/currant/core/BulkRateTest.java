@@ -35,7 +35,11 @@ class BulkRateTest {
   /** An expected failure, at about 40 MB/s. See journal/bug-83-weakened-timing-tests.md. */
   @Test
   void doesNotYetFillAFasterBottleneck() {
-    assertThat(measureUtilization(32))
+    assertThat(
+            IntStream.of(28, 31, 32)
+                .mapToDouble(BulkRateTest::measureUtilization)
+                .average()
+                .orElseThrow())
         .as("above the range, the known issue is fixed")
         .isBetween(0.4, MIN_UTILIZATION);
   }

@@ -2,6 +2,7 @@ package dev.currant.core;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.currant.core.api.AckHold;
 import dev.currant.core.api.RequestCallback;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writers in closed loop, on a shard whose round trips take 40 ms. */
 class WriteOverloadTest {
-  /** Limits the shard to about 30,000 small writes per second. */
+  /** Limits the shard to about 40,000 small writes per second. */
   private static final int PACKETS_PER_MILLI = 8;
 
   private static final int SATURATING_WINDOW_SIZE = 8_000;
@@ -35,8 +36,22 @@ class WriteOverloadTest {
   @ParameterizedTest
   @CsvSource({"4, 1000", "10, 1000", "10, 300"})
   void excessWritesAreRefusedAndGoodputStays(int overloadFactor, int timeoutMillis) {
+    assertThat(checkOverload(SATURATING_WINDOW_SIZE, overloadFactor, timeoutMillis))
+        .as("writes per second")
+        .isGreaterThan(36_000);
+  }
+
+  /** An expected failure: see journal/bug-740-overload-of-an-unsaturated-link.md. */
+  @Test
+  void knownIssueSuddenOverloadTimesOutWritesWithAShortDeadline() {
+    assertThatThrownBy(() -> checkOverload(SATURATING_WINDOW_SIZE / 2, 10, 300))
+        .hasMessageContaining("UNKNOWN=");
+  }
+
+  /** Returns the successful writes per second under the overload. */
+  private int checkOverload(int windowSize, int overloadFactor, int timeoutMillis) {
     shard.maxPacketsPerStep = PACKETS_PER_MILLI;
-    Writer writer = new Writer(0, SATURATING_WINDOW_SIZE, 100);
+    Writer writer = new Writer(0, windowSize, 100);
     Writer otherWriter = new Writer(1, 20, 100);
     runWriters(2_000, writer, otherWriter);
     runWriters(2_000, writer, otherWriter);
@@ -57,6 +72,7 @@ class WriteOverloadTest {
         .as("milliseconds for each of the two round trips of another coordinator's write")
         .isLessThan(109);
     assertThat(otherWriter.failureCounts).isEmpty();
+    return writer.successCount / 2;
   }
 
   @ParameterizedTest

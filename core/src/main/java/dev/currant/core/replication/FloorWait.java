@@ -27,6 +27,10 @@ final class FloorWait {
     newestSubmitNanos = Math.max(newestSubmitNanos, write.submitNanos);
   }
 
+  int getWriteCount() {
+    return writes.size();
+  }
+
   boolean isEmpty() {
     return writes.isEmpty();
   }

@@ -28,6 +28,8 @@ final class WriteAdmission {
   /** A shorter delay may be only the wait for a heartbeat in each direction. */
   private static final long MIN_OVERLOAD_QUEUE_NANOS = 30 * MILLISECOND;
 
+  private static final long OVERLOAD_MEMORY_NANOS = 250 * MILLISECOND;
+
   private final TimerQueue timers;
   private final PeerSet peers;
   final SendBacklog backlog;
@@ -40,6 +42,7 @@ final class WriteAdmission {
   private final ArrayDeque<WriteRequest> ordinaryWrites = new ArrayDeque<>();
   private final ArrayDeque<WriteRequest> bulkWrites = new ArrayDeque<>();
   private long lastCongestionNanos = Times.DISTANT_PAST;
+  private long lastRefusalNanos = Times.DISTANT_PAST;
   private long latestExpiryNanos = Times.DISTANT_PAST;
 
   WriteAdmission(
@@ -68,7 +71,8 @@ final class WriteAdmission {
     long expiryNanos = write.getHalfDeadlineNanos();
     if (!write.bulk
         && ordinaryWrites.isEmpty()
-        && (write.submitNanos > lastCongestionNanos || !isTooLateUnderOverload(write, nowNanos))
+        && (write.submitNanos > lastCongestionNanos
+            || !isTooLateUnderOverload(write, nowNanos, /* waitNanos= */ 0))
         && tryAdmitOrdinaryWrite(write, nowNanos)) {
       return true;
     }
@@ -83,6 +87,31 @@ final class WriteAdmission {
       (write.bulk ? bulkWrites : ordinaryWrites).add(write);
     }
     return false;
+  }
+
+  /**
+   * Returns whether, under overload, the writes ahead of {@code write} would use up its time.
+   * Writes that are refused only at their expiry return together, and leave the links idle for
+   * their round trip.
+   */
+  boolean exceedsCapacity(WriteRequest write, int floorWaitCount, long nowNanos) {
+    if (write.bulk || nowNanos - lastRefusalNanos > OVERLOAD_MEMORY_NANOS) {
+      return false;
+    }
+    double bytesPerSecond = 1;
+    for (Peer peer : peers) {
+      if (peer.isReachableVoter(nowNanos)) {
+        bytesPerSecond = Math.max(bytesPerSecond, peer.pacer.getBytesPerSecond());
+      }
+    }
+    double queuedBytes =
+        (double) (floorWaitCount + ordinaryWrites.size())
+            * (RECORD_OVERHEAD_BYTES + write.getPayloadBytes());
+    boolean exceeds =
+        isTooLateUnderOverload(
+            write, nowNanos, (long) (queuedBytes / bytesPerSecond * Times.SECOND));
+    lastRefusalNanos = exceeds ? nowNanos : lastRefusalNanos;
+    return exceeds;
   }
 
   /** Returns whether writes still wait. */
@@ -109,17 +138,18 @@ final class WriteAdmission {
   }
 
   /** Under overload every write is stamped just before it expires, and still needs a round trip. */
-  private boolean isTooLateUnderOverload(WriteRequest write, long nowNanos) {
+  private boolean isTooLateUnderOverload(WriteRequest write, long nowNanos, long waitNanos) {
     // Unlike the links' round trips, the age of the newest echo includes their queues.
     long roundTripNanos =
         Math.max(peers.getLongestRoundTripNanos(nowNanos), nowNanos - peers.getQuorumEchoNanos());
-    return isPastHalfDeadline(write, nowNanos + roundTripNanos);
+    return isPastHalfDeadline(write, nowNanos + waitNanos + roundTripNanos);
   }
 
   private void admitOrdinaryWrites(long nowNanos) {
     while (!ordinaryWrites.isEmpty()) {
       WriteRequest write = ordinaryWrites.element();
-      if (isTooLateUnderOverload(write, nowNanos)) {
+      if (isTooLateUnderOverload(write, nowNanos, /* waitNanos= */ 0)) {
+        lastRefusalNanos = nowNanos;
         slowQueuedLinks(write, nowNanos);
         ordinaryWrites.remove().refuseIfQueued();
       } else if (tryAdmitOrdinaryWrite(write, nowNanos)) {
@@ -139,7 +169,7 @@ final class WriteAdmission {
         Math.max(MIN_OVERLOAD_QUEUE_NANOS, (write.deadlineNanos - write.submitNanos) / 8);
     for (Peer peer : peers) {
       if (peer.pacer.getQueueNanos(nowNanos) > maxQueueNanos && !peer.isSuspectedVoter(nowNanos)) {
-        peer.pacer.recordOverload();
+        peer.pacer.recordOverload(nowNanos);
       }
     }
   }

@@ -213,7 +213,8 @@ public final class WriteCoordinator {
     if (refuseIfUnavailable(write, nowNanos)) {
       return false;
     }
-    if (nowNanos >= write.getHalfDeadlineNanos()) {
+    if (nowNanos >= write.getHalfDeadlineNanos()
+        || admission.exceedsCapacity(write, floorWait.getWriteCount(), nowNanos)) {
       write.refuseAsBusy();
       return false;
     }

@@ -91,7 +91,7 @@ public final class Pacer {
   private long intervalShortestEchoNanos;
   private long previousShortestEchoNanos;
   private boolean intervalLimited;
-  private boolean intervalOverloaded;
+  private long lastOverloadNanos = Times.DISTANT_PAST;
 
   /** Returns the latest send time of a packet that the peer has received. */
   public long getEchoNanos() {
@@ -121,8 +121,8 @@ public final class Pacer {
    * Records that this link's queue has made a write too late. Refusing writes drains the queue
    * before it counts as standing, and the next burst would fill it again.
    */
-  public void recordOverload() {
-    intervalOverloaded = true;
+  public void recordOverload(long nowNanos) {
+    lastOverloadNanos = nowNanos;
   }
 
   /** Returns the delay of every queue that a watermark and its echo meet, in links and threads. */
@@ -198,7 +198,6 @@ public final class Pacer {
     previousShortestEchoNanos = intervalShortestEchoNanos;
     intervalShortestEchoNanos = Long.MAX_VALUE;
     intervalLimited = false;
-    intervalOverloaded = false;
   }
 
   private void adjustLink(double loss, double elapsedSeconds, long nowNanos) {
@@ -214,7 +213,11 @@ public final class Pacer {
     if (heavyLoss || (queued && loss > OVERFLOW_LOSS)) {
       redundancy.recordCapacity((1 - loss) * intervalEchoedBytes / elapsedSeconds, nowNanos);
     }
-    adjustRate(heavyLoss, queued, intervalNewBytes / elapsedSeconds, nowNanos);
+    if (!heavyLoss && nowNanos - lastOverloadNanos < SLOW_GROWTH_NANOS) {
+      followDeliveryRate(queued, intervalEchoedBytes / elapsedSeconds);
+    } else {
+      adjustRate(heavyLoss, queued, intervalNewBytes / elapsedSeconds, nowNanos);
+    }
     // A sale can start at any moment, so an idle link is protected as if it were busy.
     double segmentsPerSecond = Math.max(1_000, intervalSegmentCount / elapsedSeconds);
     double maxBytesPerSecond = Math.min(bytesPerSecond, redundancy.getMaxBytesPerSecond(nowNanos));
@@ -225,14 +228,21 @@ public final class Pacer {
         nowNanos);
   }
 
+  /** While a queue exists, the peer receives as fast as it can. */
+  private void followDeliveryRate(boolean queued, double deliveredBytesPerSecond) {
+    if (queued) {
+      double lowestRate = Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.5 * bytesPerSecond);
+      bytesPerSecond =
+          Math.min(bytesPerSecond, Math.max(lowestRate, 0.95 * deliveredBytesPerSecond));
+    } else if (intervalLimited) {
+      bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, 1.02 * bytesPerSecond);
+    }
+  }
+
   private void adjustRate(
       boolean heavyLoss, boolean queued, double newBytesPerSecond, long nowNanos) {
     if (heavyLoss) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, 0.7 * bytesPerSecond);
-    } else if (intervalOverloaded) {
-      lastQueueGrowthNanos = nowNanos;
-      bytesPerSecond =
-          Math.min(bytesPerSecond, Math.max(MIN_DELAYED_BYTES_PER_SECOND, 0.8 * bytesPerSecond));
     } else if (queued) {
       // A nearly idle link did not cause the delay, and needs its rate for the next large value.
       boolean loaded = intervalLimited || newBytesPerSecond * getCopyCount() > MIN_BYTES_PER_SECOND;

@@ -18,6 +18,10 @@ public record HoldReport(
     long excessMarginNanos,
     boolean hasTokenlessReads)
     implements PacketSection {
+  public boolean exceedsHolds(HoldReport other) {
+    return ownHoldNanos > other.ownHoldNanos || knownHoldNanos > other.knownHoldNanos;
+  }
+
   public void writeTo(PacketWriter writer) {
     writer
         .beginSection(Section.HOLD_REPORT, 4 * Long.BYTES + 1)
