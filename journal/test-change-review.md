@@ -111,3 +111,34 @@ Reviewed by reading, by the same model.
 | `SlotMoveTest` times only single writes (`83438e6`) | **Weaker** than its reason requires | The simulated transport delays batches with or without a move. Turning that loss off would have kept them under the limit; now no simulated test bounds a batch in a handoff. |
 | `RedundancyTest` (`dbbc3ea`, `29303e9`) | Stricter | The late share must be below 0.1% instead of 0.5%, at three rates and in bursts. The deleted case tested a rule that is gone. Two expected copy counts followed the mechanism. |
 | `BulkCeilingTest` replaces `BulkRateTest` (`dbbc3ea`) | As strict beside reads, **weaker** without | Two cases keep their limits. The case that a load without reads fills 90% of a bottleneck was deleted, and that commit adds no equivalent for the pacer. |
+
+## The write order, due times, clocks and generations (`98bcd6f3` to `2d4d4464`)
+
+A model that wrote none of these changes read the diffs of the tests, checkers and guarantees, and ran the earlier form of several tests that looked weaker.
+**One changed workload hid a regression.**
+
+| change | result of the strict form | action |
+| --- | --- | --- |
+| `WriteOverloadTest` doubled its window, and compares goodput only with its own peak | At `7570eb31`, 43,400 writes were acknowledged in 2 s, against 89,500 at `98bcd6f3`. With the old window, a tenfold burst with the default deadline gave 23,405 `UNKNOWN`, against none. | Bug 740. A probe gave 45,335 writes/s at `98bcd6f3`, 46,366 with the new write order, and 29,887 with due times (`5148e3a6`). |
+| `BulkRateTest` averages three bottlenecks | The original one reaches 0.84 against a limit of 0.9, and the others 1.15 and 1.11. | Still weaker. Repeat the strict form after the fix of bug 740. |
+| The slow disk test moved its partition from 12.5 s to 12.9 s | An unlogged write now times out with `UNAVAILABLE`, which neither slow disk test counted. | Both count it, and the partition is at 12.5 s again. |
+| `TrafficScenarioTest` allowed every region's writes 162 ms | They take 95 ms in the near regions and 146 ms in the far one. | The limits are 104 and 154 ms. |
+| `LeaseTest` lost its absolute limit | The added round trip and heartbeat allow 149 ms. A write takes 142 ms without a lease, and 156 ms with one. | The limit applies to the write without a lease. The leased write exceeds it by 7 ms. |
+| `VersionOrderTest` shortened a pause from 250 to 240 ms, and `StoppedClockTest` dropped two cases | They pass. | Restored. |
+| `late_write_beside_lagging_wall_clock.py` steps the clocks 1 s later | It passes with the earlier timing too. | None. |
+| `hidden_suspend_loses_write.py` counts any error as a trial | All ten first writes get `UNAVAILABLE`, so no trial has an `UNKNOWN` write. | None. `ClockQuorumTest` covers unconfirmed writes that were logged. |
+| The runs with servers skipped `TOKENLESS_ORDER` if 2W > N+1 | Promise 6 has no such exception. | Removed in `db68caf4`. |
+
+These are weaker too, and their strict forms were not run:
+
+- Each of bug 185's six recorded scenarios runs one seed. Their expected failure tried up to 100, so a pass by chance is not excluded.
+- Seeds no longer stop the interval clock while the wall clock keeps running. Only scripted tests do.
+- In a run with servers, a hidden stop of one node's clocks turns off `TOKENLESS_ORDER`, `REGION_ORDER` and the staleness check of plain reads, for all nodes and the whole run.
+- Without `hold_tokenless_reads`, `REGION_ORDER` skips the regions that have no read replica.
+- `PlainReadResolver` accepts every nil of a key once a delete of it has got `UNKNOWN`.
+- `WithheldVoteReadTest` waits 50 ms after a crash instead of 100.
+
+`docs/guarantees.md` gained two conditions, which state the open bugs 10 and 380: a peer must have kept running, and `CLOCK` alone needs a wall clock that does not lag.
+
+At `cadd5f6a`, every planted bug and estimator variant compiled except `clock-read-before-the-request` and `version-below-an-acknowledged-write`, which were then adapted.
+`gained-time-hides-a-stop` was caught at `7570eb31`.

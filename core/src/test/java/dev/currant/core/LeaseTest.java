@@ -46,6 +46,8 @@ class LeaseTest {
     // Each later write starts at an acknowledgement, and so in the same phase of the heartbeats.
     measureWriteNanos();
     long usualNanos = measureWriteNanos();
+    // Two round trips, a heartbeat of 5 ms, and 24 ms for the hold.
+    assertThat(usualNanos).isLessThanOrEqualTo((4 * ONE_WAY_MILLIS + 5 + 24) * Times.MILLISECOND);
     startLeasing();
 
     assertThat(measureWriteNanos()).isBetween(usualNanos + 1, usualNanos + 16 * Times.MILLISECOND);

@@ -206,7 +206,7 @@ class ScriptedFaultTest {
   void writesTimeOutInAPartitionButNotOnASlowDisk() {
     Scenario scenario = createSlowDiskScenario();
     scenario.faults.add(
-        new Fault(FaultKind.PARTITION, 12_900 * MILLISECOND, 2 * SECOND, 0, 0, 0b001));
+        new Fault(FaultKind.PARTITION, 12_500 * MILLISECOND, 2 * SECOND, 0, 0, 0b001));
 
     runAndCheck(scenario);
 
@@ -223,9 +223,11 @@ class ScriptedFaultTest {
     return scenario;
   }
 
+  /** A write that times out before it is logged gets {@code UNAVAILABLE}. */
   private List<Double> listTimedOutSendMillis() {
     return trace.stream()
-        .filter(line -> line.contains("to node 0") && line.contains("UNKNOWN"))
+        .filter(line -> line.contains("to node 0"))
+        .filter(line -> line.contains("UNKNOWN") || line.contains("UNAVAILABLE no quorum answered"))
         .map(line -> Double.valueOf(line.replaceFirst(".*sent at ([0-9.]+) ms.*", "$1")))
         .toList();
   }

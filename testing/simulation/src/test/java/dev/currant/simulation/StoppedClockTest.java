@@ -106,7 +106,14 @@ class StoppedClockTest {
    * its slow disk held, with a maturity that has long passed by node 0's offset.
    */
   @ParameterizedTest
-  @CsvSource({"ALWAYS, 50", "ADAPTIVE, 40", "ADAPTIVE, 50", "ADAPTIVE, 60"})
+  @CsvSource({
+    "ALWAYS, 40",
+    "ALWAYS, 50",
+    "ALWAYS, 60",
+    "ADAPTIVE, 40",
+    "ADAPTIVE, 50",
+    "ADAPTIVE, 60"
+  })
   void voteFromAPeerThatStoppedWithTheReaderIsStillHeld(AckHold ackHold, int voteDelayMillis) {
     scenario.ackHold = ackHold;
     scenario.setRoundTripsMillis(2, 24, 24);

@@ -68,7 +68,9 @@ class TrafficScenarioTest {
 
     assertThat(result.slowSaleReadPercent()).isLessThan(MAX_SLOW_READ_PERCENT);
     assertThat(result.saleP99Millis()).isLessThan(3);
-    assertThat(Math.max(result.writeP50Millis(), result.farWriteP50Millis())).isLessThan(162);
+    // Before its stamp, a write takes a round trip of 12 or 62 ms, and a heartbeat.
+    assertThat(result.writeP50Millis()).isLessThan(90 + 12 + 2);
+    assertThat(result.farWriteP50Millis()).isLessThan(90 + 62 + 2);
   }
 
   /** The lower limit shows that the followers meet estimates, in two thirds of the seeds. */

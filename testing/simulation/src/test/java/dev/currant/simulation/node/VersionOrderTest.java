@@ -269,9 +269,9 @@ class VersionOrderTest {
     return shard.startWrite(nodeIndex, keyIndex, VALUE, options);
   }
 
-  /** A pause of 250 ms refuses a write that is not logged yet, since its client may be gone. */
+  /** A pause above 250 ms refuses a write that is not logged yet, since its client may be gone. */
   @ParameterizedTest
-  @CsvSource({"20, 240", "80, 250", "80, 800"})
+  @CsvSource({"20, 250", "80, 250", "80, 800"})
   void pauseOfTheCoordinatorFailsNoWriteOfAContendedKey(long startMillis, long pauseMillis) {
     ScriptedShard shard = startShard();
     CompletableFuture<Long> write = shard.startWrite(FAR_NODE, 0, VALUE, new RequestOptions());
