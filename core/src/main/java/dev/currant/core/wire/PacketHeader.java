@@ -108,6 +108,9 @@ public final class PacketHeader {
     }
     clockReport = buffer.getLong();
     int flags = buffer.get();
+    if (Integer.bitCount(flags & (OMITS_PURGE_STATE | HAS_IDENTITY_ONLY | HAS_PURGE_STATE)) > 1) {
+      throw new IllegalArgumentException("flags " + flags + " name two forms of the purge state");
+    }
     serving = (flags & SERVING) != 0;
     omitsPurgeState = (flags & OMITS_PURGE_STATE) != 0;
     votesForPurgeBound = (flags & VOTES_FOR_PURGE_BOUND) != 0;
