@@ -7,6 +7,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 - [Two audits of the caveats, the libraries and the design](audit.md)
 - [The directory layout](layout.md)
 - [Sending bench's scenarios as stock clients do](bench-stock-clients.md)
+- [Running the tests side by side](parallel-tests.md)
 - [The baseline](baseline.md)
 - [Catching up on 50 million writes](catch-up-at-scale.md)
 - [Bulk catch-up and drift repair](catch-up.md)
@@ -94,6 +95,7 @@ One file per design decision, with the options, the figures and the wrong guesse
 
 Each file `bug-NN-*.md` has one bug's finder, symptom, cause, fix, test and cost.
 
+- [A check of generations and job records](check-of-generations-and-job-records.md)
 - [Independent checks, and untried leads](independent-checks.md)
 - [A check of the write order and due times](check-of-write-order-and-due-times.md)
 - [Leads in storage](storage-leads.md), and [in imports](bug-import-leads.md)

@@ -12,3 +12,5 @@ So its version dates from one link delay and a heartbeat after its arrival. Refu
 `BEFORE` gives the order without timing.
 
 **Test.** `ClockQuorumTest.writeThatWaitedInAPauseIsStampedAtItsFirstEcho`.
+
+Since this fix, `queued_write_outlives_its_client.py --busy` no longer shows [bug 6](bug-06-abandoned-write.md): 0 of 40 trials. By reasoning, the queued write now keeps a stamp from before its client's timeout. It is no longer an expected failure; bug 6 keeps its other script.

@@ -14,10 +14,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+/** A node refuses writes after a stall, so no other test may take the cores from these. */
+@Tag("exclusive")
 final class OverloadTest {
   private static final long BUFFER_BUDGET_BYTES = 32 << 20;
 
