@@ -13,4 +13,4 @@ That is [bug 10](bug-10-stopped-clock-without-clock-option.md), except that the 
 
 **Fix.** The [interval clock](interval-clock.md) counts the suspend. If a hypervisor stops every clock of both nodes, the stale reads remain until the old watermarks expire, as part of bug 10.
 
-**Tests.** `read_after_suspend_is_stale.py --region` fails at e6180f52. `RecordedScenarioTest` runs the seed's scenario with both kinds of suspend.
+**Tests.** `read_after_suspend_is_stale.py --region` fails at e6180f52. `RecordedScenarioTest` runs the seed's scenario with a suspend that the kernel sees. `RegionSuspendTest` scripts both kinds of suspend.

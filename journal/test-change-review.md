@@ -142,3 +142,36 @@ These are weaker too, and their strict forms were not run:
 
 At `cadd5f6a`, every planted bug and estimator variant compiled except `clock-read-before-the-request` and `version-below-an-acknowledged-write`, which were then adapted.
 `gained-time-hides-a-stop` was caught at `7570eb31`.
+
+## Two simulation tests that depended on their seeds (`716a8bc2`)
+
+The model that made these two changes wrote this section. They have had no second review.
+
+### The lower bound of `TrafficScenarioTest.suddenFollowersStopEstimatesWithinTheBudget`
+
+The test required a worst window of at least 0.05 of the budget in 8 of 12 seeds, and only 7 reached that after the protocol changes.
+The distribution has not changed measurably. These are the runs of `simulate-traffic --scenario FOLLOWERS_1000 --ack-hold OFF --warm-up-s 10 --seed 1 --count 36`:
+
+| commit | mean | standard deviation | maximum | seeds with at least 0.05 |
+| --- | --- | --- | --- | --- |
+| `e6180f52` | 0.060 | 0.033 | 0.13 | 23 of 36 |
+| `716a8bc2` | 0.059 | 0.029 | 0.11 | 22 of 36 |
+
+The test now requires a mean of at least 0.04 over the same 12 seeds, which give 0.06. The upper bound still applies to every seed, and the seeds run in parallel.
+Neither lower bound implies the other: the old one allowed a mean of 0.033, and the new one allows fewer seeds at 0.05.
+The table gives the failure rates in 20,000 samples of 12, drawn with replacement from the 36 shares of `716a8bc2`.
+
+| shares | old bound | new bound |
+| --- | --- | --- |
+| As measured | 53% (46% with those of `e6180f52`) | 1% |
+| Multiplied by 0.75 | 75% | 25% |
+| Multiplied by 0.5 | 100% | 99.6% |
+
+Both bounds detect a halving. The new one fails less often for a smaller decrease, but the old one also failed half the time without any.
+
+### The expected failure `knownIssueStopOfEveryClockInARegionGivesStaleReads`
+
+The recorded scenario of bug 433 no longer breaks `CERTAIN_READS` in any of its 100 run seeds. The reason was not traced. Bug 10 is still open.
+The test moved from `RecordedScenarioTest` to a script in `RegionSuspendTest`: a voter and its read replica are partitioned from the other voters and stopped for 1 s, with a hold margin of 100 ms.
+Each of the seeds 1 to 30 breaks `CERTAIN_READS` if every clock stops, and none has a violation if the kernel sees the suspend.
+The test requires both results in each of the seeds 1 to 3. The recorded scenario still runs with a suspend that the kernel sees.

@@ -3,8 +3,6 @@ package dev.currant.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.currant.simulation.scenario.Scenario;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,26 +51,12 @@ class RecordedScenarioTest {
   /** Bug 433: a voter and its read replica are suspended together. */
   @Test
   void suspendOfARegionGivesNoStaleRead() {
-    assertThat(streamRegionSuspendViolations(/* stopsEveryClock= */ false)).isEmpty();
-  }
-
-  /** An expected failure: see journal/bug-10-stopped-clock-without-clock-option.md. */
-  @Test
-  void knownIssueStopOfEveryClockInARegionGivesStaleReads() {
-    assertThat(
-            streamRegionSuspendViolations(/* stopsEveryClock= */ true)
-                .anyMatch(violation -> violation.startsWith("CERTAIN_READS: ")))
-        .isTrue();
-  }
-
-  private static Stream<String> streamRegionSuspendViolations(boolean stopsEveryClock) {
-    return LongStream.range(0, stopsEveryClock ? 100 : 3)
-        .boxed()
-        .flatMap(
-            runIndex -> {
-              Scenario scenario = RecordedScenarios.loadScenario(14004788, 14004788 + runIndex);
-              scenario.hidesSuspends = stopsEveryClock;
-              return Simulation.runScenario(scenario, null).violations().stream();
-            });
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
+      Scenario scenario = RecordedScenarios.loadScenario(14004788, 14004788 + runIndex);
+      scenario.hidesSuspends = false;
+      assertThat(Simulation.runScenario(scenario, null).violations())
+          .as("run seed %d", scenario.seed)
+          .isEmpty();
+    }
   }
 }
