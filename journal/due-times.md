@@ -89,3 +89,15 @@ Halving the wait itself is possible in principle, since the timing assumption bo
 | Watermarks were taken to cover the votes for a batch. | `LINEARIZABILITY` in a scripted test: a quorum read commits one row with votes that the coordinator ignores | Only the due time bounds a batch. |
 | Due times also applied at W = N. No voter's read depended on its clock there, so no peer confirms that clock. | `LINEARIZABILITY` after a suspend, in one of about 300 seeds | No due times at W = N. |
 | A connection with a lease could get the previous version after the lease had listed the change, and would cache it for good. | From reading; the Java client always passes a token | Such a connection selects the newest version. |
+
+## On real processes
+
+`scenarios/sale.yaml` on 32 idle vCPUs, three runs of each. The first two rows alternated. The sale key's read p99 is that of the worst region.
+
+| Commit | Shared connection, ms | Pool, ms | The sale key's write p50 in a / b / c |
+| --- | --- | --- | --- |
+| 59fc6f2b, without due times | 58.1-59.1 | 18 to 26% of all requests failed | 53/58/70 |
+| 107c945c | 6.8-7.1 | 6.8-7.0 | 78/82/154 |
+| e7c23941, with aligned due times | 5.8-6.05 | Not run | 93/98/169 |
+
+The last millisecond cost each write 15 ms, while plain readers exist. The Java client's p99 was 2.7 to 3.3 ms at 59fc6f2b, and 2.8 to 3.1 at e7c23941.

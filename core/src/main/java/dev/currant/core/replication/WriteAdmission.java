@@ -107,11 +107,8 @@ final class WriteAdmission {
     double queuedBytes =
         (double) (floorWaitCount + ordinaryWrites.size())
             * (RECORD_OVERHEAD_BYTES + write.getPayloadBytes());
-    boolean exceeds =
-        isTooLateUnderOverload(
-            write, nowNanos, (long) (queuedBytes / bytesPerSecond * Times.SECOND));
-    lastRefusalNanos = exceeds ? nowNanos : lastRefusalNanos;
-    return exceeds;
+    return isTooLateUnderOverload(
+        write, nowNanos, (long) (queuedBytes / bytesPerSecond * Times.SECOND));
   }
 
   /** Returns whether writes still wait. */
